@@ -1,0 +1,71 @@
+// Package buffer pools reference-counted byte buffers for object bytes.
+//
+// A buffer's bytes are immutable while it has more than one reference. A holder that never calls
+// Release costs only a later allocation.
+package buffer
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	minClassBits = 10
+	maxClassBits = 26
+)
+
+// pools[i] holds buffers with a capacity of 1<<i.
+var pools [maxClassBits + 1]sync.Pool
+
+// Buffer is pooled memory with a reference count.
+type Buffer struct {
+	// Bytes may be shortened by the only holder.
+	Bytes          []byte
+	memory         []byte
+	referenceCount atomic.Int32
+}
+
+// Get returns a buffer of size bytes, at most 64 MiB, with undefined content and one reference.
+func Get(size int) *Buffer {
+	class := max(minClassBits, bits.Len(uint(max(size, 1)-1)))
+	pooled, ok := pools[class].Get().(*Buffer)
+	if !ok {
+		pooled = &Buffer{memory: make([]byte, 1<<class)}
+	}
+	pooled.Bytes = pooled.memory[:size]
+	pooled.referenceCount.Store(1)
+	return pooled
+}
+
+// GetSlice returns all of Bytes as a Slice, without adding a reference.
+func (b *Buffer) GetSlice() Slice { return Slice{Bytes: b.Bytes, Owner: b} }
+
+// Retain adds a reference. It does nothing on nil.
+func (b *Buffer) Retain() {
+	if b != nil {
+		b.referenceCount.Add(1)
+	}
+}
+
+// Release drops a reference, and pools the buffer after the last. It does nothing on nil.
+func (b *Buffer) Release() {
+	if b == nil {
+		return
+	}
+	switch remaining := b.referenceCount.Add(-1); {
+	case remaining == 0:
+		pools[bits.Len(uint(len(b.memory)-1))].Put(b)
+	case remaining < 0:
+		panic("buffer released more often than retained")
+	}
+}
+
+// Slice is a part of a Buffer or, with a nil Owner, of ordinary immutable memory.
+type Slice struct {
+	Bytes []byte
+	Owner *Buffer
+}
+
+// Release drops one reference to the owner.
+func (s Slice) Release() { s.Owner.Release() }

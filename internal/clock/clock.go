@@ -1,0 +1,67 @@
+// Package clock provides a node's local clock and its view of the two cluster clocks.
+//
+// Timeouts and tickers use package time directly: they affect only liveness. Every reading that
+// reaches replicated state goes through a Clock, so tests can skew it.
+package clock
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// Clock is a node's local time source.
+type Clock interface {
+	// GetWall returns the wall time, which may jump in either direction.
+	GetWall() time.Time
+	// GetMonotonic returns the time since an arbitrary origin. Setting the wall time does not move it.
+	GetMonotonic() time.Duration
+}
+
+var processStart = time.Now()
+
+// Local is the operating system's clock. Tests may offset its wall time.
+type Local struct{ wallOffset atomic.Int64 }
+
+// GetWall implements Clock.
+func (l *Local) GetWall() time.Time {
+	return time.Now().Round(0).Add(time.Duration(l.wallOffset.Load()))
+}
+
+// GetMonotonic implements Clock.
+func (*Local) GetMonotonic() time.Duration { return time.Since(processStart) }
+
+// SetWallOffset shifts the wall time relative to the operating system's.
+func (l *Local) SetWallOffset(offset time.Duration) { l.wallOffset.Store(int64(offset)) }
+
+// Cluster extrapolates the latest committed time sample that the node has received.
+type Cluster struct {
+	local  Clock
+	latest atomic.Pointer[reading]
+}
+
+type reading struct {
+	wall, uptime int64
+	// origin is the earliest local monotonic time at which the sample can have been taken.
+	origin time.Duration
+}
+
+// NewCluster returns a Cluster without a sample.
+func NewCluster(local Clock) *Cluster { return &Cluster{local: local} }
+
+// SetSample records a sample that was at most age old at some moment after requestedAt, a reading
+// of the local monotonic clock.
+func (c *Cluster) SetSample(sample *pb.TimeSample, age, requestedAt time.Duration) {
+	c.latest.Store(&reading{wall: sample.GetWallUs(), uptime: sample.GetUptimeUs(), origin: requestedAt - age})
+}
+
+// GetTime returns the time for a new command, or nil before the first sample.
+func (c *Cluster) GetTime() *pb.CommandTime {
+	latest := c.latest.Load()
+	if latest == nil {
+		return nil
+	}
+	elapsed := c.local.GetMonotonic() - latest.origin
+	return &pb.CommandTime{WallUs: latest.wall, UptimeUs: latest.uptime, ElapsedUs: elapsed.Microseconds()}
+}

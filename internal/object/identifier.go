@@ -1,0 +1,48 @@
+package object
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"strconv"
+	"time"
+)
+
+// Limits of the data model.
+const (
+	ChunkSize    = 8 << 20
+	MaxPartSize  = 5 << 30
+	MaxPartCount = 10_000
+	MaxKeySize   = 1024
+	// IDSize is the length of a write ID, a content ID and an upload ID.
+	IDSize = 16
+)
+
+// WriteID names one attempt to store a part: its start uptime in milliseconds (48 bits, big-endian)
+// followed by 80 random bits. Write IDs therefore sort by start time.
+type WriteID [IDSize]byte
+
+// NewWriteID returns an ID for a write that starts at the given cluster uptime.
+func NewWriteID(uptimeMicroseconds int64) WriteID {
+	var id WriteID
+	binary.BigEndian.PutUint64(id[:], uint64(uptimeMicroseconds/1000)<<16|rand.Uint64()>>48)
+	binary.BigEndian.PutUint64(id[8:], rand.Uint64())
+	return id
+}
+
+// GetStartUptime returns the cluster uptime, in microseconds, at which the write began.
+func (id WriteID) GetStartUptime() int64 {
+	return (time.Duration(binary.BigEndian.Uint64(id[:])>>16) * time.Millisecond).Microseconds()
+}
+
+// NewRandomID returns a nonzero ID for a cluster, store, disk, boot, range or bucket.
+func NewRandomID() uint64 { return 1 + rand.Uint64N(1<<64-2) }
+
+// AppendETag appends the unquoted text of an ETag.
+func AppendETag(destination, digest []byte, partCount uint32) []byte {
+	destination = hex.AppendEncode(destination, digest)
+	if partCount == 0 {
+		return destination
+	}
+	return strconv.AppendUint(append(destination, '-'), uint64(partCount), 10)
+}
