@@ -125,6 +125,56 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_system_proto_rawDescGZIP(), []int{1}
 }
 
+type Severity int32
+
+const (
+	Severity_SEVERITY_OK      Severity = 0
+	Severity_SEVERITY_WARNING Severity = 1
+	// Some requests fail now.
+	Severity_SEVERITY_CRITICAL Severity = 2
+)
+
+// Enum value maps for Severity.
+var (
+	Severity_name = map[int32]string{
+		0: "SEVERITY_OK",
+		1: "SEVERITY_WARNING",
+		2: "SEVERITY_CRITICAL",
+	}
+	Severity_value = map[string]int32{
+		"SEVERITY_OK":       0,
+		"SEVERITY_WARNING":  1,
+		"SEVERITY_CRITICAL": 2,
+	}
+)
+
+func (x Severity) Enum() *Severity {
+	p := new(Severity)
+	*p = x
+	return p
+}
+
+func (x Severity) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Severity) Descriptor() protoreflect.EnumDescriptor {
+	return file_system_proto_enumTypes[2].Descriptor()
+}
+
+func (Severity) Type() protoreflect.EnumType {
+	return &file_system_proto_enumTypes[2]
+}
+
+func (x Severity) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Severity.Descriptor instead.
+func (Severity) EnumDescriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{2}
+}
+
 // Grant allows actions on the keys with a prefix in a bucket.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -264,7 +314,8 @@ func (x *AccessKey) GetCreatedAtUs() int64 {
 	return 0
 }
 
-// NodeReport is what a node says of itself in each heartbeat.
+// NodeReport is what a node says of itself in each heartbeat. Package membership sets wall_us,
+// replica_count, leader_count and recovering_count.
 type NodeReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -433,9 +484,13 @@ type NodeStatus struct {
 	SilenceUs   int64 `protobuf:"varint,4,opt,name=silence_us,json=silenceUs,proto3" json:"silence_us,omitempty"`
 	ClockSkewUs int64 `protobuf:"varint,5,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
 	// This controller has had a heartbeat from the node.
-	HasReported   bool `protobuf:"varint,6,opt,name=has_reported,json=hasReported,proto3" json:"has_reported,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasReported bool `protobuf:"varint,6,opt,name=has_reported,json=hasReported,proto3" json:"has_reported,omitempty"`
+	// Set in ClusterStatus only: the bytes of the store or of all disks, and the requests that the
+	// ranges led by the node serve.
+	StoredBytes       int64  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	RequestsPerSecond uint64 `protobuf:"varint,8,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -510,6 +565,20 @@ func (x *NodeStatus) GetHasReported() bool {
 	return false
 }
 
+func (x *NodeStatus) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRequestsPerSecond() uint64 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *NodeReport            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -519,6 +588,10 @@ type Heartbeat struct {
 	// one, the next heartbeat carries every range that the node leads.
 	ControllerId  uint64         `protobuf:"fixed64,3,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
 	ChangedRanges []*RangeReport `protobuf:"bytes,4,rep,name=changed_ranges,json=changedRanges,proto3" json:"changed_ranges,omitempty"`
+	// 0 asks for the cluster ID only: the node is not registered before it has accepted that ID.
+	ClusterId uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Increases with every heartbeat of one boot.
+	Sequence      uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +652,20 @@ func (x *Heartbeat) GetChangedRanges() []*RangeReport {
 		return x.ChangedRanges
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type ClusterConfig struct {
@@ -787,7 +874,19 @@ type ControlRequest struct {
 	//	*ControlRequest_LookupRanges
 	//	*ControlRequest_ChangeBucket
 	//	*ControlRequest_Volume
-	Operation     isControlRequest_Operation `protobuf_oneof:"operation"`
+	//	*ControlRequest_Initialize
+	//	*ControlRequest_GetSettings
+	//	*ControlRequest_UpdateSettings
+	//	*ControlRequest_ChangeAccessKey
+	//	*ControlRequest_ListAccessKeys
+	//	*ControlRequest_GetStatus
+	//	*ControlRequest_ListRanges
+	//	*ControlRequest_SetNodeState
+	//	*ControlRequest_CheckSafeToStop
+	Operation isControlRequest_Operation `protobuf_oneof:"operation"`
+	// Random, and the same on every retry of update_settings, change_access_key or set_node_state,
+	// which then take effect once. Optional.
+	RequestId     []byte `protobuf:"bytes,20,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +964,94 @@ func (x *ControlRequest) GetVolume() *VolumeControlRequest {
 	return nil
 }
 
+func (x *ControlRequest) GetInitialize() *Initialize {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_Initialize); ok {
+			return x.Initialize
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetGetSettings() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_GetSettings); ok {
+			return x.GetSettings
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetUpdateSettings() *Settings {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_UpdateSettings); ok {
+			return x.UpdateSettings
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetChangeAccessKey() *AccessKeyChange {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ChangeAccessKey); ok {
+			return x.ChangeAccessKey
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetListAccessKeys() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ListAccessKeys); ok {
+			return x.ListAccessKeys
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetGetStatus() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_GetStatus); ok {
+			return x.GetStatus
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetListRanges() *ListRanges {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ListRanges); ok {
+			return x.ListRanges
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetSetNodeState() *SetNodeState {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_SetNodeState); ok {
+			return x.SetNodeState
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetCheckSafeToStop() string {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_CheckSafeToStop); ok {
+			return x.CheckSafeToStop
+		}
+	}
+	return ""
+}
+
+func (x *ControlRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
 type isControlRequest_Operation interface {
 	isControlRequest_Operation()
 }
@@ -886,6 +1073,52 @@ type ControlRequest_Volume struct {
 	Volume *VolumeControlRequest `protobuf:"bytes,4,opt,name=volume,proto3,oneof"`
 }
 
+type ControlRequest_Initialize struct {
+	// Returns settings and the root key as access_keys[0], with its secret. If the cluster is
+	// initialized already, it returns the stored ones, and no key if the root key was deleted.
+	Initialize *Initialize `protobuf:"bytes,5,opt,name=initialize,proto3,oneof"`
+}
+
+type ControlRequest_GetSettings struct {
+	// Returns settings.
+	GetSettings *Empty `protobuf:"bytes,6,opt,name=get_settings,json=getSettings,proto3,oneof"`
+}
+
+type ControlRequest_UpdateSettings struct {
+	// Replaces all settings, and returns them.
+	UpdateSettings *Settings `protobuf:"bytes,7,opt,name=update_settings,json=updateSettings,proto3,oneof"`
+}
+
+type ControlRequest_ChangeAccessKey struct {
+	// Returns the key as access_keys[0]; only create includes the secret.
+	ChangeAccessKey *AccessKeyChange `protobuf:"bytes,8,opt,name=change_access_key,json=changeAccessKey,proto3,oneof"`
+}
+
+type ControlRequest_ListAccessKeys struct {
+	// Returns access_keys, without secrets.
+	ListAccessKeys *Empty `protobuf:"bytes,9,opt,name=list_access_keys,json=listAccessKeys,proto3,oneof"`
+}
+
+type ControlRequest_GetStatus struct {
+	// Returns status.
+	GetStatus *Empty `protobuf:"bytes,10,opt,name=get_status,json=getStatus,proto3,oneof"`
+}
+
+type ControlRequest_ListRanges struct {
+	// Returns range_reports and next_key.
+	ListRanges *ListRanges `protobuf:"bytes,11,opt,name=list_ranges,json=listRanges,proto3,oneof"`
+}
+
+type ControlRequest_SetNodeState struct {
+	// Fails with InvalidRequest if a decommission is not feasible.
+	SetNodeState *SetNodeState `protobuf:"bytes,12,opt,name=set_node_state,json=setNodeState,proto3,oneof"`
+}
+
+type ControlRequest_CheckSafeToStop struct {
+	// The name of a node. Returns stop_safety.
+	CheckSafeToStop string `protobuf:"bytes,13,opt,name=check_safe_to_stop,json=checkSafeToStop,proto3,oneof"`
+}
+
 func (*ControlRequest_Heartbeat) isControlRequest_Operation() {}
 
 func (*ControlRequest_LookupRanges) isControlRequest_Operation() {}
@@ -894,20 +1127,696 @@ func (*ControlRequest_ChangeBucket) isControlRequest_Operation() {}
 
 func (*ControlRequest_Volume) isControlRequest_Operation() {}
 
+func (*ControlRequest_Initialize) isControlRequest_Operation() {}
+
+func (*ControlRequest_GetSettings) isControlRequest_Operation() {}
+
+func (*ControlRequest_UpdateSettings) isControlRequest_Operation() {}
+
+func (*ControlRequest_ChangeAccessKey) isControlRequest_Operation() {}
+
+func (*ControlRequest_ListAccessKeys) isControlRequest_Operation() {}
+
+func (*ControlRequest_GetStatus) isControlRequest_Operation() {}
+
+func (*ControlRequest_ListRanges) isControlRequest_Operation() {}
+
+func (*ControlRequest_SetNodeState) isControlRequest_Operation() {}
+
+func (*ControlRequest_CheckSafeToStop) isControlRequest_Operation() {}
+
+type Initialize struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Complete; see systemstate.GetDefaultSettings. Absent for the defaults.
+	Settings *Settings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Absent to generate one. It is granted every action on every bucket.
+	RootKey       *AccessKey `protobuf:"bytes,2,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Initialize) Reset() {
+	*x = Initialize{}
+	mi := &file_system_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Initialize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Initialize) ProtoMessage() {}
+
+func (x *Initialize) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
+func (*Initialize) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Initialize) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Initialize) GetRootKey() *AccessKey {
+	if x != nil {
+		return x.RootKey
+	}
+	return nil
+}
+
+type AccessKeyChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unused by create.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*AccessKeyChange_Create
+	//	*AccessKeyChange_Grant
+	//	*AccessKeyChange_Revoke
+	//	*AccessKeyChange_Delete
+	Change        isAccessKeyChange_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessKeyChange) Reset() {
+	*x = AccessKeyChange{}
+	mi := &file_system_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessKeyChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessKeyChange) ProtoMessage() {}
+
+func (x *AccessKeyChange) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessKeyChange.ProtoReflect.Descriptor instead.
+func (*AccessKeyChange) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AccessKeyChange) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AccessKeyChange) GetChange() isAccessKeyChange_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *AccessKeyChange) GetCreate() *AccessKey {
+	if x != nil {
+		if x, ok := x.Change.(*AccessKeyChange_Create); ok {
+			return x.Create
+		}
+	}
+	return nil
+}
+
+func (x *AccessKeyChange) GetGrant() *Grant {
+	if x != nil {
+		if x, ok := x.Change.(*AccessKeyChange_Grant); ok {
+			return x.Grant
+		}
+	}
+	return nil
+}
+
+func (x *AccessKeyChange) GetRevoke() *Grant {
+	if x != nil {
+		if x, ok := x.Change.(*AccessKeyChange_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
+func (x *AccessKeyChange) GetDelete() bool {
+	if x != nil {
+		if x, ok := x.Change.(*AccessKeyChange_Delete); ok {
+			return x.Delete
+		}
+	}
+	return false
+}
+
+type isAccessKeyChange_Change interface {
+	isAccessKeyChange_Change()
+}
+
+type AccessKeyChange_Create struct {
+	// From systemstate.NewAccessKey, or an imported ID and secret.
+	Create *AccessKey `protobuf:"bytes,2,opt,name=create,proto3,oneof"`
+}
+
+type AccessKeyChange_Grant struct {
+	// Adds the actions to the key's grant for this bucket and prefix.
+	Grant *Grant `protobuf:"bytes,3,opt,name=grant,proto3,oneof"`
+}
+
+type AccessKeyChange_Revoke struct {
+	// Removes the actions, or without actions the whole grant, for this bucket and prefix.
+	Revoke *Grant `protobuf:"bytes,4,opt,name=revoke,proto3,oneof"`
+}
+
+type AccessKeyChange_Delete struct {
+	Delete bool `protobuf:"varint,5,opt,name=delete,proto3,oneof"`
+}
+
+func (*AccessKeyChange_Create) isAccessKeyChange_Change() {}
+
+func (*AccessKeyChange_Grant) isAccessKeyChange_Change() {}
+
+func (*AccessKeyChange_Revoke) isAccessKeyChange_Change() {}
+
+func (*AccessKeyChange_Delete) isAccessKeyChange_Change() {}
+
+type ListRanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first range returned contains or follows this key.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// 0 selects 1,000.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRanges) Reset() {
+	*x = ListRanges{}
+	mi := &file_system_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRanges) ProtoMessage() {}
+
+func (x *ListRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
+func (*ListRanges) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListRanges) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ListRanges) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type SetNodeState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// ACTIVE (which cancels a drain or decommission), DRAINING or DECOMMISSIONING.
+	State         NodeState `protobuf:"varint,2,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetNodeState) Reset() {
+	*x = SetNodeState{}
+	mi := &file_system_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetNodeState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetNodeState) ProtoMessage() {}
+
+func (x *SetNodeState) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
+func (*SetNodeState) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetNodeState) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetNodeState) GetState() NodeState {
+	if x != nil {
+		return x.State
+	}
+	return NodeState_NODE_STATE_ACTIVE
+}
+
+// HealthCheck is a check that does not pass.
+type HealthCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Stable, such as "ranges_unavailable".
+	Code     string   `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Severity Severity `protobuf:"varint,2,opt,name=severity,proto3,enum=rangestore.Severity" json:"severity,omitempty"`
+	Summary  string   `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	Remedy   string   `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// The number of affected ranges, volumes, nodes, disks or records.
+	Count uint64 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
+	// The first few of them, with causes.
+	Details       []string `protobuf:"bytes,6,rep,name=details,proto3" json:"details,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HealthCheck) Reset() {
+	*x = HealthCheck{}
+	mi := &file_system_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthCheck) ProtoMessage() {}
+
+func (x *HealthCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
+func (*HealthCheck) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HealthCheck) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *HealthCheck) GetSeverity() Severity {
+	if x != nil {
+		return x.Severity
+	}
+	return Severity_SEVERITY_OK
+}
+
+func (x *HealthCheck) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *HealthCheck) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+func (x *HealthCheck) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *HealthCheck) GetDetails() []string {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+// NodeProgress describes a drain or a decommission.
+type NodeProgress struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Name                  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State                 NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
+	RemainingLeaderCount  uint64                 `protobuf:"varint,3,opt,name=remaining_leader_count,json=remainingLeaderCount,proto3" json:"remaining_leader_count,omitempty"`
+	RemainingReplicaCount uint64                 `protobuf:"varint,4,opt,name=remaining_replica_count,json=remainingReplicaCount,proto3" json:"remaining_replica_count,omitempty"`
+	RemainingMemberCount  uint64                 `protobuf:"varint,5,opt,name=remaining_member_count,json=remainingMemberCount,proto3" json:"remaining_member_count,omitempty"`
+	// Replicas and volume members moved per minute, as seen by this controller.
+	MovesPerMinute float64 `protobuf:"fixed64,6,opt,name=moves_per_minute,json=movesPerMinute,proto3" json:"moves_per_minute,omitempty"`
+	// Empty unless progress is blocked.
+	BlockingCause string `protobuf:"bytes,7,opt,name=blocking_cause,json=blockingCause,proto3" json:"blocking_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeProgress) Reset() {
+	*x = NodeProgress{}
+	mi := &file_system_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeProgress) ProtoMessage() {}
+
+func (x *NodeProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeProgress.ProtoReflect.Descriptor instead.
+func (*NodeProgress) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *NodeProgress) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeProgress) GetState() NodeState {
+	if x != nil {
+		return x.State
+	}
+	return NodeState_NODE_STATE_ACTIVE
+}
+
+func (x *NodeProgress) GetRemainingLeaderCount() uint64 {
+	if x != nil {
+		return x.RemainingLeaderCount
+	}
+	return 0
+}
+
+func (x *NodeProgress) GetRemainingReplicaCount() uint64 {
+	if x != nil {
+		return x.RemainingReplicaCount
+	}
+	return 0
+}
+
+func (x *NodeProgress) GetRemainingMemberCount() uint64 {
+	if x != nil {
+		return x.RemainingMemberCount
+	}
+	return 0
+}
+
+func (x *NodeProgress) GetMovesPerMinute() float64 {
+	if x != nil {
+		return x.MovesPerMinute
+	}
+	return 0
+}
+
+func (x *NodeProgress) GetBlockingCause() string {
+	if x != nil {
+		return x.BlockingCause
+	}
+	return ""
+}
+
+type ClusterStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every range and volume is available with full redundancy.
+	IsHealthy bool `protobuf:"varint,1,opt,name=is_healthy,json=isHealthy,proto3" json:"is_healthy,omitempty"`
+	// The highest severity among checks.
+	Severity Severity       `protobuf:"varint,2,opt,name=severity,proto3,enum=rangestore.Severity" json:"severity,omitempty"`
+	Checks   []*HealthCheck `protobuf:"bytes,3,rep,name=checks,proto3" json:"checks,omitempty"`
+	// In name order.
+	Nodes          []*NodeStatus   `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	RangeCount     uint64          `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	Volumes        *VolumeStatus   `protobuf:"bytes,6,opt,name=volumes,proto3" json:"volumes,omitempty"`
+	Progress       []*NodeProgress `protobuf:"bytes,7,rep,name=progress,proto3" json:"progress,omitempty"`
+	ClusterId      uint64          `protobuf:"fixed64,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ControllerName string          `protobuf:"bytes,9,opt,name=controller_name,json=controllerName,proto3" json:"controller_name,omitempty"`
+	Time           *TimeSample     `protobuf:"bytes,10,opt,name=time,proto3" json:"time,omitempty"`
+	// Replica moves and leadership transfers in progress.
+	RunningChangeCount uint32 `protobuf:"varint,11,opt,name=running_change_count,json=runningChangeCount,proto3" json:"running_change_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ClusterStatus) Reset() {
+	*x = ClusterStatus{}
+	mi := &file_system_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterStatus) ProtoMessage() {}
+
+func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
+func (*ClusterStatus) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ClusterStatus) GetIsHealthy() bool {
+	if x != nil {
+		return x.IsHealthy
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetSeverity() Severity {
+	if x != nil {
+		return x.Severity
+	}
+	return Severity_SEVERITY_OK
+}
+
+func (x *ClusterStatus) GetChecks() []*HealthCheck {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetRangeCount() uint64 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetVolumes() *VolumeStatus {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetProgress() []*NodeProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetControllerName() string {
+	if x != nil {
+		return x.ControllerName
+	}
+	return ""
+}
+
+func (x *ClusterStatus) GetTime() *TimeSample {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetRunningChangeCount() uint32 {
+	if x != nil {
+		return x.RunningChangeCount
+	}
+	return 0
+}
+
+type StopSafety struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	IsSafe bool                   `protobuf:"varint,1,opt,name=is_safe,json=isSafe,proto3" json:"is_safe,omitempty"`
+	// The checks that stopping the node would fail.
+	Checks        []*HealthCheck `protobuf:"bytes,2,rep,name=checks,proto3" json:"checks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopSafety) Reset() {
+	*x = StopSafety{}
+	mi := &file_system_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopSafety) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopSafety) ProtoMessage() {}
+
+func (x *StopSafety) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopSafety.ProtoReflect.Descriptor instead.
+func (*StopSafety) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StopSafety) GetIsSafe() bool {
+	if x != nil {
+		return x.IsSafe
+	}
+	return false
+}
+
+func (x *StopSafety) GetChecks() []*HealthCheck {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
 type ControlResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	Heartbeat     *HeartbeatResponse     `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Ranges        []*RangeLocation       `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	Bucket        *Bucket                `protobuf:"bytes,4,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Volume        *VolumeControlResponse `protobuf:"bytes,5,opt,name=volume,proto3" json:"volume,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Error        *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Heartbeat    *HeartbeatResponse     `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Ranges       []*RangeLocation       `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Bucket       *Bucket                `protobuf:"bytes,4,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Volume       *VolumeControlResponse `protobuf:"bytes,5,opt,name=volume,proto3" json:"volume,omitempty"`
+	Settings     *Settings              `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	AccessKeys   []*AccessKey           `protobuf:"bytes,7,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
+	Status       *ClusterStatus         `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
+	RangeReports []*RangeReport         `protobuf:"bytes,9,rep,name=range_reports,json=rangeReports,proto3" json:"range_reports,omitempty"`
+	// The key of the next page; empty after the last.
+	NextKey       []byte      `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	StopSafety    *StopSafety `protobuf:"bytes,11,opt,name=stop_safety,json=stopSafety,proto3" json:"stop_safety,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1828,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1841,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{9}
+	return file_system_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ControlResponse) GetError() *Error {
@@ -970,19 +1879,469 @@ func (x *ControlResponse) GetVolume() *VolumeControlResponse {
 	return nil
 }
 
+func (x *ControlResponse) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetAccessKeys() []*AccessKey {
+	if x != nil {
+		return x.AccessKeys
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetStatus() *ClusterStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetRangeReports() []*RangeReport {
+	if x != nil {
+		return x.RangeReports
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetStopSafety() *StopSafety {
+	if x != nil {
+		return x.StopSafety
+	}
+	return nil
+}
+
+// SystemState is the one record of the system range that every heartbeat reads.
+type SystemState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Sample        *TimeSample            `protobuf:"bytes,2,opt,name=sample,proto3" json:"sample,omitempty"`
+	// The controller that may commit samples and register nodes.
+	ControllerId uint64 `protobuf:"fixed64,3,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
+	// Increases with every change of settings or access keys; 0 until the cluster is initialized.
+	ConfigVersion uint64    `protobuf:"varint,4,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	Settings      *Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	RootKeyId     string    `protobuf:"bytes,6,opt,name=root_key_id,json=rootKeyId,proto3" json:"root_key_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SystemState) Reset() {
+	*x = SystemState{}
+	mi := &file_system_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SystemState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SystemState) ProtoMessage() {}
+
+func (x *SystemState) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
+func (*SystemState) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SystemState) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *SystemState) GetSample() *TimeSample {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
+func (x *SystemState) GetControllerId() uint64 {
+	if x != nil {
+		return x.ControllerId
+	}
+	return 0
+}
+
+func (x *SystemState) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
+func (x *SystemState) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *SystemState) GetRootKeyId() string {
+	if x != nil {
+		return x.RootKeyId
+	}
+	return ""
+}
+
+// NodeRecord is a node's registration. Its report holds identity only, no measurements.
+type NodeRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Report        *NodeReport            `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	State         NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeRecord) Reset() {
+	*x = NodeRecord{}
+	mi := &file_system_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeRecord) ProtoMessage() {}
+
+func (x *NodeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
+func (*NodeRecord) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *NodeRecord) GetReport() *NodeReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetState() NodeState {
+	if x != nil {
+		return x.State
+	}
+	return NodeState_NODE_STATE_ACTIVE
+}
+
+type BucketRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Absent while the bucket is being created.
+	Published     *Bucket              `protobuf:"bytes,2,opt,name=published,proto3" json:"published,omitempty"`
+	Pending       *PendingBucketChange `protobuf:"bytes,3,opt,name=pending,proto3" json:"pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketRecord) Reset() {
+	*x = BucketRecord{}
+	mi := &file_system_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketRecord) ProtoMessage() {}
+
+func (x *BucketRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketRecord.ProtoReflect.Descriptor instead.
+func (*BucketRecord) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BucketRecord) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BucketRecord) GetPublished() *Bucket {
+	if x != nil {
+		return x.Published
+	}
+	return nil
+}
+
+func (x *BucketRecord) GetPending() *PendingBucketChange {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+type PendingBucketChange struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Its config is to be written to every range of the bucket.
+	Target *Bucket `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	// The outcome, if the change is the unfreeze of a failed DeleteBucket.
+	Error         *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingBucketChange) Reset() {
+	*x = PendingBucketChange{}
+	mi := &file_system_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingBucketChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingBucketChange) ProtoMessage() {}
+
+func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingBucketChange.ProtoReflect.Descriptor instead.
+func (*PendingBucketChange) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PendingBucketChange) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *PendingBucketChange) GetTarget() *Bucket {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *PendingBucketChange) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type BeginBucketChange struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Change *BucketChange          `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	// Used if the change creates a bucket.
+	NewBucketId   uint64       `protobuf:"fixed64,2,opt,name=new_bucket_id,json=newBucketId,proto3" json:"new_bucket_id,omitempty"`
+	Time          *CommandTime `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginBucketChange) Reset() {
+	*x = BeginBucketChange{}
+	mi := &file_system_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginBucketChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginBucketChange) ProtoMessage() {}
+
+func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginBucketChange.ProtoReflect.Descriptor instead.
+func (*BeginBucketChange) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *BeginBucketChange) GetChange() *BucketChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *BeginBucketChange) GetNewBucketId() uint64 {
+	if x != nil {
+		return x.NewBucketId
+	}
+	return 0
+}
+
+func (x *BeginBucketChange) GetTime() *CommandTime {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+// AdvanceBucketChange reports the result of writing one generation to the ranges of a bucket.
+type AdvanceBucketChange struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	BucketId   uint64                 `protobuf:"fixed64,2,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// A range refused to freeze. Otherwise every range has the generation.
+	IsNotEmpty    bool `protobuf:"varint,4,opt,name=is_not_empty,json=isNotEmpty,proto3" json:"is_not_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceBucketChange) Reset() {
+	*x = AdvanceBucketChange{}
+	mi := &file_system_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceBucketChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceBucketChange) ProtoMessage() {}
+
+func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceBucketChange.ProtoReflect.Descriptor instead.
+func (*AdvanceBucketChange) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AdvanceBucketChange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AdvanceBucketChange) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *AdvanceBucketChange) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *AdvanceBucketChange) GetIsNotEmpty() bool {
+	if x != nil {
+		return x.IsNotEmpty
+	}
+	return false
+}
+
 type SystemCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*SystemCommand_PutVolume
-	Operation     isSystemCommand_Operation `protobuf_oneof:"operation"`
+	//	*SystemCommand_BeginTerm
+	//	*SystemCommand_PutSample
+	//	*SystemCommand_Initialize
+	//	*SystemCommand_PutSettings
+	//	*SystemCommand_ChangeAccessKey
+	//	*SystemCommand_RegisterNode
+	//	*SystemCommand_RemoveNode
+	//	*SystemCommand_SetNodeState
+	//	*SystemCommand_BeginBucketChange
+	//	*SystemCommand_AdvanceBucketChange
+	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
+	// System range: every command but begin_term is refused unless this is the current controller.
+	ControllerId uint64 `protobuf:"fixed64,20,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
+	// If set, the outcome of put_settings, change_access_key or set_node_state is recorded and replayed.
+	RequestId     []byte `protobuf:"bytes,21,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SystemCommand) Reset() {
 	*x = SystemCommand{}
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +2353,7 @@ func (x *SystemCommand) String() string {
 func (*SystemCommand) ProtoMessage() {}
 
 func (x *SystemCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +2366,7 @@ func (x *SystemCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemCommand.ProtoReflect.Descriptor instead.
 func (*SystemCommand) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{10}
+	return file_system_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SystemCommand) GetOperation() isSystemCommand_Operation {
@@ -1026,6 +2385,110 @@ func (x *SystemCommand) GetPutVolume() *Volume {
 	return nil
 }
 
+func (x *SystemCommand) GetBeginTerm() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_BeginTerm); ok {
+			return x.BeginTerm
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetPutSample() *TimeSample {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_PutSample); ok {
+			return x.PutSample
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetInitialize() *Initialize {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_Initialize); ok {
+			return x.Initialize
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetPutSettings() *Settings {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_PutSettings); ok {
+			return x.PutSettings
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetChangeAccessKey() *AccessKeyChange {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_ChangeAccessKey); ok {
+			return x.ChangeAccessKey
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetRegisterNode() *NodeReport {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_RegisterNode); ok {
+			return x.RegisterNode
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetRemoveNode() string {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_RemoveNode); ok {
+			return x.RemoveNode
+		}
+	}
+	return ""
+}
+
+func (x *SystemCommand) GetSetNodeState() *SetNodeState {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_SetNodeState); ok {
+			return x.SetNodeState
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetBeginBucketChange() *BeginBucketChange {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_BeginBucketChange); ok {
+			return x.BeginBucketChange
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetAdvanceBucketChange() *AdvanceBucketChange {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_AdvanceBucketChange); ok {
+			return x.AdvanceBucketChange
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetControllerId() uint64 {
+	if x != nil {
+		return x.ControllerId
+	}
+	return 0
+}
+
+func (x *SystemCommand) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
 type isSystemCommand_Operation interface {
 	isSystemCommand_Operation()
 }
@@ -1036,7 +2499,72 @@ type SystemCommand_PutVolume struct {
 	PutVolume *Volume `protobuf:"bytes,1,opt,name=put_volume,json=putVolume,proto3,oneof"`
 }
 
+type SystemCommand_BeginTerm struct {
+	// Makes controller_id the current controller, and returns state.
+	BeginTerm *Empty `protobuf:"bytes,2,opt,name=begin_term,json=beginTerm,proto3,oneof"`
+}
+
+type SystemCommand_PutSample struct {
+	PutSample *TimeSample `protobuf:"bytes,3,opt,name=put_sample,json=putSample,proto3,oneof"`
+}
+
+type SystemCommand_Initialize struct {
+	Initialize *Initialize `protobuf:"bytes,4,opt,name=initialize,proto3,oneof"`
+}
+
+type SystemCommand_PutSettings struct {
+	PutSettings *Settings `protobuf:"bytes,5,opt,name=put_settings,json=putSettings,proto3,oneof"`
+}
+
+type SystemCommand_ChangeAccessKey struct {
+	ChangeAccessKey *AccessKeyChange `protobuf:"bytes,6,opt,name=change_access_key,json=changeAccessKey,proto3,oneof"`
+}
+
+type SystemCommand_RegisterNode struct {
+	// Keeps the node's state.
+	RegisterNode *NodeReport `protobuf:"bytes,7,opt,name=register_node,json=registerNode,proto3,oneof"`
+}
+
+type SystemCommand_RemoveNode struct {
+	// The name of a node.
+	RemoveNode string `protobuf:"bytes,8,opt,name=remove_node,json=removeNode,proto3,oneof"`
+}
+
+type SystemCommand_SetNodeState struct {
+	SetNodeState *SetNodeState `protobuf:"bytes,9,opt,name=set_node_state,json=setNodeState,proto3,oneof"`
+}
+
+type SystemCommand_BeginBucketChange struct {
+	// Returns the outcome of the change, or else pending_changes[0], which has to finish first.
+	BeginBucketChange *BeginBucketChange `protobuf:"bytes,10,opt,name=begin_bucket_change,json=beginBucketChange,proto3,oneof"`
+}
+
+type SystemCommand_AdvanceBucketChange struct {
+	// Returns pending_changes[0] if another step follows.
+	AdvanceBucketChange *AdvanceBucketChange `protobuf:"bytes,11,opt,name=advance_bucket_change,json=advanceBucketChange,proto3,oneof"`
+}
+
 func (*SystemCommand_PutVolume) isSystemCommand_Operation() {}
+
+func (*SystemCommand_BeginTerm) isSystemCommand_Operation() {}
+
+func (*SystemCommand_PutSample) isSystemCommand_Operation() {}
+
+func (*SystemCommand_Initialize) isSystemCommand_Operation() {}
+
+func (*SystemCommand_PutSettings) isSystemCommand_Operation() {}
+
+func (*SystemCommand_ChangeAccessKey) isSystemCommand_Operation() {}
+
+func (*SystemCommand_RegisterNode) isSystemCommand_Operation() {}
+
+func (*SystemCommand_RemoveNode) isSystemCommand_Operation() {}
+
+func (*SystemCommand_SetNodeState) isSystemCommand_Operation() {}
+
+func (*SystemCommand_BeginBucketChange) isSystemCommand_Operation() {}
+
+func (*SystemCommand_AdvanceBucketChange) isSystemCommand_Operation() {}
 
 type SystemQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1052,7 +2580,7 @@ type SystemQuery struct {
 
 func (x *SystemQuery) Reset() {
 	*x = SystemQuery{}
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +2592,7 @@ func (x *SystemQuery) String() string {
 func (*SystemQuery) ProtoMessage() {}
 
 func (x *SystemQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +2605,7 @@ func (x *SystemQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemQuery.ProtoReflect.Descriptor instead.
 func (*SystemQuery) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{11}
+	return file_system_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SystemQuery) GetOperation() isSystemQuery_Operation {
@@ -1149,7 +2677,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +2689,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +2702,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{12}
+	return file_system_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListBuckets) GetAfterName() string {
@@ -1192,18 +2720,24 @@ func (x *ListBuckets) GetLimit() uint32 {
 }
 
 type SystemResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	Buckets       []*Bucket              `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
-	Volumes       []*Volume              `protobuf:"bytes,3,rep,name=volumes,proto3" json:"volumes,omitempty"`
-	RangeEndKey   []byte                 `protobuf:"bytes,4,opt,name=range_end_key,json=rangeEndKey,proto3" json:"range_end_key,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Error          *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Buckets        []*Bucket              `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	Volumes        []*Volume              `protobuf:"bytes,3,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	RangeEndKey    []byte                 `protobuf:"bytes,4,opt,name=range_end_key,json=rangeEndKey,proto3" json:"range_end_key,omitempty"`
+	State          *SystemState           `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	AccessKey      *AccessKey             `protobuf:"bytes,6,opt,name=access_key,json=accessKey,proto3" json:"access_key,omitempty"`
+	Node           *NodeRecord            `protobuf:"bytes,7,opt,name=node,proto3" json:"node,omitempty"`
+	PendingChanges []*PendingBucketChange `protobuf:"bytes,8,rep,name=pending_changes,json=pendingChanges,proto3" json:"pending_changes,omitempty"`
+	// The command came from a controller that is not the current one.
+	IsDeposed     bool `protobuf:"varint,9,opt,name=is_deposed,json=isDeposed,proto3" json:"is_deposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SystemResult) Reset() {
 	*x = SystemResult{}
-	mi := &file_system_proto_msgTypes[13]
+	mi := &file_system_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +2749,7 @@ func (x *SystemResult) String() string {
 func (*SystemResult) ProtoMessage() {}
 
 func (x *SystemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[13]
+	mi := &file_system_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +2762,7 @@ func (x *SystemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemResult.ProtoReflect.Descriptor instead.
 func (*SystemResult) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{13}
+	return file_system_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SystemResult) GetError() *Error {
@@ -1257,6 +2791,41 @@ func (x *SystemResult) GetRangeEndKey() []byte {
 		return x.RangeEndKey
 	}
 	return nil
+}
+
+func (x *SystemResult) GetState() *SystemState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *SystemResult) GetAccessKey() *AccessKey {
+	if x != nil {
+		return x.AccessKey
+	}
+	return nil
+}
+
+func (x *SystemResult) GetNode() *NodeRecord {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *SystemResult) GetPendingChanges() []*PendingBucketChange {
+	if x != nil {
+		return x.PendingChanges
+	}
+	return nil
+}
+
+func (x *SystemResult) GetIsDeposed() bool {
+	if x != nil {
+		return x.IsDeposed
+	}
+	return false
 }
 
 var File_system_proto protoreflect.FileDescriptor
@@ -1293,7 +2862,7 @@ const file_system_proto_rawDesc = "" +
 	"\vstore_bytes\x18\x0e \x01(\x03R\n" +
 	"storeBytes\x12'\n" +
 	"\x0freclaim_backlog\x18\x0f \x01(\x04R\x0ereclaimBacklog\x12,\n" +
-	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\"\xe8\x01\n" +
+	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\"\xbb\x02\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -1302,12 +2871,17 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"silence_us\x18\x04 \x01(\x03R\tsilenceUs\x12\"\n" +
 	"\rclock_skew_us\x18\x05 \x01(\x03R\vclockSkewUs\x12!\n" +
-	"\fhas_reported\x18\x06 \x01(\bR\vhasReported\"\xc3\x01\n" +
+	"\fhas_reported\x18\x06 \x01(\bR\vhasReported\x12!\n" +
+	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\x12.\n" +
+	"\x13requests_per_second\x18\b \x01(\x04R\x11requestsPerSecond\"\xfe\x01\n" +
 	"\tHeartbeat\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x04node\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12>\n" +
-	"\x0echanged_ranges\x18\x04 \x03(\v2\x17.rangestore.RangeReportR\rchangedRanges\"\x93\x01\n" +
+	"\x0echanged_ranges\x18\x04 \x03(\v2\x17.rangestore.RangeReportR\rchangedRanges\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\x93\x01\n" +
 	"\rClusterConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\bsettings\x18\x02 \x01(\v2\x14.rangestore.SettingsR\bsettings\x126\n" +
@@ -1323,22 +2897,151 @@ const file_system_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x92\x02\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xce\x06\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
 	"\rchange_bucket\x18\x03 \x01(\v2\x18.rangestore.BucketChangeH\x00R\fchangeBucket\x12:\n" +
-	"\x06volume\x18\x04 \x01(\v2 .rangestore.VolumeControlRequestH\x00R\x06volumeB\v\n" +
-	"\toperation\"\x91\x02\n" +
+	"\x06volume\x18\x04 \x01(\v2 .rangestore.VolumeControlRequestH\x00R\x06volume\x128\n" +
+	"\n" +
+	"initialize\x18\x05 \x01(\v2\x16.rangestore.InitializeH\x00R\n" +
+	"initialize\x126\n" +
+	"\fget_settings\x18\x06 \x01(\v2\x11.rangestore.EmptyH\x00R\vgetSettings\x12?\n" +
+	"\x0fupdate_settings\x18\a \x01(\v2\x14.rangestore.SettingsH\x00R\x0eupdateSettings\x12I\n" +
+	"\x11change_access_key\x18\b \x01(\v2\x1b.rangestore.AccessKeyChangeH\x00R\x0fchangeAccessKey\x12=\n" +
+	"\x10list_access_keys\x18\t \x01(\v2\x11.rangestore.EmptyH\x00R\x0elistAccessKeys\x122\n" +
+	"\n" +
+	"get_status\x18\n" +
+	" \x01(\v2\x11.rangestore.EmptyH\x00R\tgetStatus\x129\n" +
+	"\vlist_ranges\x18\v \x01(\v2\x16.rangestore.ListRangesH\x00R\n" +
+	"listRanges\x12@\n" +
+	"\x0eset_node_state\x18\f \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12-\n" +
+	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x14 \x01(\fR\trequestIdB\v\n" +
+	"\toperation\"p\n" +
+	"\n" +
+	"Initialize\x120\n" +
+	"\bsettings\x18\x01 \x01(\v2\x14.rangestore.SettingsR\bsettings\x120\n" +
+	"\broot_key\x18\x02 \x01(\v2\x15.rangestore.AccessKeyR\arootKey\"\xce\x01\n" +
+	"\x0fAccessKeyChange\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
+	"\x06create\x18\x02 \x01(\v2\x15.rangestore.AccessKeyH\x00R\x06create\x12)\n" +
+	"\x05grant\x18\x03 \x01(\v2\x11.rangestore.GrantH\x00R\x05grant\x12+\n" +
+	"\x06revoke\x18\x04 \x01(\v2\x11.rangestore.GrantH\x00R\x06revoke\x12\x18\n" +
+	"\x06delete\x18\x05 \x01(\bH\x00R\x06deleteB\b\n" +
+	"\x06change\"4\n" +
+	"\n" +
+	"ListRanges\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"O\n" +
+	"\fSetNodeState\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\"\xb5\x01\n" +
+	"\vHealthCheck\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x120\n" +
+	"\bseverity\x18\x02 \x01(\x0e2\x14.rangestore.SeverityR\bseverity\x12\x18\n" +
+	"\asummary\x18\x03 \x01(\tR\asummary\x12\x16\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\x12\x14\n" +
+	"\x05count\x18\x05 \x01(\x04R\x05count\x12\x18\n" +
+	"\adetails\x18\x06 \x03(\tR\adetails\"\xc4\x02\n" +
+	"\fNodeProgress\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\x124\n" +
+	"\x16remaining_leader_count\x18\x03 \x01(\x04R\x14remainingLeaderCount\x126\n" +
+	"\x17remaining_replica_count\x18\x04 \x01(\x04R\x15remainingReplicaCount\x124\n" +
+	"\x16remaining_member_count\x18\x05 \x01(\x04R\x14remainingMemberCount\x12(\n" +
+	"\x10moves_per_minute\x18\x06 \x01(\x01R\x0emovesPerMinute\x12%\n" +
+	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xf0\x03\n" +
+	"\rClusterStatus\x12\x1d\n" +
+	"\n" +
+	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x120\n" +
+	"\bseverity\x18\x02 \x01(\x0e2\x14.rangestore.SeverityR\bseverity\x12/\n" +
+	"\x06checks\x18\x03 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\x12,\n" +
+	"\x05nodes\x18\x04 \x03(\v2\x16.rangestore.NodeStatusR\x05nodes\x12\x1f\n" +
+	"\vrange_count\x18\x05 \x01(\x04R\n" +
+	"rangeCount\x122\n" +
+	"\avolumes\x18\x06 \x01(\v2\x18.rangestore.VolumeStatusR\avolumes\x124\n" +
+	"\bprogress\x18\a \x03(\v2\x18.rangestore.NodeProgressR\bprogress\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\b \x01(\x06R\tclusterId\x12'\n" +
+	"\x0fcontroller_name\x18\t \x01(\tR\x0econtrollerName\x12*\n" +
+	"\x04time\x18\n" +
+	" \x01(\v2\x16.rangestore.TimeSampleR\x04time\x120\n" +
+	"\x14running_change_count\x18\v \x01(\rR\x12runningChangeCount\"V\n" +
+	"\n" +
+	"StopSafety\x12\x17\n" +
+	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xc0\x04\n" +
 	"\x0fControlResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1d.rangestore.HeartbeatResponseR\theartbeat\x121\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x19.rangestore.RangeLocationR\x06ranges\x12*\n" +
 	"\x06bucket\x18\x04 \x01(\v2\x12.rangestore.BucketR\x06bucket\x129\n" +
-	"\x06volume\x18\x05 \x01(\v2!.rangestore.VolumeControlResponseR\x06volume\"Q\n" +
+	"\x06volume\x18\x05 \x01(\v2!.rangestore.VolumeControlResponseR\x06volume\x120\n" +
+	"\bsettings\x18\x06 \x01(\v2\x14.rangestore.SettingsR\bsettings\x126\n" +
+	"\vaccess_keys\x18\a \x03(\v2\x15.rangestore.AccessKeyR\n" +
+	"accessKeys\x121\n" +
+	"\x06status\x18\b \x01(\v2\x19.rangestore.ClusterStatusR\x06status\x12<\n" +
+	"\rrange_reports\x18\t \x03(\v2\x17.rangestore.RangeReportR\frangeReports\x12\x19\n" +
+	"\bnext_key\x18\n" +
+	" \x01(\fR\anextKey\x127\n" +
+	"\vstop_safety\x18\v \x01(\v2\x16.rangestore.StopSafetyR\n" +
+	"stopSafety\"\x82\x02\n" +
+	"\vSystemState\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
+	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
+	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
+	"\x0econfig_version\x18\x04 \x01(\x04R\rconfigVersion\x120\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.rangestore.SettingsR\bsettings\x12\x1e\n" +
+	"\vroot_key_id\x18\x06 \x01(\tR\trootKeyId\"i\n" +
+	"\n" +
+	"NodeRecord\x12.\n" +
+	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\"\x8f\x01\n" +
+	"\fBucketRecord\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
+	"\tpublished\x18\x02 \x01(\v2\x12.rangestore.BucketR\tpublished\x129\n" +
+	"\apending\x18\x03 \x01(\v2\x1f.rangestore.PendingBucketChangeR\apending\"\x89\x01\n" +
+	"\x13PendingBucketChange\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
+	"\x06target\x18\x02 \x01(\v2\x12.rangestore.BucketR\x06target\x12'\n" +
+	"\x05error\x18\x03 \x01(\v2\x11.rangestore.ErrorR\x05error\"\x96\x01\n" +
+	"\x11BeginBucketChange\x120\n" +
+	"\x06change\x18\x01 \x01(\v2\x18.rangestore.BucketChangeR\x06change\x12\"\n" +
+	"\rnew_bucket_id\x18\x02 \x01(\x06R\vnewBucketId\x12+\n" +
+	"\x04time\x18\x03 \x01(\v2\x17.rangestore.CommandTimeR\x04time\"\x88\x01\n" +
+	"\x13AdvanceBucketChange\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tbucket_id\x18\x02 \x01(\x06R\bbucketId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12 \n" +
+	"\fis_not_empty\x18\x04 \x01(\bR\n" +
+	"isNotEmpty\"\x8e\x06\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
-	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolumeB\v\n" +
+	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
+	"\n" +
+	"begin_term\x18\x02 \x01(\v2\x11.rangestore.EmptyH\x00R\tbeginTerm\x127\n" +
+	"\n" +
+	"put_sample\x18\x03 \x01(\v2\x16.rangestore.TimeSampleH\x00R\tputSample\x128\n" +
+	"\n" +
+	"initialize\x18\x04 \x01(\v2\x16.rangestore.InitializeH\x00R\n" +
+	"initialize\x129\n" +
+	"\fput_settings\x18\x05 \x01(\v2\x14.rangestore.SettingsH\x00R\vputSettings\x12I\n" +
+	"\x11change_access_key\x18\x06 \x01(\v2\x1b.rangestore.AccessKeyChangeH\x00R\x0fchangeAccessKey\x12=\n" +
+	"\rregister_node\x18\a \x01(\v2\x16.rangestore.NodeReportH\x00R\fregisterNode\x12!\n" +
+	"\vremove_node\x18\b \x01(\tH\x00R\n" +
+	"removeNode\x12@\n" +
+	"\x0eset_node_state\x18\t \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12O\n" +
+	"\x13begin_bucket_change\x18\n" +
+	" \x01(\v2\x1d.rangestore.BeginBucketChangeH\x00R\x11beginBucketChange\x12U\n" +
+	"\x15advance_bucket_change\x18\v \x01(\v2\x1f.rangestore.AdvanceBucketChangeH\x00R\x13advanceBucketChange\x12#\n" +
+	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x15 \x01(\fR\trequestIdB\v\n" +
 	"\toperation\"\x9e\x01\n" +
 	"\vSystemQuery\x12\x1f\n" +
 	"\n" +
@@ -1349,12 +3052,19 @@ const file_system_proto_rawDesc = "" +
 	"\vListBuckets\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xb7\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xb1\x03\n" +
 	"\fSystemResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12,\n" +
 	"\abuckets\x18\x02 \x03(\v2\x12.rangestore.BucketR\abuckets\x12,\n" +
 	"\avolumes\x18\x03 \x03(\v2\x12.rangestore.VolumeR\avolumes\x12\"\n" +
-	"\rrange_end_key\x18\x04 \x01(\fR\vrangeEndKey*P\n" +
+	"\rrange_end_key\x18\x04 \x01(\fR\vrangeEndKey\x12-\n" +
+	"\x05state\x18\x05 \x01(\v2\x17.rangestore.SystemStateR\x05state\x124\n" +
+	"\n" +
+	"access_key\x18\x06 \x01(\v2\x15.rangestore.AccessKeyR\taccessKey\x12*\n" +
+	"\x04node\x18\a \x01(\v2\x16.rangestore.NodeRecordR\x04node\x12H\n" +
+	"\x0fpending_changes\x18\b \x03(\v2\x1f.rangestore.PendingBucketChangeR\x0ependingChanges\x12\x1d\n" +
+	"\n" +
+	"is_deposed\x18\t \x01(\bR\tisDeposed*P\n" +
 	"\bNodeRole\x12\x15\n" +
 	"\x11NODE_ROLE_GATEWAY\x10\x00\x12\x16\n" +
 	"\x12NODE_ROLE_METADATA\x10\x01\x12\x15\n" +
@@ -1363,7 +3073,11 @@ const file_system_proto_rawDesc = "" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x02\x12\x1d\n" +
-	"\x19NODE_STATE_DECOMMISSIONED\x10\x03B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x19NODE_STATE_DECOMMISSIONED\x10\x03*H\n" +
+	"\bSeverity\x12\x0f\n" +
+	"\vSEVERITY_OK\x10\x00\x12\x14\n" +
+	"\x10SEVERITY_WARNING\x10\x01\x12\x15\n" +
+	"\x11SEVERITY_CRITICAL\x10\x02B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_system_proto_rawDescOnce sync.Once
@@ -1377,69 +3091,138 @@ func file_system_proto_rawDescGZIP() []byte {
 	return file_system_proto_rawDescData
 }
 
-var file_system_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_system_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_system_proto_goTypes = []any{
 	(NodeRole)(0),                 // 0: rangestore.NodeRole
 	(NodeState)(0),                // 1: rangestore.NodeState
-	(*Grant)(nil),                 // 2: rangestore.Grant
-	(*AccessKey)(nil),             // 3: rangestore.AccessKey
-	(*NodeReport)(nil),            // 4: rangestore.NodeReport
-	(*NodeStatus)(nil),            // 5: rangestore.NodeStatus
-	(*Heartbeat)(nil),             // 6: rangestore.Heartbeat
-	(*ClusterConfig)(nil),         // 7: rangestore.ClusterConfig
-	(*HeartbeatResponse)(nil),     // 8: rangestore.HeartbeatResponse
-	(*LookupRanges)(nil),          // 9: rangestore.LookupRanges
-	(*ControlRequest)(nil),        // 10: rangestore.ControlRequest
-	(*ControlResponse)(nil),       // 11: rangestore.ControlResponse
-	(*SystemCommand)(nil),         // 12: rangestore.SystemCommand
-	(*SystemQuery)(nil),           // 13: rangestore.SystemQuery
-	(*ListBuckets)(nil),           // 14: rangestore.ListBuckets
-	(*SystemResult)(nil),          // 15: rangestore.SystemResult
-	(*DiskReport)(nil),            // 16: rangestore.DiskReport
-	(*RangeReport)(nil),           // 17: rangestore.RangeReport
-	(*Settings)(nil),              // 18: rangestore.Settings
-	(*TimeSample)(nil),            // 19: rangestore.TimeSample
-	(*BucketChange)(nil),          // 20: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 21: rangestore.VolumeControlRequest
-	(*Error)(nil),                 // 22: rangestore.Error
-	(*RangeLocation)(nil),         // 23: rangestore.RangeLocation
-	(*Bucket)(nil),                // 24: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 25: rangestore.VolumeControlResponse
-	(*Volume)(nil),                // 26: rangestore.Volume
+	(Severity)(0),                 // 2: rangestore.Severity
+	(*Grant)(nil),                 // 3: rangestore.Grant
+	(*AccessKey)(nil),             // 4: rangestore.AccessKey
+	(*NodeReport)(nil),            // 5: rangestore.NodeReport
+	(*NodeStatus)(nil),            // 6: rangestore.NodeStatus
+	(*Heartbeat)(nil),             // 7: rangestore.Heartbeat
+	(*ClusterConfig)(nil),         // 8: rangestore.ClusterConfig
+	(*HeartbeatResponse)(nil),     // 9: rangestore.HeartbeatResponse
+	(*LookupRanges)(nil),          // 10: rangestore.LookupRanges
+	(*ControlRequest)(nil),        // 11: rangestore.ControlRequest
+	(*Initialize)(nil),            // 12: rangestore.Initialize
+	(*AccessKeyChange)(nil),       // 13: rangestore.AccessKeyChange
+	(*ListRanges)(nil),            // 14: rangestore.ListRanges
+	(*SetNodeState)(nil),          // 15: rangestore.SetNodeState
+	(*HealthCheck)(nil),           // 16: rangestore.HealthCheck
+	(*NodeProgress)(nil),          // 17: rangestore.NodeProgress
+	(*ClusterStatus)(nil),         // 18: rangestore.ClusterStatus
+	(*StopSafety)(nil),            // 19: rangestore.StopSafety
+	(*ControlResponse)(nil),       // 20: rangestore.ControlResponse
+	(*SystemState)(nil),           // 21: rangestore.SystemState
+	(*NodeRecord)(nil),            // 22: rangestore.NodeRecord
+	(*BucketRecord)(nil),          // 23: rangestore.BucketRecord
+	(*PendingBucketChange)(nil),   // 24: rangestore.PendingBucketChange
+	(*BeginBucketChange)(nil),     // 25: rangestore.BeginBucketChange
+	(*AdvanceBucketChange)(nil),   // 26: rangestore.AdvanceBucketChange
+	(*SystemCommand)(nil),         // 27: rangestore.SystemCommand
+	(*SystemQuery)(nil),           // 28: rangestore.SystemQuery
+	(*ListBuckets)(nil),           // 29: rangestore.ListBuckets
+	(*SystemResult)(nil),          // 30: rangestore.SystemResult
+	(*DiskReport)(nil),            // 31: rangestore.DiskReport
+	(*RangeReport)(nil),           // 32: rangestore.RangeReport
+	(*Settings)(nil),              // 33: rangestore.Settings
+	(*TimeSample)(nil),            // 34: rangestore.TimeSample
+	(*BucketChange)(nil),          // 35: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 36: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 37: rangestore.Empty
+	(*VolumeStatus)(nil),          // 38: rangestore.VolumeStatus
+	(*Error)(nil),                 // 39: rangestore.Error
+	(*RangeLocation)(nil),         // 40: rangestore.RangeLocation
+	(*Bucket)(nil),                // 41: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 42: rangestore.VolumeControlResponse
+	(*CommandTime)(nil),           // 43: rangestore.CommandTime
+	(*Volume)(nil),                // 44: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
-	2,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
+	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
 	0,  // 1: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	16, // 2: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
-	4,  // 3: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	31, // 2: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	5,  // 3: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
 	1,  // 4: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	4,  // 5: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	17, // 6: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	18, // 7: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	3,  // 8: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	19, // 9: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	7,  // 10: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	5,  // 5: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	32, // 6: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	33, // 7: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,  // 8: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	34, // 9: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	8,  // 10: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
 	1,  // 11: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	6,  // 12: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	9,  // 13: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	20, // 14: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	21, // 15: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	22, // 16: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	8,  // 17: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	23, // 18: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	24, // 19: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	25, // 20: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	26, // 21: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	14, // 22: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	22, // 23: rangestore.SystemResult.error:type_name -> rangestore.Error
-	24, // 24: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	26, // 25: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 12: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	10, // 13: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	35, // 14: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	36, // 15: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	12, // 16: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	37, // 17: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	33, // 18: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	13, // 19: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	37, // 20: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	37, // 21: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	14, // 22: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	15, // 23: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	33, // 24: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 25: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 26: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 27: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 28: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 29: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 30: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 31: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 32: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	16, // 33: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	6,  // 34: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	38, // 35: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	17, // 36: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	34, // 37: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	16, // 38: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	39, // 39: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	9,  // 40: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	40, // 41: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	41, // 42: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	42, // 43: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	33, // 44: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 45: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	18, // 46: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	32, // 47: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	19, // 48: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	34, // 49: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	33, // 50: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 51: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 52: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	41, // 53: rangestore.BucketRecord.published:type_name -> rangestore.Bucket
+	24, // 54: rangestore.BucketRecord.pending:type_name -> rangestore.PendingBucketChange
+	41, // 55: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	39, // 56: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	35, // 57: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	43, // 58: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	44, // 59: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	37, // 60: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	34, // 61: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	12, // 62: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	33, // 63: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	13, // 64: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	5,  // 65: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	15, // 66: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	25, // 67: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	26, // 68: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	29, // 69: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	39, // 70: rangestore.SystemResult.error:type_name -> rangestore.Error
+	41, // 71: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	44, // 72: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	21, // 73: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 74: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	22, // 75: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	24, // 76: rangestore.SystemResult.pending_changes:type_name -> rangestore.PendingBucketChange
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -1457,11 +3240,36 @@ func file_system_proto_init() {
 		(*ControlRequest_LookupRanges)(nil),
 		(*ControlRequest_ChangeBucket)(nil),
 		(*ControlRequest_Volume)(nil),
+		(*ControlRequest_Initialize)(nil),
+		(*ControlRequest_GetSettings)(nil),
+		(*ControlRequest_UpdateSettings)(nil),
+		(*ControlRequest_ChangeAccessKey)(nil),
+		(*ControlRequest_ListAccessKeys)(nil),
+		(*ControlRequest_GetStatus)(nil),
+		(*ControlRequest_ListRanges)(nil),
+		(*ControlRequest_SetNodeState)(nil),
+		(*ControlRequest_CheckSafeToStop)(nil),
 	}
 	file_system_proto_msgTypes[10].OneofWrappers = []any{
-		(*SystemCommand_PutVolume)(nil),
+		(*AccessKeyChange_Create)(nil),
+		(*AccessKeyChange_Grant)(nil),
+		(*AccessKeyChange_Revoke)(nil),
+		(*AccessKeyChange_Delete)(nil),
 	}
-	file_system_proto_msgTypes[11].OneofWrappers = []any{
+	file_system_proto_msgTypes[24].OneofWrappers = []any{
+		(*SystemCommand_PutVolume)(nil),
+		(*SystemCommand_BeginTerm)(nil),
+		(*SystemCommand_PutSample)(nil),
+		(*SystemCommand_Initialize)(nil),
+		(*SystemCommand_PutSettings)(nil),
+		(*SystemCommand_ChangeAccessKey)(nil),
+		(*SystemCommand_RegisterNode)(nil),
+		(*SystemCommand_RemoveNode)(nil),
+		(*SystemCommand_SetNodeState)(nil),
+		(*SystemCommand_BeginBucketChange)(nil),
+		(*SystemCommand_AdvanceBucketChange)(nil),
+	}
+	file_system_proto_msgTypes[25].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),
 		(*SystemQuery_ListBuckets)(nil),
 		(*SystemQuery_ScanVolumes)(nil),
@@ -1471,8 +3279,8 @@ func file_system_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_system_proto_rawDesc), len(file_system_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   14,
+			NumEnums:      3,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
