@@ -1,0 +1,91 @@
+// Package metadataclient sends typed requests to the leader of the range that holds a key.
+//
+// Invariants:
+//
+//  1. Ranges are the truth and the range cache is a hint: a misrouted request is refused.
+//  2. Every request is idempotent, so it is retried and hedged with identical bytes.
+//  3. A request that gets no answer ends in object.ServiceUnavailable or object.SlowDown. The
+//     outcome of such a command is unknown.
+//
+// The Error field of a result is returned as the Go error, together with the result.
+package metadataclient
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	transport *rpc.Client
+	// seedAddresses are asked for a range that the cache and the controller do not know.
+	seedAddresses []string
+	cache         rangeCache
+	lookups       lookupGroup
+}
+
+// New returns a client for the cluster that has metadata nodes at seedAddresses.
+func New(transport *rpc.Client, seedAddresses []string) *Client {
+	return &Client{transport: transport, seedAddresses: seedAddresses}
+}
+
+// Propose commits an object command.
+func (c *Client) Propose(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	return sendTyped[pb.Outcome](ctx, c, pb.RequestKind_REQUEST_KIND_COMMAND, key, command)
+}
+
+// CheckPrecondition sends a command with check_precondition. A nil error means "proceed". The leader
+// logs only rejections, and may hold the answer for 100 ms while another writer has its turn.
+func (c *Client) CheckPrecondition(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	return sendTyped[pb.Outcome](ctx, c, pb.RequestKind_REQUEST_KIND_PRECONDITION, key, command)
+}
+
+// Query performs a linearizable read of an object range.
+func (c *Client) Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error) {
+	return sendTyped[pb.QueryResult](ctx, c, pb.RequestKind_REQUEST_KIND_QUERY, key, query)
+}
+
+// ProposeSystem commits a command to the system range or a volume range.
+func (c *Client) ProposeSystem(ctx context.Context, key keys.RangeKey, command *pb.SystemCommand) (*pb.SystemResult, error) {
+	return sendTyped[pb.SystemResult](ctx, c, pb.RequestKind_REQUEST_KIND_COMMAND, key, command)
+}
+
+// QuerySystem performs a linearizable read of the system range or a volume range.
+func (c *Client) QuerySystem(ctx context.Context, key keys.RangeKey, query *pb.SystemQuery) (*pb.SystemResult, error) {
+	return sendTyped[pb.SystemResult](ctx, c, pb.RequestKind_REQUEST_KIND_QUERY, key, query)
+}
+
+// Control sends a request to the controller.
+func (c *Client) Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+	return sendTyped[pb.ControlResponse](ctx, c, pb.RequestKind_REQUEST_KIND_CONTROL, keys.MakeSystemKey(), request)
+}
+
+type resultPointer[Result any] interface {
+	*Result
+	UnmarshalVTUnsafe([]byte) error
+	GetError() *pb.Error
+}
+
+func sendTyped[Result any, Pointer resultPointer[Result]](ctx context.Context, c *Client, kind pb.RequestKind, key keys.RangeKey,
+	message interface{ MarshalVT() ([]byte, error) },
+) (Pointer, error) {
+	body, err := message.MarshalVT()
+	if err != nil {
+		return nil, fmt.Errorf("encode %T: %w", message, err)
+	}
+	encoded, err := c.sendRequest(ctx, &pb.RangeRequest{Kind: kind, Key: key, Body: body})
+	if err != nil {
+		return nil, err
+	}
+	// The result aliases encoded, which nothing else holds.
+	result := Pointer(new(Result))
+	if err := result.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, fmt.Errorf("decode %T: %w", result, err)
+	}
+	return result, object.DecodeError(result.GetError())
+}

@@ -1,0 +1,197 @@
+package metadataclient
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	requestTimeout = 30 * time.Second
+	// overloadTimeout is how long a request is retried after a node has refused it as overloaded.
+	overloadTimeout = 2 * time.Second
+	// hedgeDelay is the wait for an answer before another replica is tried as well: a paused node
+	// resets no connection.
+	hedgeDelay = 250 * time.Millisecond
+	minBackoff = 2 * time.Millisecond
+	maxBackoff = 80 * time.Millisecond
+	// maxAttemptCount bounds the attempts in flight, each to a different node.
+	maxAttemptCount = 5
+	// Every refreshPeriod failures, the request assumes that its cached route is useless.
+	refreshPeriod = 4
+)
+
+var errNoLeader = errors.New("no replica is the leader")
+
+type attempt struct {
+	address string
+	pending rpc.Pending
+}
+
+type attemptResult struct {
+	address  string
+	response *pb.RangeResponse
+	err      error
+}
+
+// routedRequest is the retry state of one request.
+type routedRequest struct {
+	// results has room for every attempt in flight.
+	results  chan attemptResult
+	timer    *time.Timer
+	attempts []attempt
+	// failureCount includes hedges.
+	failureCount int
+	// cursor selects the next replica or seed node when the presumed leader is of no use.
+	cursor        int
+	failedAddress string
+}
+
+var requestPool = sync.Pool{New: func() any {
+	return &routedRequest{results: make(chan attemptResult, maxAttemptCount), timer: time.NewTimer(hedgeDelay)}
+}}
+
+func (r *routedRequest) releaseRequest() {
+	r.timer.Stop()
+	if len(r.attempts) == 0 {
+		r.failureCount, r.failedAddress = 0, ""
+		requestPool.Put(r)
+		return
+	}
+	for _, abandoned := range r.attempts {
+		abandoned.pending.Cancel()
+	}
+}
+
+func (r *routedRequest) isInFlight(address string) bool {
+	return slices.ContainsFunc(r.attempts, func(started attempt) bool { return started.address == address })
+}
+
+// chooseAddress returns the presumed leader or, if that has just failed or not answered, another
+// replica. It returns "" if every candidate has an attempt in flight.
+func (c *Client) chooseAddress(r *routedRequest, key keys.RangeKey) string {
+	cached := c.cache.findRoute(key)
+	isRefreshDue := r.failureCount%refreshPeriod == refreshPeriod-1
+	if r.failureCount == 0 && cached == nil {
+		r.cursor = rand.IntN(len(c.seedAddresses))
+	}
+	if isRefreshDue && key.GetSpace() != keys.SpaceSystem {
+		c.startLookup(key)
+	}
+	if cached == nil || isRefreshDue && key.GetSpace() == keys.SpaceSystem {
+		for range c.seedAddresses {
+			r.cursor++
+			if address := c.seedAddresses[r.cursor%len(c.seedAddresses)]; !r.isInFlight(address) {
+				return address
+			}
+		}
+		return ""
+	}
+	address := cached.getAddress(int(cached.leaderIndex.Load()))
+	for range len(cached.descriptor.Replicas) + 1 {
+		if address != r.failedAddress && !r.isInFlight(address) {
+			return address
+		}
+		r.cursor++
+		address = cached.getAddress(r.cursor)
+	}
+	if r.isInFlight(r.failedAddress) {
+		return ""
+	}
+	return r.failedAddress
+}
+
+// waitForRoute gives the controller hedgeDelay to locate an unknown range.
+func (c *Client) waitForRoute(ctx context.Context, r *routedRequest, key keys.RangeKey) {
+	r.timer.Reset(hedgeDelay)
+	select {
+	case <-c.startLookup(key):
+	case <-r.timer.C:
+	case <-ctx.Done():
+	}
+}
+
+func (c *Client) startAttempt(ctx context.Context, r *routedRequest, request *pb.RangeRequest) {
+	key := keys.RangeKey(request.Key)
+	if r.failureCount%refreshPeriod == 0 && key.GetSpace() != keys.SpaceSystem && c.cache.findRoute(key) == nil {
+		c.waitForRoute(ctx, r, key)
+	}
+	if address := c.chooseAddress(r, key); address != "" && len(r.attempts) < maxAttemptCount {
+		pending := rpc.ExecuteRange.Start(c.transport, address, request, buffer.Slice{}, func(response *pb.RangeResponse, _ buffer.Slice, err error) {
+			r.results <- attemptResult{address, response, err}
+		})
+		r.attempts = append(r.attempts, attempt{address, pending})
+	}
+	r.timer.Reset(hedgeDelay)
+}
+
+// recordLeader makes later requests for key go to the node that has answered.
+func (c *Client) recordLeader(key keys.RangeKey, address string) {
+	if cached := c.cache.findRoute(key); cached != nil {
+		if index := slices.IndexFunc(cached.descriptor.Replicas, func(replica *pb.ReplicaDescriptor) bool { return replica.Address == address }); index >= 0 {
+			cached.leaderIndex.Store(int32(index))
+		}
+	}
+}
+
+func (r *routedRequest) computeBackoff() time.Duration {
+	if r.failureCount < 2 {
+		return 0
+	}
+	backoff := min(maxBackoff, minBackoff<<min(r.failureCount-2, 8))
+	return backoff/2 + rand.N(backoff/2)
+}
+
+// sendRequest returns the body of the first answer from a leader.
+func (c *Client) sendRequest(ctx context.Context, request *pb.RangeRequest) ([]byte, error) {
+	r := requestPool.Get().(*routedRequest)
+	defer r.releaseRequest()
+	key, start, lastErr := keys.RangeKey(request.Key), time.Now(), error(context.DeadlineExceeded)
+	c.startAttempt(ctx, r, request)
+	for isBackingOff := false; ; {
+		select {
+		case result := <-r.results:
+			r.attempts = slices.DeleteFunc(r.attempts, func(started attempt) bool { return started.address == result.address })
+			if hints := result.response.GetHints(); len(hints) > 0 {
+				c.cache.addLocations(hints)
+			}
+			if result.err == nil && !result.response.IsRedirect {
+				if r.failureCount > 0 {
+					c.recordLeader(key, result.address)
+				}
+				return result.response.Body, nil
+			}
+			lastErr, r.failedAddress = result.err, result.address
+			if lastErr == nil {
+				lastErr = errNoLeader
+			} else if errors.Is(lastErr, object.SlowDown) {
+				if r.failedAddress = ""; time.Since(start) > overloadTimeout {
+					return nil, lastErr
+				}
+			}
+			r.failureCount++
+			r.timer.Reset(r.computeBackoff())
+			isBackingOff = true
+		case <-r.timer.C:
+			if time.Since(start) > requestTimeout {
+				return nil, object.NewError(object.ServiceUnavailable, "range of key %s did not answer within %s: %v", key, requestTimeout, lastErr)
+			}
+			if !isBackingOff {
+				r.failureCount++
+			}
+			isBackingOff = false
+			c.startAttempt(ctx, r, request)
+		case <-ctx.Done():
+			return nil, object.NewError(object.ServiceUnavailable, "request for key %s ended (%v) before its range answered: %v", key, context.Cause(ctx), lastErr)
+		}
+	}
+}

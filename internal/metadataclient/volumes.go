@@ -1,0 +1,48 @@
+package metadataclient
+
+import (
+	"context"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const volumePageSize = 1000
+
+// GetVolume returns the current record of a volume, or object.NotFound.
+func (c *Client) GetVolume(ctx context.Context, volumeID uint64) (*pb.Volume, error) {
+	result, err := c.QuerySystem(ctx, keys.MakeVolumeKey(volumeID), &pb.SystemQuery{Operation: &pb.SystemQuery_ScanVolumes{ScanVolumes: 1}})
+	if err != nil {
+		return nil, err
+	}
+	if len(result.Volumes) == 0 || result.Volumes[0].Id != volumeID {
+		return nil, object.NewError(object.NotFound, "volume %d has no record", volumeID)
+	}
+	return result.Volumes[0], nil
+}
+
+// PutVolume stores volume if the stored generation (0 if absent) is volume.Generation - 1, and
+// otherwise returns object.Conflict.
+func (c *Client) PutVolume(ctx context.Context, volume *pb.Volume) error {
+	_, err := c.ProposeSystem(ctx, keys.MakeVolumeKey(volume.Id), &pb.SystemCommand{Operation: &pb.SystemCommand_PutVolume{PutVolume: volume}})
+	return err
+}
+
+// ScanVolumes calls visit for each volume record from firstVolumeID, in ID order.
+func (c *Client) ScanVolumes(ctx context.Context, firstVolumeID uint64, visit func(*pb.Volume)) error {
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_ScanVolumes{ScanVolumes: volumePageSize}}
+	for key := keys.MakeVolumeKey(firstVolumeID); key.GetSpace() == keys.SpaceVolume; {
+		result, err := c.QuerySystem(ctx, key, query)
+		if err != nil {
+			return err
+		}
+		for _, volume := range result.Volumes {
+			visit(volume)
+		}
+		if key = result.RangeEndKey; len(result.Volumes) == volumePageSize {
+			key = keys.MakeVolumeKey(result.Volumes[volumePageSize-1].Id + 1)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,261 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const bulkConnectionCount = 4
+
+// ClientOptions configure a Client.
+type ClientOptions struct {
+	Credentials *Credentials
+	// LocalServer, if set, serves calls to its own address in process.
+	LocalServer *Server
+	// ChooseFault, if set, is asked before each request to another node. It is for tests.
+	ChooseFault func(address string, method MethodID) Fault
+}
+
+// Client calls other nodes. It is safe for concurrent use.
+type Client struct {
+	options ClientOptions
+	ctx     context.Context
+	cancel  context.CancelFunc
+	peers   sync.Map // address to *peer
+	local   localResponder
+}
+
+// peer has one connection per lane, and bulkConnectionCount for LaneBulk.
+type peer struct {
+	connections [int(LaneBulk) + bulkConnectionCount]atomic.Pointer[clientConnection]
+}
+
+// NewClient returns a client without connections.
+func NewClient(options ClientOptions) *Client {
+	client := &Client{options: options}
+	client.local.server = options.LocalServer
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	go client.monitorConnections()
+	return client
+}
+
+// Close closes all connections, which fails the calls in progress.
+func (c *Client) Close() { c.cancel() }
+
+// GetResponseCount returns a counter that changes with each response from address on lane. If it
+// stands still while calls are waiting, the node makes no progress.
+func (c *Client) GetResponseCount(address string, lane Lane) (count uint64) {
+	if c.isLocal(address) {
+		return c.local.calls.responseCount.Load()
+	}
+	slots := c.getSlots(address, lane)
+	for index := range slots {
+		if connection := slots[index].Load(); connection != nil {
+			count += connection.calls.responseCount.Load()
+		}
+	}
+	return count
+}
+
+// GetConnectionCount returns the number of outgoing connections.
+func (c *Client) GetConnectionCount() (count int) {
+	c.visitConnections(func(*clientConnection) { count++ })
+	return count
+}
+
+func (c *Client) isLocal(address string) bool {
+	return c.local.server != nil && address == c.local.server.address
+}
+
+func (c *Client) getSlots(address string, lane Lane) []atomic.Pointer[clientConnection] {
+	target, ok := c.peers.Load(address)
+	if !ok {
+		target, _ = c.peers.LoadOrStore(address, new(peer))
+	}
+	if lane == LaneBulk {
+		return target.(*peer).connections[lane:]
+	}
+	return target.(*peer).connections[lane : lane+1]
+}
+
+// getConnection returns the lane's first idle connection, opening it if needed, or its least busy one.
+func (c *Client) getConnection(address string, lane Lane) (best *clientConnection) {
+	slots := c.getSlots(address, lane)
+	for index := range slots {
+		connection := slots[index].Load()
+		for connection == nil {
+			created := newClientConnection(c, address, &slots[index])
+			if slots[index].CompareAndSwap(nil, created) {
+				go created.runConnection()
+			}
+			connection = slots[index].Load()
+		}
+		if len(slots) == 1 || connection.calls.callCount.Load() == 0 {
+			return connection
+		}
+		if best == nil || connection.calls.callCount.Load() < best.calls.callCount.Load() {
+			best = connection
+		}
+	}
+	return best
+}
+
+func (c *Client) visitConnections(visit func(*clientConnection)) {
+	for _, target := range c.peers.Range {
+		slots := &target.(*peer).connections
+		for index := range slots {
+			if connection := slots[index].Load(); connection != nil {
+				visit(connection)
+			}
+		}
+	}
+}
+
+func (c *Client) monitorConnections() {
+	ticker := time.NewTicker(livenessInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-ticker.C:
+			c.visitConnections((*clientConnection).checkLiveness)
+		}
+	}
+}
+
+func (c *Client) startCall(address string, method MethodID, lane Lane, request Message, payload buffer.Slice, done callback) Pending {
+	pending := c.sendRequest(address, method, lane, request, payload, done)
+	if pending.err != nil && pending.Cancel() {
+		done(nil, buffer.Slice{}, pending.err)
+	}
+	return pending
+}
+
+// sendRequest registers done, unless it is nil, and queues or dispatches the request.
+func (c *Client) sendRequest(address string, method MethodID, lane Lane, request Message, payload buffer.Slice, done callback) Pending {
+	header := frameHeader{kind: frameRequest, method: method, clusterID: c.options.Credentials.GetClusterID()}
+	if c.isLocal(address) {
+		pending := c.local.calls.addCall(done)
+		if header.callID = pending.callID; c.local.server.ctx.Err() != nil {
+			pending.err = wrapUnreachable(address, net.ErrClosed)
+			return pending
+		}
+		payload.Owner.Retain()
+		c.local.server.dispatchRequest(header, appendMessage(nil, request, request.SizeVT()), payload, &c.local)
+		return pending
+	}
+	connection := c.getConnection(address, lane)
+	if c.options.ChooseFault != nil {
+		if fault := c.options.ChooseFault(address, method); fault != (Fault{}) {
+			return connection.sendWithFault(fault, header, request, payload, done)
+		}
+	}
+	pending := connection.calls.addCall(done)
+	header.callID = pending.callID
+	pending.err = connection.sendFrame(header, request, payload)
+	return pending
+}
+
+func wrapUnreachable(address string, cause error) error {
+	// The cause is flattened, so that a closed client's context error is not taken for the caller's.
+	return fmt.Errorf("%w: %s: %s", ErrUnreachable, address, cause.Error())
+}
+
+// callback receives an encoded response that is valid until it returns.
+type callback func(encoded []byte, payload buffer.Slice, err error)
+
+// Pending is a call in progress.
+type Pending struct {
+	table  *callTable
+	callID uint64
+	// err is set if the request was not queued.
+	err error
+}
+
+// Cancel abandons the call, which the peer may still execute. It returns true if the callback has
+// not run and never will.
+func (p Pending) Cancel() bool { return p.table != nil && p.table.removeCall(p.callID) != nil }
+
+type callTable struct {
+	responseCount atomic.Uint64
+	callCount     atomic.Int64
+
+	mutex      sync.Mutex
+	lastCallID uint64
+	callbacks  map[uint64]callback
+}
+
+func (t *callTable) addCall(done callback) Pending {
+	if done == nil {
+		return Pending{}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.callbacks == nil {
+		t.callbacks = map[uint64]callback{}
+	}
+	t.lastCallID++
+	t.callbacks[t.lastCallID] = done
+	t.callCount.Store(int64(len(t.callbacks)))
+	return Pending{table: t, callID: t.lastCallID}
+}
+
+func (t *callTable) removeCall(callID uint64) callback {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	done := t.callbacks[callID]
+	delete(t.callbacks, callID)
+	t.callCount.Store(int64(len(t.callbacks)))
+	return done
+}
+
+func (t *callTable) finishCall(header frameHeader, message []byte, payload buffer.Slice) {
+	t.responseCount.Add(1)
+	switch done := t.removeCall(header.callID); {
+	case done == nil:
+		payload.Release()
+	case header.kind == frameError:
+		failure := new(pb.Error)
+		err := failure.UnmarshalVT(message)
+		if err == nil {
+			err = object.DecodeError(failure)
+		}
+		done(nil, buffer.Slice{}, err)
+	default:
+		done(message, payload, nil)
+	}
+}
+
+func (t *callTable) failCalls(err error) {
+	t.mutex.Lock()
+	callbacks := t.callbacks
+	t.callbacks = nil
+	t.callCount.Store(0)
+	t.mutex.Unlock()
+	for _, done := range callbacks {
+		done(nil, buffer.Slice{}, err)
+	}
+}
+
+// localResponder returns the responses of the server in this process.
+type localResponder struct {
+	server *Server
+	calls  callTable
+}
+
+func (r *localResponder) getContext() context.Context { return r.server.ctx }
+
+func (r *localResponder) sendFrame(header frameHeader, message Message, payload buffer.Slice) error {
+	payload.Owner.Retain()
+	r.calls.finishCall(header, appendMessage(nil, message, getMessageSize(message)), payload)
+	return nil
+}

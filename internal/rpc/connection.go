@@ -1,0 +1,125 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+)
+
+// Silence is counted in intervals of the monitor, so a pause of this process does not count.
+const (
+	livenessInterval   = 500 * time.Millisecond
+	maxSilentIntervals = 10
+	maxIdleIntervals   = 240
+	redialBackoff      = 50 * time.Millisecond
+)
+
+var (
+	errSilentPeer     = errors.New("no response for 5 seconds")
+	errIdleConnection = errors.New("connection closed as idle")
+)
+
+// clientConnection queues frames from its creation, and is never reopened.
+type clientConnection struct {
+	client  *Client
+	address string
+	slot    *atomic.Pointer[clientConnection]
+	queue   sendQueue
+	calls   callTable
+	// stop receives the first cause of failure.
+	stop chan error
+
+	hasSent, hasReceived atomic.Bool
+	// Only the monitor uses these two.
+	silentIntervals, idleIntervals int
+}
+
+func newClientConnection(client *Client, address string, slot *atomic.Pointer[clientConnection]) *clientConnection {
+	return &clientConnection{client: client, address: address, slot: slot, stop: make(chan error, 1),
+		queue: sendQueue{wakeup: make(chan struct{}, 1)}}
+}
+
+func (c *clientConnection) sendFrame(header frameHeader, message Message, payload buffer.Slice) error {
+	if !c.hasSent.Load() {
+		c.hasSent.Store(true)
+	}
+	return c.queue.enqueueFrame(header, message, payload)
+}
+
+func (c *clientConnection) stopConnection(cause error) {
+	select {
+	case c.stop <- cause:
+	default:
+	}
+}
+
+func (c *clientConnection) runConnection() {
+	ctx, cancel := context.WithCancel(c.client.ctx)
+	go func() { c.stopConnection(c.exchangeFrames(ctx)) }()
+	cause := <-c.stop
+	cancel()
+	isIdle, err := errors.Is(cause, errIdleConnection), wrapUnreachable(c.address, cause)
+	if isIdle {
+		c.slot.Store(nil)
+	}
+	// A call that is added after failCalls finds the queue closed.
+	c.queue.closeQueue(err)
+	c.calls.failCalls(err)
+	if !isIdle {
+		time.Sleep(redialBackoff)
+		c.slot.Store(nil)
+	}
+}
+
+func (c *clientConnection) exchangeFrames(ctx context.Context) error {
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", c.address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = dialed.Close() })
+	credentials := c.client.options.Credentials
+	raw := newSocket(dialed, &c.hasReceived)
+	secured := tls.Client(raw, credentials.config)
+	if err := secured.Handshake(); err != nil {
+		return err
+	}
+	go func() { c.stopConnection(c.queue.runWriter(secured, raw)) }()
+	reader := frameReader{source: secured}
+	for {
+		header, message, payload, err := reader.readFrame()
+		if err == nil {
+			err = credentials.checkClusterID(header.clusterID)
+		}
+		if err != nil {
+			return err
+		}
+		if header.kind != framePong {
+			c.calls.finishCall(header, message, payload)
+		}
+	}
+}
+
+// checkLiveness pings a peer that is in use but silent, and closes a dead or idle connection.
+func (c *clientConnection) checkLiveness() {
+	isInUse := c.hasSent.Swap(false) || c.calls.callCount.Load() > 0
+	if c.idleIntervals++; isInUse {
+		c.idleIntervals = 0
+	}
+	switch {
+	case c.hasReceived.Swap(false):
+		c.silentIntervals = 0
+	case isInUse || c.silentIntervals > 0:
+		if c.silentIntervals++; c.silentIntervals >= maxSilentIntervals {
+			c.stopConnection(errSilentPeer)
+		} else if c.silentIntervals == 2 {
+			_ = c.queue.enqueueFrame(frameHeader{kind: framePing}, nil, buffer.Slice{})
+		}
+	case c.idleIntervals >= maxIdleIntervals:
+		c.stopConnection(errIdleConnection)
+	}
+}

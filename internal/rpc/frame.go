@@ -1,0 +1,98 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+)
+
+const (
+	headerSize = 26
+	// MaxMessageSize limits the message and the payload of one frame, each.
+	MaxMessageSize = 64 << 20
+	// maxRetainedSize is the largest scratch buffer that a connection keeps.
+	maxRetainedSize = 1 << 20
+)
+
+type frameKind uint8
+
+const (
+	frameRequest frameKind = iota
+	frameResponse
+	// frameError holds a pb.Error.
+	frameError
+	framePing
+	framePong
+)
+
+// frameHeader precedes the message size and the payload size, 4 bytes each. callID is 0 for a
+// one-way message.
+type frameHeader struct {
+	kind              frameKind
+	method            MethodID
+	callID, clusterID uint64
+}
+
+// appendFrame appends the header and the message, which may be nil, but not the payload.
+func appendFrame(destination []byte, header frameHeader, message Message, messageSize, payloadSize int) []byte {
+	destination = append(slices.Grow(destination, headerSize+messageSize), byte(header.kind), byte(header.method))
+	destination = binary.LittleEndian.AppendUint64(destination, header.callID)
+	destination = binary.LittleEndian.AppendUint64(destination, header.clusterID)
+	destination = binary.LittleEndian.AppendUint32(destination, uint32(messageSize))
+	destination = binary.LittleEndian.AppendUint32(destination, uint32(payloadSize))
+	return appendMessage(destination, message, messageSize)
+}
+
+func appendMessage(destination []byte, message Message, size int) []byte {
+	if size == 0 {
+		return destination
+	}
+	start := len(destination)
+	destination = slices.Grow(destination, size)[:start+size]
+	if _, err := message.MarshalToSizedBufferVT(destination[start:]); err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err))
+	}
+	return destination
+}
+
+func getMessageSize(message Message) int {
+	if message == nil {
+		return 0
+	}
+	return message.SizeVT()
+}
+
+type frameReader struct {
+	source  io.Reader
+	header  [headerSize]byte
+	scratch []byte
+}
+
+// readFrame returns a message that is valid until the next call, and a payload that the caller owns.
+func (r *frameReader) readFrame() (header frameHeader, message []byte, payload buffer.Slice, err error) {
+	if _, err = io.ReadFull(r.source, r.header[:]); err != nil {
+		return header, nil, payload, err
+	}
+	header = frameHeader{kind: frameKind(r.header[0]), method: MethodID(r.header[1]),
+		callID: binary.LittleEndian.Uint64(r.header[2:]), clusterID: binary.LittleEndian.Uint64(r.header[10:])}
+	messageSize, payloadSize := int(binary.LittleEndian.Uint32(r.header[18:])), int(binary.LittleEndian.Uint32(r.header[22:]))
+	if max(messageSize, payloadSize) > MaxMessageSize {
+		return header, nil, payload, fmt.Errorf("frame has a %d-byte message and a %d-byte payload, limit %d", messageSize, payloadSize, MaxMessageSize)
+	}
+	message = slices.Grow(r.scratch[:0], messageSize)[:messageSize]
+	if messageSize <= maxRetainedSize {
+		r.scratch = message
+	}
+	if _, err = io.ReadFull(r.source, message); err != nil || payloadSize == 0 {
+		return header, message, payload, err
+	}
+	payload = buffer.Get(payloadSize).GetSlice()
+	if _, err = io.ReadFull(r.source, payload.Bytes); err != nil {
+		payload.Release()
+		return header, nil, buffer.Slice{}, err
+	}
+	return header, message, payload, nil
+}

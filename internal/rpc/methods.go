@@ -1,0 +1,26 @@
+package rpc
+
+import "github.com/rangestore/rangestore/internal/pb"
+
+// Methods of metadata nodes. IDs from 100 belong to methods that are private to one package.
+var (
+	ExecuteRange = NewMethod[pb.RangeRequest, pb.RangeResponse](1, LaneCommand)
+	ChangeRange  = NewMethod[pb.ChangeRangeRequest, pb.RangeLocation](2, LaneBackground)
+	// ManageStore with an empty request only returns the identity.
+	ManageStore = NewMethod[pb.StoreRequest, pb.StoreIdentity](3, LaneBackground)
+)
+
+// Methods of storage nodes.
+var (
+	OpenMember = NewMethod[pb.OpenMemberRequest, pb.Empty](20, LaneCommand)
+	// SealMember answers once no client write is in progress and none can follow.
+	SealMember = NewMethod[pb.MemberID, pb.MemberInfo](21, LaneCommand)
+	GetMember  = NewMethod[pb.MemberID, pb.MemberInfo](22, LaneBackground)
+	// DropMember removes a member with all its shards.
+	DropMember   = NewMethod[pb.MemberID, pb.Empty](23, LaneBackground)
+	ListMembers  = NewMethod[pb.ListMembersRequest, pb.ListMembersResponse](24, LaneBackground)
+	WriteShard   = NewMethod[pb.WriteShardRequest, pb.Empty](25, LaneShard)
+	ReadShard    = NewMethod[pb.ReadShardRequest, pb.Empty](26, LaneShard)
+	DeleteShards = NewMethod[pb.DeleteShardsRequest, pb.Empty](27, LaneBackground)
+	ListShards   = NewMethod[pb.ListShardsRequest, pb.ListShardsResponse](28, LaneBackground)
+)

@@ -1,0 +1,48 @@
+// Package rpctest starts RPC endpoints on loopback for tests.
+package rpctest
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+// Secret is the cluster secret of every Endpoint.
+const Secret = "secret of a test cluster"
+
+// Endpoint is the server and the client of one node.
+type Endpoint struct {
+	Address     string
+	Credentials *rpc.Credentials
+	Server      *rpc.Server
+	Client      *rpc.Client
+}
+
+// Start listens on address, or on a free port if it is empty. chooseFault may be nil. The endpoint
+// closes when the test ends.
+func Start(t testing.TB, address string, chooseFault func(address string, method rpc.MethodID) rpc.Fault) *Endpoint {
+	t.Helper()
+	if address == "" {
+		address = "127.0.0.1:0"
+	}
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	credentials, err := rpc.NewCredentials([]byte(Secret))
+	require.NoError(t, err)
+	server := rpc.NewServer(listener.Addr().String(), credentials, slog.New(slog.DiscardHandler))
+	server.Start(listener)
+	endpoint := &Endpoint{Address: server.GetAddress(), Credentials: credentials, Server: server,
+		Client: rpc.NewClient(rpc.ClientOptions{Credentials: credentials, LocalServer: server, ChooseFault: chooseFault})}
+	t.Cleanup(endpoint.Close)
+	return endpoint
+}
+
+// Close stops the endpoint and frees its address.
+func (e *Endpoint) Close() {
+	e.Client.Close()
+	e.Server.Close()
+}

@@ -1,0 +1,182 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+const (
+	maxTaskCount     = 8192
+	handshakeTimeout = 10 * time.Second
+	acceptBackoff    = 50 * time.Millisecond
+)
+
+type handlerFunc func(encoded []byte, payload buffer.Slice, target replyTarget)
+
+// responder is the path back to a caller: a connection, or the Client in this process.
+type responder interface {
+	getContext() context.Context
+	sendFrame(header frameHeader, message Message, payload buffer.Slice) error
+}
+
+type replyTarget struct {
+	responder responder
+	callID    uint64
+}
+
+func (t replyTarget) sendResponse(response Message, payload buffer.Slice, err error) {
+	if t.callID == 0 {
+		return
+	}
+	if err == nil {
+		err = t.responder.sendFrame(frameHeader{kind: frameResponse, callID: t.callID}, response, payload)
+	}
+	if err != nil {
+		// If this fails too, the connection has closed, which fails the call.
+		_ = t.responder.sendFrame(frameHeader{kind: frameError, callID: t.callID}, object.EncodeError(err), buffer.Slice{})
+	}
+}
+
+// Server dispatches the calls that reach one address.
+type Server struct {
+	address     string
+	credentials *Credentials
+	logger      *slog.Logger
+	handlers    [256]atomic.Pointer[handlerFunc]
+	ctx         context.Context
+	cancel      context.CancelFunc
+
+	mutex     sync.Mutex
+	taskCount int
+	tasks     sync.WaitGroup
+}
+
+// NewServer returns a server that other nodes reach at address. Handlers may be added at any time.
+func NewServer(address string, credentials *Credentials, logger *slog.Logger) *Server {
+	server := &Server{address: address, credentials: credentials, logger: logger}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	return server
+}
+
+// GetAddress returns the advertised address.
+func (s *Server) GetAddress() string { return s.address }
+
+// Start accepts connections from listener in the background, until Close.
+func (s *Server) Start(listener net.Listener) {
+	context.AfterFunc(s.ctx, func() { _ = listener.Close() })
+	s.tasks.Go(func() {
+		for {
+			connection, err := listener.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil {
+				s.logger.Warn("accept internal connection", "error", err)
+				time.Sleep(acceptBackoff)
+				continue
+			}
+			s.tasks.Go(func() { s.serveConnection(connection) })
+		}
+	})
+}
+
+// Close closes the listener and all connections, and waits for the running handlers.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.tasks.Wait()
+}
+
+func (s *Server) setHandler(id MethodID, handler handlerFunc) { s.handlers[id].Store(&handler) }
+
+func (s *Server) startTask(task func()) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return object.NewError(object.ServiceUnavailable, "node %s is shutting down", s.address)
+	}
+	if s.taskCount == maxTaskCount {
+		return object.NewError(object.SlowDown, "node %s runs %d handlers, which is its limit", s.address, maxTaskCount)
+	}
+	s.taskCount++
+	s.tasks.Go(func() {
+		task()
+		s.mutex.Lock()
+		s.taskCount--
+		s.mutex.Unlock()
+	})
+	return nil
+}
+
+func (s *Server) dispatchRequest(header frameHeader, message []byte, payload buffer.Slice, source responder) {
+	target, handler := replyTarget{source, header.callID}, s.handlers[header.method].Load()
+	err := s.credentials.checkClusterID(header.clusterID)
+	if err == nil && handler == nil {
+		err = object.NewError(object.ServiceUnavailable, "node %s does not serve method %d", s.address, header.method)
+	}
+	if err != nil {
+		payload.Release()
+		target.sendResponse(nil, buffer.Slice{}, err)
+		return
+	}
+	(*handler)(message, payload, target)
+}
+
+type serverConnection struct {
+	ctx         context.Context
+	credentials *Credentials
+	queue       sendQueue
+	hasReceived atomic.Bool
+}
+
+func (c *serverConnection) getContext() context.Context { return c.ctx }
+
+func (c *serverConnection) sendFrame(header frameHeader, message Message, payload buffer.Slice) error {
+	header.clusterID = c.credentials.GetClusterID()
+	return c.queue.enqueueFrame(header, message, payload)
+}
+
+func (s *Server) serveConnection(accepted net.Conn) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	connection := &serverConnection{ctx: ctx, credentials: s.credentials, queue: sendQueue{wakeup: make(chan struct{}, 1)}}
+	context.AfterFunc(ctx, func() {
+		_ = accepted.Close()
+		connection.queue.closeQueue(net.ErrClosed)
+	})
+	raw := newSocket(accepted, &connection.hasReceived)
+	secured := tls.Server(raw, s.credentials.config)
+	handshakeContext, cancelHandshake := context.WithTimeout(ctx, handshakeTimeout)
+	err := secured.HandshakeContext(handshakeContext)
+	cancelHandshake()
+	if err != nil {
+		s.logger.Debug("internal TLS handshake failed", "peer", accepted.RemoteAddr().String(), "error", err)
+		return
+	}
+	go func() {
+		_ = connection.queue.runWriter(secured, raw)
+		cancel()
+	}()
+	reader := frameReader{source: secured}
+	for {
+		header, message, payload, err := reader.readFrame()
+		switch {
+		case err != nil:
+			return
+		case header.kind == framePing:
+			_ = connection.sendFrame(frameHeader{kind: framePong}, nil, buffer.Slice{})
+		default:
+			s.dispatchRequest(header, message, payload, connection)
+		}
+	}
+}
