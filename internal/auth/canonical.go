@@ -1,0 +1,96 @@
+package auth
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/httpserver"
+)
+
+func appendLines(text []byte, lines ...string) []byte {
+	for _, line := range lines {
+		text = append(append(text, line...), '\n')
+	}
+	return text
+}
+
+func appendCanonicalRequest(text []byte, request *Request, signature *signatureV4, path string) []byte {
+	text = appendLines(text, request.Method, path)
+	text = append(appendCanonicalQuery(text, request.Query, signature.isPresigned), '\n')
+	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
+		text = append(append(text, name...), ':')
+		text = append(appendCollapsed(text, request.Header.Join(name)), '\n')
+	}
+	return append(appendLines(text, "", signature.signedHeaders), signature.payloadHash...)
+}
+
+func appendCanonicalQuery(text []byte, query httpserver.Fields, isPresigned bool) []byte {
+	var storage [8]httpserver.Field
+	encoded := storage[:0]
+	for _, parameter := range query {
+		if !isPresigned || parameter.Name != "X-Amz-Signature" {
+			encoded = append(encoded, httpserver.Field{Name: encodeURI(parameter.Name, false), Value: encodeURI(parameter.Value, false)})
+		}
+	}
+	slices.SortFunc(encoded, compareFields)
+	for index, parameter := range encoded {
+		if index > 0 {
+			text = append(text, '&')
+		}
+		text = append(append(append(text, parameter.Name...), '='), parameter.Value...)
+	}
+	return text
+}
+
+func compareFields(left, right httpserver.Field) int {
+	return cmp.Or(strings.Compare(left.Name, right.Name), strings.Compare(left.Value, right.Value))
+}
+
+// appendCollapsed appends value with each run of spaces and tabs reduced to one space.
+func appendCollapsed(text []byte, value string) []byte {
+	if !strings.Contains(value, "  ") && !strings.Contains(value, "\t") {
+		return append(text, value...)
+	}
+	words := strings.FieldsFunc(value, func(character rune) bool { return character == ' ' || character == '\t' })
+	return append(text, strings.Join(words, " ")...)
+}
+
+// EncodePath percent-encodes every byte of path but "/" and the unreserved characters of RFC 3986.
+func EncodePath(path string) string { return encodeURI(path, true) }
+
+// AppendEncodedPath appends the result of EncodePath.
+func AppendEncodedPath[Text string | []byte](destination []byte, path Text) []byte {
+	return appendEncoded(destination, path, true)
+}
+
+func encodeURI(text string, keepsSlash bool) string {
+	for index := range len(text) {
+		if needsEncoding(text[index], keepsSlash) {
+			return string(appendEncoded(make([]byte, 0, 256), text, keepsSlash))
+		}
+	}
+	return text
+}
+
+func appendEncoded[Text string | []byte](destination []byte, text Text, keepsSlash bool) []byte {
+	const digits = "0123456789ABCDEF"
+	for index := range len(text) {
+		if character := text[index]; needsEncoding(character, keepsSlash) {
+			destination = append(destination, '%', digits[character>>4], digits[character&15])
+		} else {
+			destination = append(destination, character)
+		}
+	}
+	return destination
+}
+
+func needsEncoding(character byte, keepsSlash bool) bool {
+	switch {
+	case 'a' <= character && character <= 'z', '0' <= character && character <= '9', 'A' <= character && character <= 'Z':
+		return false
+	case character == '/':
+		return !keepsSlash
+	}
+	return character != '-' && character != '_' && character != '.' && character != '~'
+}

@@ -1,0 +1,221 @@
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"hash"
+	"net/mail"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/httpserver"
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+const (
+	algorithmV4     = "AWS4-HMAC-SHA256"
+	amzPrefix       = "x-amz-"
+	scopeSuffix     = "/s3/aws4_request"
+	timestampLayout = "20060102T150405Z"
+	dateSize        = len("20060102")
+)
+
+// signatureV4 holds the fields of an Authorization header or a presigned URL.
+type signatureV4 struct {
+	accessKeyID string
+	// scope is date/region/s3/aws4_request. Any region is accepted.
+	scope         string
+	signedHeaders string
+	value         string
+	timestamp     string
+	signedAt      time.Time
+	payloadHash   string
+	isPresigned   bool
+}
+
+func (s *signatureV4) parseHeader(authorization string, header httpserver.Fields, now time.Time) error {
+	algorithm, fields, _ := strings.Cut(authorization, " ")
+	if algorithm != algorithmV4 {
+		return object.NewError(object.InvalidRequest, "The authorization mechanism is not supported. Use %s.", algorithmV4)
+	}
+	var credential string
+	for field := range strings.SplitSeq(fields, ",") {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(field), "="); name {
+		case "Credential":
+			credential = value
+		case "SignedHeaders":
+			s.signedHeaders = value
+		case "Signature":
+			s.value = value
+		}
+	}
+	if credential == "" || s.signedHeaders == "" || s.value == "" {
+		return object.NewError(AuthorizationHeaderMalformed, "The Authorization header requires Credential, SignedHeaders and Signature.")
+	}
+	date, found := header.Lookup("x-amz-date")
+	if !found {
+		date = header.Get("date")
+	}
+	if !s.parseTimestamp(date) {
+		signedAt, err := mail.ParseDate(date)
+		if err != nil {
+			return object.NewError(object.AccessDenied, "The request requires a valid X-Amz-Date or Date header.")
+		}
+		s.signedAt, s.timestamp = signedAt, signedAt.UTC().Format(timestampLayout)
+	}
+	if err := s.parseCredential(credential, AuthorizationHeaderMalformed); err != nil {
+		return err
+	}
+	if now.Sub(s.signedAt).Abs() > MaxClockSkew {
+		return object.NewError(RequestTimeTooSkewed, "The request time %s differs from the cluster time %s by more than %v.",
+			s.timestamp, now.UTC().Format(timestampLayout), MaxClockSkew)
+	}
+	if s.payloadHash, found = header.Lookup("x-amz-content-sha256"); !found {
+		return object.NewError(object.InvalidRequest, "The request requires the header x-amz-content-sha256.")
+	}
+	return nil
+}
+
+func (s *signatureV4) parseQuery(request *Request, now time.Time) error {
+	query := request.Query
+	s.isPresigned, s.signedHeaders, s.value = true, query.Get("X-Amz-SignedHeaders"), query.Get("X-Amz-Signature")
+	if query.Get("X-Amz-Algorithm") != algorithmV4 || s.signedHeaders == "" || s.value == "" || !s.parseTimestamp(query.Get("X-Amz-Date")) {
+		return object.NewError(AuthorizationQueryParametersError,
+			"A presigned URL requires X-Amz-Algorithm=%s, X-Amz-Credential, X-Amz-Date, X-Amz-Expires, X-Amz-SignedHeaders and X-Amz-Signature.", algorithmV4)
+	}
+	if err := s.parseCredential(query.Get("X-Amz-Credential"), AuthorizationQueryParametersError); err != nil {
+		return err
+	}
+	seconds, err := strconv.ParseInt(query.Get("X-Amz-Expires"), 10, 32)
+	lifetime := time.Duration(seconds) * time.Second
+	switch {
+	case err != nil || lifetime > MaxPresignedLifetime:
+		return object.NewError(AuthorizationQueryParametersError, "X-Amz-Expires must be a number of seconds up to %.0f.", MaxPresignedLifetime.Seconds())
+	case lifetime <= 0 || now.After(s.signedAt.Add(lifetime)):
+		return object.NewError(object.AccessDenied, "Request has expired")
+	case s.signedAt.Sub(now) > MaxClockSkew:
+		return object.NewError(object.AccessDenied, "Request is not valid yet")
+	}
+	s.payloadHash = unsignedPayload
+	if value := query.Get("X-Amz-Content-Sha256"); value != "" {
+		s.payloadHash = value
+	} else if containsName(s.signedHeaders, "x-amz-content-sha256") {
+		s.payloadHash = request.Header.Get("x-amz-content-sha256")
+	}
+	return nil
+}
+
+func (s *signatureV4) parseTimestamp(text string) bool {
+	signedAt, err := time.Parse(timestampLayout, text)
+	s.timestamp, s.signedAt = text, signedAt
+	return err == nil && len(text) == len(timestampLayout)
+}
+
+func (s *signatureV4) parseCredential(credential string, code object.Code) error {
+	s.accessKeyID, s.scope, _ = strings.Cut(credential, "/")
+	if s.accessKeyID == "" || strings.Count(s.scope, "/") != 3 || !strings.HasSuffix(s.scope, scopeSuffix) {
+		return object.NewError(code, "The credential must have the form ACCESS_KEY_ID/DATE/REGION%s.", scopeSuffix)
+	}
+	if date, _, _ := strings.Cut(s.scope, "/"); date != s.timestamp[:dateSize] {
+		return object.NewError(code, "The credential date %q differs from the request date %s.", date, s.timestamp[:dateSize])
+	}
+	return nil
+}
+
+func (a *Authenticator) verifyV4(request *Request, signature *signatureV4, identity *Identity) error {
+	if err := checkSignedHeaders(request.Header, signature.signedHeaders); err != nil {
+		return err
+	}
+	accessKey, err := a.getAccessKey(request.Context, signature.accessKeyID)
+	if err != nil {
+		return err
+	}
+	cached, _ := a.signingKeys.Load(accessKey.Id)
+	key, _ := cached.(*signingKey)
+	isCached := key != nil && key.scope == signature.scope && key.secret == accessKey.Secret
+	if !isCached {
+		key = deriveSigningKey(accessKey.Secret, signature.scope)
+	}
+	// Most clients sign the normalized encoding of the path; some sign the path as they send it.
+	normalizedPath := EncodePath(request.DecodedPath)
+	if !key.verifyRequest(request, signature, normalizedPath) &&
+		(normalizedPath == request.Path || !key.verifyRequest(request, signature, request.Path)) {
+		return newSignatureError()
+	}
+	if !isCached {
+		a.signingKeys.Store(accessKey.Id, key)
+	}
+	moveQueryHeaders(request)
+	identity.AccessKey, identity.SignedAt = accessKey, signature.signedAt
+	return identity.Payload.initialize(request.Request, signature.payloadHash,
+		chunkVerifier{key: key, timestamp: signature.timestamp, previousSignature: signature.value})
+}
+
+func checkSignedHeaders(header httpserver.Fields, signedHeaders string) error {
+	if !containsName(signedHeaders, "host") {
+		return object.NewError(object.AccessDenied, "The header host must be signed.")
+	}
+	for _, field := range header {
+		// The payload hash and the date are signed outside the header list.
+		if strings.HasPrefix(field.Name, amzPrefix) && field.Name != "x-amz-content-sha256" && field.Name != "x-amz-date" &&
+			!containsName(signedHeaders, field.Name) {
+			return object.NewError(object.AccessDenied, "The header %s is present but not signed.", field.Name)
+		}
+	}
+	return nil
+}
+
+func containsName(signedHeaders, name string) bool {
+	for candidate := range strings.SplitSeq(signedHeaders, ";") {
+		if candidate == name {
+			return true
+		}
+	}
+	return false
+}
+
+// signingKey is the key that one secret has in one scope.
+type signingKey struct {
+	secret, scope string
+	// signers holds *signer values, so that a request neither allocates nor hashes the key again.
+	signers sync.Pool
+}
+
+type signer struct {
+	mac  hash.Hash
+	text []byte
+}
+
+func deriveSigningKey(secret, scope string) *signingKey {
+	derived := []byte("AWS4" + secret)
+	for component := range strings.SplitSeq(scope, "/") {
+		mac := hmac.New(sha256.New, derived)
+		mac.Write([]byte(component))
+		derived = mac.Sum(nil)
+	}
+	key := &signingKey{secret: secret, scope: strings.Clone(scope)}
+	key.signers.New = func() any { return &signer{mac: hmac.New(sha256.New, derived), text: make([]byte, 0, 1024)} }
+	return key
+}
+
+func (k *signingKey) verifyRequest(request *Request, signature *signatureV4, path string) bool {
+	s := k.signers.Get().(*signer)
+	defer k.signers.Put(s)
+	s.text = appendCanonicalRequest(s.text[:0], request, signature, path)
+	digest := sha256.Sum256(s.text)
+	s.text = hex.AppendEncode(appendLines(s.text[:0], algorithmV4, signature.timestamp, k.scope), digest[:])
+	return s.verifyText(signature.value)
+}
+
+// verifyText reports whether signature is the hexadecimal HMAC of s.text.
+func (s *signer) verifyText(signature string) bool {
+	s.mac.Reset()
+	s.mac.Write(s.text)
+	s.text = s.mac.Sum(s.text[:0])
+	s.text = append(hex.AppendEncode(s.text, s.text), signature...)
+	return subtle.ConstantTimeCompare(s.text[sha256.Size:3*sha256.Size], s.text[3*sha256.Size:]) == 1
+}

@@ -1,0 +1,114 @@
+// Package httpserver serves HTTP to a Handler through a request and response interface that needs
+// no maps, and enforces the limits on header size and transfer rate.
+//
+// Invariants:
+//
+//  1. The request path reaches the handler as it was sent: neither decoded nor normalized.
+//  2. A response that is shorter than its declared length ends the connection, so a client never
+//     takes it for a complete one.
+//  3. A client that is refused before its body was read still receives the response.
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/url"
+	"strings"
+)
+
+// ErrBodyTimeout is returned by Request.Body when the client sends too slowly.
+var ErrBodyTimeout = errors.New("request body timed out")
+
+// Field is a header field or a decoded query parameter.
+type Field struct {
+	Name, Value string
+}
+
+// Fields is a short list that is searched linearly.
+type Fields []Field
+
+// Lookup returns the first value of name.
+func (f Fields) Lookup(name string) (value string, found bool) {
+	for index := range f {
+		if f[index].Name == name {
+			return f[index].Value, true
+		}
+	}
+	return "", false
+}
+
+// Get returns the first value of name, or "".
+func (f Fields) Get(name string) string {
+	value, _ := f.Lookup(name)
+	return value
+}
+
+// Has reports whether name is present, possibly with an empty value.
+func (f Fields) Has(name string) bool {
+	_, found := f.Lookup(name)
+	return found
+}
+
+// Join returns all values of name, separated by commas.
+func (f Fields) Join(name string) string {
+	joined, found := "", false
+	for _, field := range f {
+		switch {
+		case field.Name != name:
+		case found:
+			joined += "," + field.Value
+		default:
+			joined, found = field.Value, true
+		}
+	}
+	return joined
+}
+
+// AppendQuery decodes the parameters of rawQuery and appends them in their original order.
+func AppendQuery(parameters Fields, rawQuery string) (Fields, error) {
+	for pair := range strings.SplitSeq(rawQuery, "&") {
+		if pair == "" {
+			continue
+		}
+		rawName, rawValue, _ := strings.Cut(pair, "=")
+		name, err := url.QueryUnescape(rawName)
+		if err != nil {
+			return parameters, err
+		}
+		value, err := url.QueryUnescape(rawValue)
+		if err != nil {
+			return parameters, err
+		}
+		parameters = append(parameters, Field{name, value})
+	}
+	return parameters, nil
+}
+
+// Request is valid until the handler returns; its strings stay valid afterwards.
+type Request struct {
+	// Context is canceled when the server closes the connection.
+	Context context.Context
+	Method  string
+	// Path and RawQuery are still percent-encoded.
+	Path, RawQuery string
+	// Header has lower-case names, and includes host and transfer-encoding.
+	Header Fields
+	// ContentLength is -1 for a body in chunked transfer encoding.
+	ContentLength int64
+	// Body sends 100 Continue on its first read, if the client expects that.
+	Body          io.Reader
+	RemoteAddress string
+}
+
+// ResponseWriter takes header fields, then one call of WriteHeader, then the body.
+type ResponseWriter interface {
+	// AddHeader keeps the letter case of name. Line breaks in value become spaces.
+	AddHeader(name, value string)
+	// WriteHeader ends the header. The body of a response to HEAD is discarded.
+	WriteHeader(status int, contentLength int64)
+	io.Writer
+}
+
+// Handler answers one request.
+type Handler func(ResponseWriter, *Request)
