@@ -1923,9 +1923,8 @@ func (x *ControlResponse) GetStopSafety() *StopSafety {
 
 // SystemState is the one record of the system range that every heartbeat reads.
 type SystemState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Sample        *TimeSample            `protobuf:"bytes,2,opt,name=sample,proto3" json:"sample,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sample *TimeSample            `protobuf:"bytes,2,opt,name=sample,proto3" json:"sample,omitempty"`
 	// The controller that may commit samples and register nodes.
 	ControllerId uint64 `protobuf:"fixed64,3,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
 	// Increases with every change of settings or access keys; 0 until the cluster is initialized.
@@ -1964,13 +1963,6 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
 	return file_system_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *SystemState) GetFormatVersion() uint32 {
-	if x != nil {
-		return x.FormatVersion
-	}
-	return 0
 }
 
 func (x *SystemState) GetSample() *TimeSample {
@@ -2061,67 +2053,6 @@ func (x *NodeRecord) GetState() NodeState {
 	return NodeState_NODE_STATE_ACTIVE
 }
 
-type BucketRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Absent while the bucket is being created.
-	Published     *Bucket              `protobuf:"bytes,2,opt,name=published,proto3" json:"published,omitempty"`
-	Pending       *PendingBucketChange `protobuf:"bytes,3,opt,name=pending,proto3" json:"pending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BucketRecord) Reset() {
-	*x = BucketRecord{}
-	mi := &file_system_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BucketRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BucketRecord) ProtoMessage() {}
-
-func (x *BucketRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BucketRecord.ProtoReflect.Descriptor instead.
-func (*BucketRecord) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *BucketRecord) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *BucketRecord) GetPublished() *Bucket {
-	if x != nil {
-		return x.Published
-	}
-	return nil
-}
-
-func (x *BucketRecord) GetPending() *PendingBucketChange {
-	if x != nil {
-		return x.Pending
-	}
-	return nil
-}
-
 type PendingBucketChange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -2135,7 +2066,7 @@ type PendingBucketChange struct {
 
 func (x *PendingBucketChange) Reset() {
 	*x = PendingBucketChange{}
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2078,7 @@ func (x *PendingBucketChange) String() string {
 func (*PendingBucketChange) ProtoMessage() {}
 
 func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2091,7 @@ func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingBucketChange.ProtoReflect.Descriptor instead.
 func (*PendingBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{21}
+	return file_system_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PendingBucketChange) GetRequestId() []byte {
@@ -2196,7 +2127,7 @@ type BeginBucketChange struct {
 
 func (x *BeginBucketChange) Reset() {
 	*x = BeginBucketChange{}
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2139,7 @@ func (x *BeginBucketChange) String() string {
 func (*BeginBucketChange) ProtoMessage() {}
 
 func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2152,7 @@ func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBucketChange.ProtoReflect.Descriptor instead.
 func (*BeginBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{22}
+	return file_system_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BeginBucketChange) GetChange() *BucketChange {
@@ -2259,7 +2190,7 @@ type AdvanceBucketChange struct {
 
 func (x *AdvanceBucketChange) Reset() {
 	*x = AdvanceBucketChange{}
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2202,7 @@ func (x *AdvanceBucketChange) String() string {
 func (*AdvanceBucketChange) ProtoMessage() {}
 
 func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2215,7 @@ func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketChange.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{23}
+	return file_system_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AdvanceBucketChange) GetName() string {
@@ -2341,7 +2272,7 @@ type SystemCommand struct {
 
 func (x *SystemCommand) Reset() {
 	*x = SystemCommand{}
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2284,7 @@ func (x *SystemCommand) String() string {
 func (*SystemCommand) ProtoMessage() {}
 
 func (x *SystemCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2297,7 @@ func (x *SystemCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemCommand.ProtoReflect.Descriptor instead.
 func (*SystemCommand) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{24}
+	return file_system_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SystemCommand) GetOperation() isSystemCommand_Operation {
@@ -2535,12 +2466,12 @@ type SystemCommand_SetNodeState struct {
 }
 
 type SystemCommand_BeginBucketChange struct {
-	// Returns the outcome of the change, or else pending_changes[0], which has to finish first.
+	// Returns the outcome of the change, or else pending_change, which has to finish first.
 	BeginBucketChange *BeginBucketChange `protobuf:"bytes,10,opt,name=begin_bucket_change,json=beginBucketChange,proto3,oneof"`
 }
 
 type SystemCommand_AdvanceBucketChange struct {
-	// Returns pending_changes[0] if another step follows.
+	// Returns pending_change if another step follows.
 	AdvanceBucketChange *AdvanceBucketChange `protobuf:"bytes,11,opt,name=advance_bucket_change,json=advanceBucketChange,proto3,oneof"`
 }
 
@@ -2580,7 +2511,7 @@ type SystemQuery struct {
 
 func (x *SystemQuery) Reset() {
 	*x = SystemQuery{}
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2523,7 @@ func (x *SystemQuery) String() string {
 func (*SystemQuery) ProtoMessage() {}
 
 func (x *SystemQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2536,7 @@ func (x *SystemQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemQuery.ProtoReflect.Descriptor instead.
 func (*SystemQuery) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{25}
+	return file_system_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SystemQuery) GetOperation() isSystemQuery_Operation {
@@ -2677,7 +2608,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2620,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2633,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{26}
+	return file_system_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListBuckets) GetAfterName() string {
@@ -2720,15 +2651,15 @@ func (x *ListBuckets) GetLimit() uint32 {
 }
 
 type SystemResult struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Error          *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	Buckets        []*Bucket              `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
-	Volumes        []*Volume              `protobuf:"bytes,3,rep,name=volumes,proto3" json:"volumes,omitempty"`
-	RangeEndKey    []byte                 `protobuf:"bytes,4,opt,name=range_end_key,json=rangeEndKey,proto3" json:"range_end_key,omitempty"`
-	State          *SystemState           `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	AccessKey      *AccessKey             `protobuf:"bytes,6,opt,name=access_key,json=accessKey,proto3" json:"access_key,omitempty"`
-	Node           *NodeRecord            `protobuf:"bytes,7,opt,name=node,proto3" json:"node,omitempty"`
-	PendingChanges []*PendingBucketChange `protobuf:"bytes,8,rep,name=pending_changes,json=pendingChanges,proto3" json:"pending_changes,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Buckets       []*Bucket              `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	Volumes       []*Volume              `protobuf:"bytes,3,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	RangeEndKey   []byte                 `protobuf:"bytes,4,opt,name=range_end_key,json=rangeEndKey,proto3" json:"range_end_key,omitempty"`
+	State         *SystemState           `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	AccessKey     *AccessKey             `protobuf:"bytes,6,opt,name=access_key,json=accessKey,proto3" json:"access_key,omitempty"`
+	Node          *NodeRecord            `protobuf:"bytes,7,opt,name=node,proto3" json:"node,omitempty"`
+	PendingChange *PendingBucketChange   `protobuf:"bytes,8,opt,name=pending_change,json=pendingChange,proto3" json:"pending_change,omitempty"`
 	// The command came from a controller that is not the current one.
 	IsDeposed     bool `protobuf:"varint,9,opt,name=is_deposed,json=isDeposed,proto3" json:"is_deposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2737,7 +2668,7 @@ type SystemResult struct {
 
 func (x *SystemResult) Reset() {
 	*x = SystemResult{}
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2680,7 @@ func (x *SystemResult) String() string {
 func (*SystemResult) ProtoMessage() {}
 
 func (x *SystemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2693,7 @@ func (x *SystemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemResult.ProtoReflect.Descriptor instead.
 func (*SystemResult) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{27}
+	return file_system_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SystemResult) GetError() *Error {
@@ -2814,9 +2745,9 @@ func (x *SystemResult) GetNode() *NodeRecord {
 	return nil
 }
 
-func (x *SystemResult) GetPendingChanges() []*PendingBucketChange {
+func (x *SystemResult) GetPendingChange() *PendingBucketChange {
 	if x != nil {
-		return x.PendingChanges
+		return x.PendingChange
 	}
 	return nil
 }
@@ -2987,9 +2918,8 @@ const file_system_proto_rawDesc = "" +
 	"\bnext_key\x18\n" +
 	" \x01(\fR\anextKey\x127\n" +
 	"\vstop_safety\x18\v \x01(\v2\x16.rangestore.StopSafetyR\n" +
-	"stopSafety\"\x82\x02\n" +
-	"\vSystemState\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
+	"stopSafety\"\xdb\x01\n" +
+	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
 	"\x0econfig_version\x18\x04 \x01(\x04R\rconfigVersion\x120\n" +
@@ -2998,11 +2928,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\"\x8f\x01\n" +
-	"\fBucketRecord\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
-	"\tpublished\x18\x02 \x01(\v2\x12.rangestore.BucketR\tpublished\x129\n" +
-	"\apending\x18\x03 \x01(\v2\x1f.rangestore.PendingBucketChangeR\apending\"\x89\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\"\x89\x01\n" +
 	"\x13PendingBucketChange\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -3052,7 +2978,7 @@ const file_system_proto_rawDesc = "" +
 	"\vListBuckets\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xb1\x03\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xaf\x03\n" +
 	"\fSystemResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12,\n" +
 	"\abuckets\x18\x02 \x03(\v2\x12.rangestore.BucketR\abuckets\x12,\n" +
@@ -3061,8 +2987,8 @@ const file_system_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\v2\x17.rangestore.SystemStateR\x05state\x124\n" +
 	"\n" +
 	"access_key\x18\x06 \x01(\v2\x15.rangestore.AccessKeyR\taccessKey\x12*\n" +
-	"\x04node\x18\a \x01(\v2\x16.rangestore.NodeRecordR\x04node\x12H\n" +
-	"\x0fpending_changes\x18\b \x03(\v2\x1f.rangestore.PendingBucketChangeR\x0ependingChanges\x12\x1d\n" +
+	"\x04node\x18\a \x01(\v2\x16.rangestore.NodeRecordR\x04node\x12F\n" +
+	"\x0epending_change\x18\b \x01(\v2\x1f.rangestore.PendingBucketChangeR\rpendingChange\x12\x1d\n" +
 	"\n" +
 	"is_deposed\x18\t \x01(\bR\tisDeposed*P\n" +
 	"\bNodeRole\x12\x15\n" +
@@ -3092,7 +3018,7 @@ func file_system_proto_rawDescGZIP() []byte {
 }
 
 var file_system_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_system_proto_goTypes = []any{
 	(NodeRole)(0),                 // 0: rangestore.NodeRole
 	(NodeState)(0),                // 1: rangestore.NodeState
@@ -3117,55 +3043,54 @@ var file_system_proto_goTypes = []any{
 	(*ControlResponse)(nil),       // 20: rangestore.ControlResponse
 	(*SystemState)(nil),           // 21: rangestore.SystemState
 	(*NodeRecord)(nil),            // 22: rangestore.NodeRecord
-	(*BucketRecord)(nil),          // 23: rangestore.BucketRecord
-	(*PendingBucketChange)(nil),   // 24: rangestore.PendingBucketChange
-	(*BeginBucketChange)(nil),     // 25: rangestore.BeginBucketChange
-	(*AdvanceBucketChange)(nil),   // 26: rangestore.AdvanceBucketChange
-	(*SystemCommand)(nil),         // 27: rangestore.SystemCommand
-	(*SystemQuery)(nil),           // 28: rangestore.SystemQuery
-	(*ListBuckets)(nil),           // 29: rangestore.ListBuckets
-	(*SystemResult)(nil),          // 30: rangestore.SystemResult
-	(*DiskReport)(nil),            // 31: rangestore.DiskReport
-	(*RangeReport)(nil),           // 32: rangestore.RangeReport
-	(*Settings)(nil),              // 33: rangestore.Settings
-	(*TimeSample)(nil),            // 34: rangestore.TimeSample
-	(*BucketChange)(nil),          // 35: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 36: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 37: rangestore.Empty
-	(*VolumeStatus)(nil),          // 38: rangestore.VolumeStatus
-	(*Error)(nil),                 // 39: rangestore.Error
-	(*RangeLocation)(nil),         // 40: rangestore.RangeLocation
-	(*Bucket)(nil),                // 41: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 42: rangestore.VolumeControlResponse
-	(*CommandTime)(nil),           // 43: rangestore.CommandTime
-	(*Volume)(nil),                // 44: rangestore.Volume
+	(*PendingBucketChange)(nil),   // 23: rangestore.PendingBucketChange
+	(*BeginBucketChange)(nil),     // 24: rangestore.BeginBucketChange
+	(*AdvanceBucketChange)(nil),   // 25: rangestore.AdvanceBucketChange
+	(*SystemCommand)(nil),         // 26: rangestore.SystemCommand
+	(*SystemQuery)(nil),           // 27: rangestore.SystemQuery
+	(*ListBuckets)(nil),           // 28: rangestore.ListBuckets
+	(*SystemResult)(nil),          // 29: rangestore.SystemResult
+	(*DiskReport)(nil),            // 30: rangestore.DiskReport
+	(*RangeReport)(nil),           // 31: rangestore.RangeReport
+	(*Settings)(nil),              // 32: rangestore.Settings
+	(*TimeSample)(nil),            // 33: rangestore.TimeSample
+	(*BucketChange)(nil),          // 34: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 35: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 36: rangestore.Empty
+	(*VolumeStatus)(nil),          // 37: rangestore.VolumeStatus
+	(*Error)(nil),                 // 38: rangestore.Error
+	(*RangeLocation)(nil),         // 39: rangestore.RangeLocation
+	(*Bucket)(nil),                // 40: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 41: rangestore.VolumeControlResponse
+	(*CommandTime)(nil),           // 42: rangestore.CommandTime
+	(*Volume)(nil),                // 43: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
 	0,  // 1: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	31, // 2: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	30, // 2: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
 	5,  // 3: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
 	1,  // 4: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
 	5,  // 5: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	32, // 6: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	33, // 7: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	31, // 6: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	32, // 7: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
 	4,  // 8: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	34, // 9: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	33, // 9: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
 	8,  // 10: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
 	1,  // 11: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
 	7,  // 12: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
 	10, // 13: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	35, // 14: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	36, // 15: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	34, // 14: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	35, // 15: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
 	12, // 16: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	37, // 17: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	33, // 18: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	36, // 17: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	32, // 18: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
 	13, // 19: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	37, // 20: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	37, // 21: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	36, // 20: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	36, // 21: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
 	14, // 22: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
 	15, // 23: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	33, // 24: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	32, // 24: rangestore.Initialize.settings:type_name -> rangestore.Settings
 	4,  // 25: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
 	4,  // 26: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
 	3,  // 27: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
@@ -3176,53 +3101,51 @@ var file_system_proto_depIdxs = []int32{
 	2,  // 32: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
 	16, // 33: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
 	6,  // 34: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	38, // 35: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	37, // 35: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
 	17, // 36: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	34, // 37: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	33, // 37: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
 	16, // 38: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	39, // 39: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	38, // 39: rangestore.ControlResponse.error:type_name -> rangestore.Error
 	9,  // 40: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	40, // 41: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	41, // 42: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	42, // 43: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	33, // 44: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	39, // 41: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	40, // 42: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	41, // 43: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	32, // 44: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
 	4,  // 45: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
 	18, // 46: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	32, // 47: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	31, // 47: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
 	19, // 48: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	34, // 49: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	33, // 50: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	33, // 49: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	32, // 50: rangestore.SystemState.settings:type_name -> rangestore.Settings
 	5,  // 51: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
 	1,  // 52: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	41, // 53: rangestore.BucketRecord.published:type_name -> rangestore.Bucket
-	24, // 54: rangestore.BucketRecord.pending:type_name -> rangestore.PendingBucketChange
-	41, // 55: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	39, // 56: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	35, // 57: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	43, // 58: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	44, // 59: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	37, // 60: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	34, // 61: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	12, // 62: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	33, // 63: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	13, // 64: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	5,  // 65: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	15, // 66: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	25, // 67: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	26, // 68: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	29, // 69: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	39, // 70: rangestore.SystemResult.error:type_name -> rangestore.Error
-	41, // 71: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	44, // 72: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	21, // 73: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 74: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	22, // 75: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	24, // 76: rangestore.SystemResult.pending_changes:type_name -> rangestore.PendingBucketChange
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	40, // 53: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	38, // 54: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	34, // 55: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	42, // 56: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	43, // 57: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	36, // 58: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	33, // 59: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	12, // 60: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	32, // 61: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	13, // 62: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	5,  // 63: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	15, // 64: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	24, // 65: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	25, // 66: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	28, // 67: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	38, // 68: rangestore.SystemResult.error:type_name -> rangestore.Error
+	40, // 69: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	43, // 70: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	21, // 71: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 72: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	22, // 73: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	23, // 74: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3256,7 +3179,7 @@ func file_system_proto_init() {
 		(*AccessKeyChange_Revoke)(nil),
 		(*AccessKeyChange_Delete)(nil),
 	}
-	file_system_proto_msgTypes[24].OneofWrappers = []any{
+	file_system_proto_msgTypes[23].OneofWrappers = []any{
 		(*SystemCommand_PutVolume)(nil),
 		(*SystemCommand_BeginTerm)(nil),
 		(*SystemCommand_PutSample)(nil),
@@ -3269,7 +3192,7 @@ func file_system_proto_init() {
 		(*SystemCommand_BeginBucketChange)(nil),
 		(*SystemCommand_AdvanceBucketChange)(nil),
 	}
-	file_system_proto_msgTypes[25].OneofWrappers = []any{
+	file_system_proto_msgTypes[24].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),
 		(*SystemQuery_ListBuckets)(nil),
 		(*SystemQuery_ScanVolumes)(nil),
@@ -3280,7 +3203,7 @@ func file_system_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_system_proto_rawDesc), len(file_system_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,256 @@
+// Package membership keeps a process in contact with the controller. Heartbeats carry the node's
+// report and range changes; responses carry the cluster time, the settings and the access keys.
+//
+// Invariants:
+//
+//  1. One heartbeat is in flight at a time, and its response was read linearizably after it was
+//     sent, so neither uptime nor the configuration ever goes back.
+//  2. The node accepts nothing from a cluster, and is not registered there, until OnClusterID has
+//     accepted the cluster's ID.
+//  3. An access key is served only from a configuration that was current less than maxConfigAge ago.
+package membership
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// HeartbeatInterval is the time between two heartbeats, unless one is requested earlier.
+const HeartbeatInterval = 500 * time.Millisecond
+
+const (
+	// minHeartbeatInterval bounds the load that requests with unknown access keys can cause.
+	minHeartbeatInterval = 20 * time.Millisecond
+	heartbeatTimeout     = 2 * time.Second
+	// maxConfigAge leaves a margin below the 5 s within which a revoked key stops working.
+	maxConfigAge       = 4500 * time.Millisecond
+	refreshTimeout     = 3 * time.Second
+	failureLogInterval = 10 * time.Second
+)
+
+// Controller sends requests to the controller. *metadataclient.Client implements it.
+type Controller interface {
+	Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
+}
+
+// Options configures a Member. The callbacks run on the goroutine of Run.
+type Options struct {
+	Metadata Controller
+	Clock    clock.Clock
+	// Report returns a new message, to which the Member adds the wall time and the replica counts.
+	Report func() *pb.NodeReport
+	// ListRanges returns every local replica. It is nil unless the node has a store.
+	ListRanges func() []*pb.RangeReport
+	// OnClusterID is called before the first configuration is accepted. It may be nil.
+	OnClusterID func(uint64) error
+	// OnConfig is called with each new configuration, which is read-only. It may be nil.
+	OnConfig func(*pb.ClusterConfig)
+	Logger   *slog.Logger
+}
+
+// Member is one process's view of the cluster.
+type Member struct {
+	options     Options
+	clusterTime *clock.Cluster
+	latest      atomic.Pointer[snapshot]
+	wakeup      chan struct{}
+
+	// These belong to the goroutine of Run.
+	clusterID, controllerID, sequence uint64
+	ranges                            rangeTracker
+}
+
+// snapshot is the immutable result of one heartbeat.
+type snapshot struct {
+	// config is nil until the Member is ready.
+	config     *pb.ClusterConfig
+	accessKeys map[string]*pb.AccessKey
+	state      pb.NodeState
+	// confirmedAt is a local monotonic time at or after which config was current.
+	confirmedAt time.Duration
+	// refusal is the error of OnClusterID.
+	refusal error
+	// replaced is closed when the next snapshot has been stored.
+	replaced chan struct{}
+}
+
+// New returns a Member that does nothing until Run is called.
+func New(options Options) *Member {
+	member := &Member{options: options, clusterTime: clock.NewCluster(options.Clock), wakeup: make(chan struct{}, 1)}
+	member.latest.Store(&snapshot{replaced: make(chan struct{})})
+	return member
+}
+
+// Run sends heartbeats until ctx ends.
+func (m *Member) Run(ctx context.Context) {
+	var failureLoggedAt time.Time
+	for ctx.Err() == nil {
+		startedAt := time.Now()
+		err := m.sendHeartbeat(ctx)
+		switch {
+		case err == nil && !failureLoggedAt.IsZero():
+			m.options.Logger.Info("heartbeats succeed again")
+			failureLoggedAt = time.Time{}
+		case err != nil && ctx.Err() == nil && time.Since(failureLoggedAt) > failureLogInterval:
+			m.options.Logger.Warn("heartbeat failed", "error", err)
+			failureLoggedAt = time.Now()
+		}
+		interval := HeartbeatInterval
+		if err != nil {
+			interval /= 5
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(interval - time.Since(startedAt)):
+		case <-m.wakeup:
+			time.Sleep(minHeartbeatInterval - time.Since(startedAt))
+		}
+	}
+}
+
+// SendHeartbeatSoon requests a heartbeat that starts after this call. It never blocks.
+func (m *Member) SendHeartbeatSoon() {
+	select {
+	case m.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (m *Member) sendHeartbeat(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	previous := m.latest.Load()
+	m.sequence++
+	heartbeat := &pb.Heartbeat{
+		Node: m.options.Report(), ConfigVersion: previous.config.GetVersion(),
+		ClusterId: m.clusterID, ControllerId: m.controllerID, Sequence: m.sequence,
+	}
+	if m.options.ListRanges != nil && m.clusterID != 0 {
+		heartbeat.ChangedRanges = m.ranges.collectChanges(m.options.ListRanges(), heartbeat.Node, m.sequence)
+	}
+	heartbeat.Node.WallUs = m.options.Clock.GetWall().UnixMicro()
+	requestedAt := m.options.Clock.GetMonotonic()
+	reply, err := m.options.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Heartbeat{Heartbeat: heartbeat}})
+	if err != nil {
+		m.ranges.invalidateReports(heartbeat.ChangedRanges)
+		return err
+	}
+	response := reply.GetHeartbeat()
+	if m.clusterID == 0 {
+		return m.acceptClusterID(response.GetClusterId())
+	}
+	if response.GetClusterId() != m.clusterID {
+		return fmt.Errorf("the controller belongs to cluster %016x, but this node to cluster %016x", response.GetClusterId(), m.clusterID)
+	}
+	if response.ControllerId != m.controllerID {
+		m.controllerID = response.ControllerId
+		if m.options.ListRanges != nil {
+			m.ranges = rangeTracker{}
+			m.SendHeartbeatSoon()
+		}
+	}
+	m.acceptResponse(response, requestedAt)
+	return nil
+}
+
+func (m *Member) acceptClusterID(clusterID uint64) error {
+	if m.options.OnClusterID != nil {
+		if err := m.options.OnClusterID(clusterID); err != nil {
+			refusal := fmt.Errorf("join cluster %016x: %w", clusterID, err)
+			m.storeSnapshot(snapshot{refusal: refusal})
+			return refusal
+		}
+	}
+	m.clusterID = clusterID
+	m.SendHeartbeatSoon()
+	return nil
+}
+
+func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt time.Duration) {
+	m.clusterTime.SetSample(response.Sample, time.Duration(response.SampleAgeUs)*time.Microsecond, requestedAt)
+	next := *m.latest.Load()
+	next.state, next.confirmedAt, next.refusal = response.State, requestedAt, nil
+	if response.Config != nil {
+		next.config = response.Config
+		next.accessKeys = make(map[string]*pb.AccessKey, len(next.config.AccessKeys))
+		for _, key := range next.config.AccessKeys {
+			next.accessKeys[key.Id] = key
+		}
+		if m.options.OnConfig != nil {
+			m.options.OnConfig(next.config)
+		}
+		// The controller answers the operator once every live node has reported the new version.
+		defer m.SendHeartbeatSoon()
+	}
+	m.storeSnapshot(next)
+}
+
+func (m *Member) storeSnapshot(next snapshot) {
+	next.replaced = make(chan struct{})
+	close(m.latest.Swap(&next).replaced)
+}
+
+func (m *Member) waitForSnapshot(ctx context.Context, isAcceptable func(*snapshot) bool) (*snapshot, error) {
+	for {
+		latest := m.latest.Load()
+		if isAcceptable(latest) {
+			return latest, nil
+		}
+		select {
+		case <-latest.replaced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// WaitUntilReady waits for the first configuration. It fails if OnClusterID refuses the cluster.
+func (m *Member) WaitUntilReady(ctx context.Context) error {
+	latest, err := m.waitForSnapshot(ctx, func(s *snapshot) bool { return s.config != nil || s.refusal != nil })
+	if err != nil {
+		return err
+	}
+	return latest.refusal
+}
+
+// IsReady reports whether the Member has a configuration and a time sample.
+func (m *Member) IsReady() bool { return m.latest.Load().config != nil }
+
+// GetTime returns the time for a new command, or nil until the Member is ready.
+func (m *Member) GetTime() *pb.CommandTime { return m.clusterTime.GetTime() }
+
+// GetSettings returns the read-only settings, or nil until the Member is ready.
+func (m *Member) GetSettings() *pb.Settings { return m.latest.Load().config.GetSettings() }
+
+// GetState returns the state that the operator has set for this node.
+func (m *Member) GetState() pb.NodeState { return m.latest.Load().state }
+
+// GetAccessKey returns the read-only key with this ID. It fails with object.NotFound only if the
+// key did not exist at some moment during the call, and with object.ServiceUnavailable if the
+// controller has not confirmed the configuration recently.
+func (m *Member) GetAccessKey(ctx context.Context, id string) (*pb.AccessKey, error) {
+	latest, calledAt := m.latest.Load(), m.options.Clock.GetMonotonic()
+	if key := latest.accessKeys[id]; key != nil && calledAt-latest.confirmedAt < maxConfigAge {
+		return key, nil
+	}
+	m.SendHeartbeatSoon()
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	latest, err := m.waitForSnapshot(ctx, func(s *snapshot) bool {
+		return s.config != nil && (s.confirmedAt >= calledAt || s.accessKeys[id] != nil && calledAt-s.confirmedAt < maxConfigAge)
+	})
+	if err != nil {
+		return nil, object.NewError(object.ServiceUnavailable, "the controller has not confirmed the access keys: %v", err)
+	}
+	if key := latest.accessKeys[id]; key != nil {
+		return key, nil
+	}
+	return nil, object.NewError(object.NotFound, "no access key has ID %q", id)
+}

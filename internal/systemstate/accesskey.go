@@ -1,0 +1,144 @@
+package systemstate
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"regexp"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	minSecretSize    = 8
+	maxSecretSize    = 128
+	maxAccessKeySize = 256 << 10
+)
+
+// accessKeyIDPattern excludes the separators of a SigV4 credential.
+var accessKeyIDPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{3,128}$`)
+
+// NewAccessKey returns a key without grants, with a random ID and secret of the lengths that AWS uses.
+func NewAccessKey(name string) *pb.AccessKey {
+	var secret [30]byte
+	rand.Read(secret[:])
+	return &pb.AccessKey{Id: "RS" + rand.Text()[:18], Secret: base64.StdEncoding.EncodeToString(secret[:]), Name: name}
+}
+
+// changeAccessKey returns the key without its secret, so that no outcome record holds one.
+func (t *transaction) changeAccessKey(request *pb.AccessKeyChange) (*pb.SystemResult, error) {
+	key, err := request.GetCreate(), error(nil)
+	if key != nil {
+		err = t.createAccessKey(key)
+	} else {
+		key, err = t.updateAccessKey(request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t.state.ConfigVersion++
+	result := t.putState()
+	key.Secret, result.AccessKey = "", key
+	return result, nil
+}
+
+// createAccessKey refuses the ID of a deleted key, whose request tokens may still be stored.
+func (t *transaction) createAccessKey(key *pb.AccessKey) error {
+	if !accessKeyIDPattern.MatchString(key.GetId()) {
+		return object.NewError(object.InvalidArgument, "access key ID %q does not match %v", key.GetId(), accessKeyIDPattern)
+	}
+	if size := len(key.Secret); size < minSecretSize || size > maxSecretSize {
+		return object.NewError(object.InvalidArgument, "the secret of access key %s has %d bytes, expected %d to %d",
+			key.Id, size, minSecretSize, maxSecretSize)
+	}
+	if stored := (&pb.AccessKey{}); t.getRecord(makeRecordKey(kindAccessKey, key.Id), stored) {
+		if stored.Secret == key.Secret && stored.Name == key.Name {
+			return nil
+		}
+		return object.NewError(object.Conflict, "access key %s exists with another name or secret", key.Id)
+	}
+	if t.getRecord(makeRecordKey(kindDeletedAccessKey, key.Id), &pb.Empty{}) {
+		return object.NewError(object.Conflict, "access key %s was deleted, and its ID cannot be used again", key.Id)
+	}
+	key.CreatedAtUs = t.state.GetSample().GetWallUs()
+	return t.putAccessKey(key)
+}
+
+func (t *transaction) updateAccessKey(request *pb.AccessKeyChange) (*pb.AccessKey, error) {
+	recordKey, key := makeRecordKey(kindAccessKey, request.GetId()), &pb.AccessKey{}
+	if !t.getRecord(recordKey, key) {
+		return nil, object.NewError(object.NotFound, "no access key has ID %q", request.GetId())
+	}
+	var err error
+	switch change := request.Change.(type) {
+	case *pb.AccessKeyChange_Grant:
+		err = addGrant(key, change.Grant)
+	case *pb.AccessKeyChange_Revoke:
+		err = removeGrant(key, change.Revoke)
+	case *pb.AccessKeyChange_Delete:
+		t.deleteRecord(recordKey)
+		t.putRecord(makeRecordKey(kindDeletedAccessKey, key.Id), &pb.Empty{})
+		return key, nil
+	default:
+		err = object.NewError(object.InvalidArgument, "the request for access key %s names no change", key.Id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return key, t.putAccessKey(key)
+}
+
+func (t *transaction) putAccessKey(key *pb.AccessKey) error {
+	if size := key.SizeVT(); size > maxAccessKeySize {
+		return object.NewError(object.InvalidArgument,
+			"access key %s would take %d bytes with its grants, expected at most %d", key.Id, size, maxAccessKeySize)
+	}
+	t.putRecord(makeRecordKey(kindAccessKey, key.Id), key)
+	return nil
+}
+
+func findGrant(key *pb.AccessKey, scope *pb.Grant) int {
+	return slices.IndexFunc(key.Grants, func(grant *pb.Grant) bool {
+		return grant.Bucket == scope.GetBucket() && grant.Prefix == scope.GetPrefix()
+	})
+}
+
+func addGrant(key *pb.AccessKey, added *pb.Grant) error {
+	if added.GetBucket() == "" || len(added.Actions) == 0 {
+		return object.NewError(object.InvalidArgument, "a grant to access key %s needs a bucket and at least one action", key.Id)
+	}
+	index := findGrant(key, added)
+	if index < 0 {
+		index = len(key.Grants)
+		key.Grants = append(key.Grants, &pb.Grant{Bucket: added.Bucket, Prefix: added.Prefix})
+	}
+	grant := key.Grants[index]
+	grant.Actions = slices.Compact(slices.Sorted(slices.Values(append(grant.Actions, added.Actions...))))
+	return nil
+}
+
+// removeGrant fails unless it removes all that was named, so a mistyped revocation is not a success.
+func removeGrant(key *pb.AccessKey, removed *pb.Grant) error {
+	index := findGrant(key, removed)
+	if index < 0 {
+		return object.NewError(object.NotFound, "access key %s has no grant for bucket %q and prefix %q",
+			key.Id, removed.GetBucket(), removed.GetPrefix())
+	}
+	grant := key.Grants[index]
+	removesAll := len(removed.Actions) == 0 || slices.Contains(removed.Actions, "*")
+	if !removesAll {
+		for _, action := range removed.Actions {
+			if !slices.Contains(grant.Actions, action) || slices.Contains(grant.Actions, "*") {
+				return object.NewError(object.NotFound,
+					"cannot revoke action %q of access key %s from a grant of the actions %q; revoke the whole grant instead",
+					action, key.Id, grant.Actions)
+			}
+		}
+		grant.Actions = slices.DeleteFunc(grant.Actions, func(action string) bool { return slices.Contains(removed.Actions, action) })
+	}
+	if removesAll || len(grant.Actions) == 0 {
+		key.Grants = slices.Delete(key.Grants, index, index+1)
+	}
+	return nil
+}

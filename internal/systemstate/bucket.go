@@ -1,0 +1,168 @@
+package systemstate
+
+import (
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// beginBucketChange returns the outcome of the change, or else the pending change of the bucket,
+// which may belong to another request. The controller finishes that one and proposes again.
+func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.SystemResult, error) {
+	change := request.GetChange()
+	if change.GetName() == "" || len(change.RequestId) == 0 {
+		return nil, object.NewError(object.InvalidArgument, "a bucket change needs a name and a request_id")
+	}
+	if outcome := t.getOutcome(change.RequestId); outcome != nil {
+		return outcome, nil
+	}
+	if pending := (&pb.PendingBucketChange{}); t.getRecord(makeRecordKey(kindPendingChange, change.Name), pending) {
+		return &pb.SystemResult{PendingChange: pending}, nil
+	}
+
+	var published *pb.Bucket
+	if stored := (&pb.Bucket{}); t.getRecord(makeRecordKey(kindBucket, change.Name), stored) {
+		published = stored
+	}
+	target, rejection := makeTarget(published, request)
+	if rejection != nil {
+		outcome := makeResult(nil, rejection)
+		t.putOutcome(change.RequestId, outcome)
+		return outcome, nil
+	}
+	pending := &pb.PendingBucketChange{RequestId: change.RequestId, Target: target}
+	if published == nil {
+		usedKey := makeNumberedKey(kindUsedBucketID, target.Id)
+		if target.Id == 0 || t.getRecord(usedKey, &pb.Empty{}) {
+			return nil, object.NewError(object.SlowDown, "create bucket %q: bucket ID %016x is not available", change.Name, target.Id)
+		}
+		t.putRecord(usedKey, &pb.Empty{})
+	} else if target.Config.EqualVT(published.Config) {
+		return t.publishChange(pending), nil
+	}
+	return t.putPendingStep(pending), nil
+}
+
+// advanceBucketChange ignores a report for any step but the current one. Of two controllers that
+// ran the same freeze, the first report therefore decides between deleting and unfreezing.
+func (t *transaction) advanceBucketChange(report *pb.AdvanceBucketChange) *pb.SystemResult {
+	pending := &pb.PendingBucketChange{}
+	if !t.getRecord(makeRecordKey(kindPendingChange, report.GetName()), pending) {
+		return nil
+	}
+	config := pending.Target.Config
+	switch {
+	case pending.Target.Id != report.BucketId || config.Generation != report.Generation:
+		return &pb.SystemResult{PendingChange: pending}
+	case config.State != pb.BucketState_BUCKET_STATE_FROZEN:
+		t.deleteRecord(makeRecordKey(kindPendingChange, report.Name))
+		return t.publishChange(pending)
+	case report.IsNotEmpty:
+		config.State = pb.BucketState_BUCKET_STATE_ACTIVE
+		pending.Error = object.EncodeError(object.NewError(object.BucketNotEmpty,
+			"bucket %q holds versions, delete markers or multipart uploads", report.Name))
+	default:
+		pending.Target.Config = &pb.BucketConfig{Generation: config.Generation, State: pb.BucketState_BUCKET_STATE_DELETED}
+	}
+	return t.putPendingStep(pending)
+}
+
+func (t *transaction) putPendingStep(pending *pb.PendingBucketChange) *pb.SystemResult {
+	pending.Target.Config.Generation++
+	t.putRecord(makeRecordKey(kindPendingChange, pending.Target.Name), pending)
+	return &pb.SystemResult{PendingChange: pending}
+}
+
+func (t *transaction) publishChange(pending *pb.PendingBucketChange) *pb.SystemResult {
+	if key := makeRecordKey(kindBucket, pending.Target.Name); pending.Target.Config.State == pb.BucketState_BUCKET_STATE_DELETED {
+		t.deleteRecord(key)
+	} else {
+		t.putRecord(key, pending.Target)
+	}
+	outcome := &pb.SystemResult{Error: pending.Error, Buckets: []*pb.Bucket{pending.Target}}
+	t.putOutcome(pending.RequestId, outcome)
+	return outcome
+}
+
+// makeTarget applies the S3 rules. The target keeps the generation of published, which may be nil.
+func makeTarget(published *pb.Bucket, request *pb.BeginBucketChange) (*pb.Bucket, error) {
+	name := request.Change.Name
+	if create := request.Change.GetCreate(); create != nil {
+		if published != nil {
+			return nil, object.NewError(object.BucketAlreadyOwnedByYou, "bucket %q exists already", name)
+		}
+		config := &pb.BucketConfig{IsLockEnabled: create.IsLockEnabled}
+		if create.IsLockEnabled {
+			config.Versioning = pb.Versioning_VERSIONING_ENABLED
+		}
+		createdAt := request.Time.GetWallUs() + request.Time.GetElapsedUs()
+		return &pb.Bucket{Name: name, Id: request.NewBucketId, CreatedAtUs: createdAt, Config: config}, nil
+	}
+	if published == nil {
+		return nil, object.NewError(object.NoSuchBucket, "no bucket is named %q", name)
+	}
+
+	target := published.CloneVT()
+	switch change := request.Change.Change.(type) {
+	case *pb.BucketChange_Delete:
+		target.Config.State = pb.BucketState_BUCKET_STATE_FROZEN
+	case *pb.BucketChange_SetVersioning:
+		return target, setVersioning(target, change.SetVersioning)
+	case *pb.BucketChange_SetObjectLock:
+		return target, setObjectLock(target, change.SetObjectLock.GetDefaultRetention())
+	case *pb.BucketChange_SetLifecycle:
+		setLifecycle(target.Config, change.SetLifecycle, request.Time)
+	case *pb.BucketChange_SetTags:
+		target.Tags = change.SetTags.GetAttributes()
+	default:
+		return nil, object.NewError(object.InvalidArgument, "the request for bucket %q names no change", name)
+	}
+	return target, nil
+}
+
+func setVersioning(bucket *pb.Bucket, versioning pb.Versioning) error {
+	if versioning != pb.Versioning_VERSIONING_ENABLED && versioning != pb.Versioning_VERSIONING_SUSPENDED {
+		return object.NewError(object.InvalidArgument, "versioning is %v, expected enabled or suspended", versioning)
+	}
+	if versioning == pb.Versioning_VERSIONING_SUSPENDED && bucket.Config.IsLockEnabled {
+		return object.NewError(object.InvalidBucketState, "bucket %q has object lock enabled, so versioning cannot be suspended", bucket.Name)
+	}
+	bucket.Config.Versioning = versioning
+	return nil
+}
+
+func setObjectLock(bucket *pb.Bucket, retention *pb.DefaultRetention) error {
+	if bucket.Config.Versioning != pb.Versioning_VERSIONING_ENABLED {
+		return object.NewError(object.InvalidBucketState, "object lock requires that versioning is enabled on bucket %q", bucket.Name)
+	}
+	if retention != nil && (retention.Mode == pb.RetentionMode_RETENTION_MODE_NONE || (retention.Days == 0) == (retention.Years == 0)) {
+		return object.NewError(object.InvalidArgument,
+			"default retention has mode %v, %d days and %d years, expected a mode and either days or years",
+			retention.Mode, retention.Days, retention.Years)
+	}
+	bucket.Config.IsLockEnabled, bucket.Config.DefaultRetention = true, retention
+	return nil
+}
+
+// setLifecycle gives each expiration date an uptime deadline. A rule that keeps its ID and date
+// never gets an earlier deadline, so storing it again while the clocks are ahead expires nothing.
+func setLifecycle(config *pb.BucketConfig, lifecycle *pb.Lifecycle, now *pb.CommandTime) {
+	previousRules := make(map[string]*pb.LifecycleRule)
+	for _, rule := range config.Lifecycle.GetRules() {
+		previousRules[rule.Id] = rule
+	}
+	wall := now.GetWallUs()
+	if signedAt := now.GetSignedAtUs(); signedAt != 0 {
+		wall = min(wall, signedAt)
+	}
+	config.Lifecycle = nil
+	for _, rule := range lifecycle.GetRules() {
+		config.Lifecycle, rule.ExpirationUptimeUs = lifecycle, 0
+		if rule.ExpirationDateUs == 0 {
+			continue
+		}
+		rule.ExpirationUptimeUs = now.GetUptimeUs() + now.GetElapsedUs() + max(0, rule.ExpirationDateUs-wall)
+		if previous := previousRules[rule.Id]; previous.GetExpirationDateUs() == rule.ExpirationDateUs {
+			rule.ExpirationUptimeUs = max(rule.ExpirationUptimeUs, previous.ExpirationUptimeUs)
+		}
+	}
+}

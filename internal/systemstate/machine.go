@@ -1,0 +1,152 @@
+// Package systemstate applies committed commands to the system range and the volume ranges, and
+// reads their records.
+//
+// Invariants:
+//
+//  1. Results and mutations depend only on the records and the command.
+//  2. Only the controller named by the last begin_term changes the system range.
+//  3. Uptime never decreases. Wall time may.
+//  4. A bucket has at most one pending change. A configuration is published only after the
+//     controller has reported that every range of the bucket has it, and each step of a change has
+//     a higher generation than the step before.
+//  5. A bucket ID is used once.
+//  6. A request ID has one outcome, for at least outcomeEpochDuration of uptime.
+package systemstate
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// formatVersion is the whole range state. It covers every record of the range.
+const formatVersion = 1
+
+type machine struct{}
+
+// NewMachine is the statemachine.Factory of the system and volume key spaces. Commands are
+// marshaled pb.SystemCommand, and results pb.SystemResult.
+func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
+	if len(state) > 0 && state[0] > formatVersion {
+		return nil, fmt.Errorf("range at %v has format version %d, but this binary supports versions up to %d",
+			span.Start, state[0], formatVersion)
+	}
+	return machine{}, nil
+}
+
+func (machine) Apply(batch *pebble.Batch, key keys.RangeKey, encoded []byte, _ bool) ([]byte, error) {
+	transaction := &transaction{batch: batch}
+	result, rejection := transaction.applyCommand(key, encoded)
+	if transaction.err != nil {
+		return nil, transaction.err
+	}
+	return makeResult(result, rejection).MarshalVT()
+}
+
+func (machine) EncodeState() []byte { return []byte{formatVersion} }
+
+func (machine) Split(*pebble.Batch, keys.RangeKey) error { return nil }
+
+func (machine) Optimize(*pebble.DB) error { return nil }
+
+func makeResult(result *pb.SystemResult, rejection error) *pb.SystemResult {
+	if result == nil {
+		result = &pb.SystemResult{}
+	}
+	if rejection != nil {
+		result.Error = object.EncodeError(rejection)
+	}
+	return result
+}
+
+// applyCommand returns a result or a rejection. Storage failures are in t.err.
+func (t *transaction) applyCommand(key keys.RangeKey, encoded []byte) (*pb.SystemResult, error) {
+	command := &pb.SystemCommand{}
+	if err := command.UnmarshalVT(encoded); err != nil {
+		return nil, object.NewError(object.InvalidArgument, "decode system command: %v", err)
+	}
+	if key.GetSpace() == keys.SpaceVolume {
+		return nil, t.putVolume(key, command.GetPutVolume())
+	}
+
+	t.state = &pb.SystemState{}
+	t.getRecord(makeRecordKey(kindState, ""), t.state)
+	if command.GetBeginTerm() != nil && command.ControllerId != 0 {
+		t.state.ControllerId = command.ControllerId
+		return t.putState(), nil
+	}
+	if command.ControllerId == 0 || command.ControllerId != t.state.ControllerId {
+		return &pb.SystemResult{IsDeposed: true}, object.NewError(object.Conflict,
+			"command from controller %016x, but the current controller is %016x", command.ControllerId, t.state.ControllerId)
+	}
+	if outcome := t.getOutcome(command.RequestId); outcome != nil {
+		return outcome, nil
+	}
+	result := makeResult(t.applyOperation(command))
+	t.putOutcome(command.RequestId, result)
+	return result, nil
+}
+
+func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResult, error) {
+	switch operation := command.Operation.(type) {
+	case *pb.SystemCommand_PutSample:
+		return t.putSample(operation.PutSample), nil
+	case *pb.SystemCommand_Initialize:
+		return t.initializeCluster(operation.Initialize)
+	case *pb.SystemCommand_PutSettings:
+		return t.putSettings(operation.PutSettings)
+	case *pb.SystemCommand_ChangeAccessKey:
+		return t.changeAccessKey(operation.ChangeAccessKey)
+	case *pb.SystemCommand_RegisterNode:
+		return t.registerNode(operation.RegisterNode), nil
+	case *pb.SystemCommand_RemoveNode:
+		t.deleteRecord(makeRecordKey(kindNode, operation.RemoveNode))
+		return nil, nil
+	case *pb.SystemCommand_SetNodeState:
+		return t.setNodeState(operation.SetNodeState)
+	case *pb.SystemCommand_BeginBucketChange:
+		return t.beginBucketChange(operation.BeginBucketChange)
+	case *pb.SystemCommand_AdvanceBucketChange:
+		return t.advanceBucketChange(operation.AdvanceBucketChange), nil
+	default:
+		return nil, object.NewError(object.InvalidArgument, "the system range does not accept operation %T", operation)
+	}
+}
+
+func (t *transaction) putState() *pb.SystemResult {
+	t.putRecord(makeRecordKey(kindState, ""), t.state)
+	return &pb.SystemResult{State: t.state}
+}
+
+// putSample stores absolute values, so a duplicate or reordered sample adds no uptime.
+func (t *transaction) putSample(sample *pb.TimeSample) *pb.SystemResult {
+	if t.state.Sample == nil || sample.GetUptimeUs() > t.state.Sample.UptimeUs {
+		previousEpoch := t.getOutcomeEpoch()
+		t.state.Sample = sample
+		t.expireOutcomes(previousEpoch)
+	}
+	return t.putState()
+}
+
+func (t *transaction) registerNode(report *pb.NodeReport) *pb.SystemResult {
+	key, record := makeRecordKey(kindNode, report.GetName()), &pb.NodeRecord{}
+	t.getRecord(key, record)
+	record.Report = report
+	t.putRecord(key, record)
+	return &pb.SystemResult{Node: record}
+}
+
+func (t *transaction) setNodeState(change *pb.SetNodeState) (*pb.SystemResult, error) {
+	key, record := makeRecordKey(kindNode, change.GetName()), &pb.NodeRecord{}
+	if !t.getRecord(key, record) {
+		return nil, object.NewError(object.NotFound, "no node is named %q", change.GetName())
+	}
+	record.State = change.GetState()
+	t.putRecord(key, record)
+	return &pb.SystemResult{Node: record}, nil
+}

@@ -1,0 +1,97 @@
+package systemstate
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// RunQuery answers a marshaled pb.SystemQuery with a marshaled pb.SystemResult. An error is a
+// storage failure. It does not close the view.
+func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte, error) {
+	query, result := &pb.SystemQuery{}, &pb.SystemResult{RangeEndKey: view.Span.End}
+	if err := query.UnmarshalVT(encoded); err != nil {
+		return makeResult(result, object.NewError(object.InvalidArgument, "decode system query: %v", err)).MarshalVT()
+	}
+	var err, rejection error
+	_, isVolumeQuery := query.Operation.(*pb.SystemQuery_ScanVolumes)
+	switch list := query.GetListBuckets(); {
+	case query.Operation == nil || isVolumeQuery != (key.GetSpace() == keys.SpaceVolume):
+		rejection = object.NewError(object.InvalidArgument, "the range of key %v does not answer query %T", key, query.Operation)
+	case isVolumeQuery:
+		lower, upper := keys.Span{Start: key, End: view.Span.End}.GetBounds(keys.ColumnVolume)
+		result.Volumes, err = scanRecords[pb.Volume](view, lower, upper, int(query.GetScanVolumes()))
+	case list != nil:
+		limit := int(list.Limit)
+		if limit == 0 {
+			limit = math.MaxInt
+		}
+		lower := makeRecordKey(kindBucket, list.AfterName+"\x00")
+		result.Buckets, err = scanRecords[pb.Bucket](view, lower, makeRecordKey(kindBucket+1, ""), limit)
+	default:
+		name := query.GetGetBucket()
+		result.Buckets, err = scanRecords[pb.Bucket](view, makeRecordKey(kindBucket, name), makeRecordKey(kindBucket, name+"\x00"), 1)
+		if len(result.Buckets) == 0 {
+			rejection = object.NewError(object.NoSuchBucket, "no bucket is named %q", name)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return makeResult(result, rejection).MarshalVT()
+}
+
+// ReadState returns the state record in a view of the system range. It is empty in a new cluster.
+func ReadState(view statemachine.View) (*pb.SystemState, error) {
+	states, err := scanRecords[pb.SystemState](view, makeRecordKey(kindState, ""), makeRecordKey(kindState+1, ""), 1)
+	if len(states) == 0 {
+		return &pb.SystemState{}, err
+	}
+	return states[0], err
+}
+
+// ReadAccessKeys returns all access keys, with their secrets, in ID order.
+func ReadAccessKeys(view statemachine.View) ([]*pb.AccessKey, error) {
+	return scanKind[pb.AccessKey](view, kindAccessKey)
+}
+
+// ReadNodes returns all node registrations in name order.
+func ReadNodes(view statemachine.View) ([]*pb.NodeRecord, error) {
+	return scanKind[pb.NodeRecord](view, kindNode)
+}
+
+// ReadPendingChanges returns the bucket changes that have begun and are not published.
+func ReadPendingChanges(view statemachine.View) ([]*pb.PendingBucketChange, error) {
+	return scanKind[pb.PendingBucketChange](view, kindPendingChange)
+}
+
+type messagePointer[Record any] interface {
+	*Record
+	message
+}
+
+func scanKind[Record any, Pointer messagePointer[Record]](view statemachine.View, kind recordKind) ([]*Record, error) {
+	return scanRecords[Record, Pointer](view, makeRecordKey(kind, ""), makeRecordKey(kind+1, ""), math.MaxInt)
+}
+
+func scanRecords[Record any, Pointer messagePointer[Record]](view statemachine.View, lower, upper []byte, limit int) ([]*Record, error) {
+	var records []*Record
+	iterator := view.Iterator
+	iterator.SetBounds(lower, upper)
+	for isValid := limit > 0 && iterator.First(); isValid; isValid = len(records) < limit && iterator.Next() {
+		record := new(Record)
+		value, err := iterator.ValueAndErr()
+		if err == nil {
+			err = Pointer(record).UnmarshalVT(value)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read record %x: %w", iterator.Key(), err)
+		}
+		records = append(records, record)
+	}
+	return records, iterator.Error()
+}
