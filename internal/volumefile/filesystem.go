@@ -1,0 +1,212 @@
+package volumefile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// BlockSize is the alignment of every write and direct read: in the file, in memory and in length.
+const BlockSize = 4096
+
+// FS is the file system under a disk directory.
+type FS interface {
+	// MakeDirectory durably creates path and its parents.
+	MakeDirectory(path string) error
+	// LockDirectory fails if path is locked, and otherwise locks it until the result is closed.
+	LockDirectory(path string) (io.Closer, error)
+	ListDirectory(path string) ([]string, error)
+	// SyncDirectory makes the creations, renames and removals in path durable.
+	SyncDirectory(path string) error
+	// CreateFile creates or truncates a file.
+	CreateFile(path string) (File, error)
+	OpenFile(path string) (File, error)
+	RenameFile(oldPath, newPath string) error
+	RemoveFile(path string) error
+	// GetSpace excludes from both values the blocks that are reserved for other users.
+	GetSpace(path string) (capacity, available int64, err error)
+}
+
+// File is an open file. Its methods may be called concurrently.
+type File interface {
+	// ReadAt reads through the page cache.
+	io.ReaderAt
+	io.Closer
+	// ReadDirectAt reads aligned blocks from the device. It returns a short count at the end of the file.
+	ReadDirectAt(destination []byte, offset int64) (int, error)
+	// WriteAt writes the concatenation of aligned segments.
+	WriteAt(segments [][]byte, offset int64) error
+	Sync() error
+	Truncate(size int64) error
+	// PunchHole deallocates aligned blocks, which then read as zeros.
+	PunchHole(offset, length int64) error
+	GetSize() (size, allocated int64, err error)
+}
+
+// AllocateBlocks returns zeroed, aligned memory of size bytes, rounded up to whole blocks.
+func AllocateBlocks(size int) []byte {
+	size = alignUp(size)
+	memory := make([]byte, size+BlockSize)
+	start := int(-getAddress(memory) % BlockSize)
+	return memory[start : start+size : start+size]
+}
+
+func getAddress(memory []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(memory))) }
+
+func alignDown[T int | int64](value T) T { return value &^ (BlockSize - 1) }
+
+func alignUp[T int | int64](value T) T { return alignDown(value + BlockSize - 1) }
+
+// OSFS is the operating system's file system. It writes with direct I/O; see journal/direct-io.md.
+type OSFS struct{}
+
+// MakeDirectory implements FS.
+func (o OSFS) MakeDirectory(path string) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := o.MakeDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return o.SyncDirectory(filepath.Dir(path))
+}
+
+// LockDirectory implements FS.
+func (OSFS) LockDirectory(path string) (io.Closer, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("directory %q is in use: flock: %w", path, err), directory.Close())
+	}
+	return directory, nil
+}
+
+// ListDirectory implements FS.
+func (OSFS) ListDirectory(path string) ([]string, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return directory.Readdirnames(0)
+}
+
+// SyncDirectory implements FS.
+func (OSFS) SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateFile implements FS.
+func (OSFS) CreateFile(path string) (File, error) { return openOSFile(path, os.O_CREATE|os.O_TRUNC) }
+
+// OpenFile implements FS.
+func (OSFS) OpenFile(path string) (File, error) { return openOSFile(path, 0) }
+
+// RenameFile implements FS.
+func (OSFS) RenameFile(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// RemoveFile implements FS.
+func (OSFS) RemoveFile(path string) error { return os.Remove(path) }
+
+// GetSpace implements FS.
+func (OSFS) GetSpace(path string) (capacity, available int64, err error) {
+	var statistics unix.Statfs_t
+	if err := unix.Statfs(path, &statistics); err != nil {
+		return 0, 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	available = int64(statistics.Bavail) * statistics.Bsize
+	return int64(statistics.Blocks-statistics.Bfree)*statistics.Bsize + available, available, nil
+}
+
+// osFile has one descriptor for cached reads and one for direct I/O.
+type osFile struct {
+	*os.File
+	direct *os.File
+}
+
+func openOSFile(path string, flags int) (File, error) {
+	cached, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	direct, err := os.OpenFile(path, os.O_RDWR|unix.O_DIRECT, 0)
+	if errors.Is(err, unix.EINVAL) { // The file system has no direct I/O.
+		direct, err = os.OpenFile(path, os.O_RDWR, 0)
+	}
+	if err != nil {
+		return nil, errors.Join(err, cached.Close())
+	}
+	return &osFile{File: cached, direct: direct}, nil
+}
+
+// callDirect runs a system call on the direct descriptor, and repeats it if a signal interrupts it.
+func (f *osFile) callDirect(operation string, call func(descriptor int) error) error {
+	for {
+		switch err := call(int(f.direct.Fd())); {
+		case err == nil:
+			return nil
+		case !errors.Is(err, unix.EINTR):
+			return &fs.PathError{Op: operation, Path: f.Name(), Err: err}
+		}
+	}
+}
+
+func (f *osFile) ReadDirectAt(destination []byte, offset int64) (count int, err error) {
+	err = f.callDirect("pread", func(descriptor int) (err error) {
+		count, err = unix.Pread(descriptor, destination, offset)
+		return err
+	})
+	return max(count, 0), err
+}
+
+func (f *osFile) WriteAt(segments [][]byte, offset int64) error {
+	return f.callDirect("pwritev", func(descriptor int) error {
+		for len(segments) > 0 {
+			count, err := unix.Pwritev(descriptor, segments, offset)
+			if err != nil {
+				return err
+			}
+			offset += int64(count)
+			for len(segments) > 0 && count >= len(segments[0]) {
+				count -= len(segments[0])
+				segments = segments[1:]
+			}
+			if count > 0 {
+				segments = append([][]byte{segments[0][count:]}, segments[1:]...)
+			}
+		}
+		return nil
+	})
+}
+
+func (f *osFile) Sync() error { return f.callDirect("fdatasync", unix.Fdatasync) }
+
+func (f *osFile) PunchHole(offset, length int64) error {
+	return f.callDirect("fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
+func (f *osFile) GetSize() (size, allocated int64, err error) {
+	var statistics unix.Stat_t
+	err = f.callDirect("fstat", func(descriptor int) error { return unix.Fstat(descriptor, &statistics) })
+	return statistics.Size, statistics.Blocks * 512, err
+}
+
+func (f *osFile) Close() error { return errors.Join(f.File.Close(), f.direct.Close()) }

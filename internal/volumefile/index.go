@@ -1,0 +1,163 @@
+package volumefile
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tidwall/btree"
+)
+
+// entry is the index entry of one shard. It contains no pointers.
+type entry struct {
+	layout
+	id ChunkID
+}
+
+func (e entry) isDamaged() bool { return e.flags&flagDamaged != 0 }
+
+func (e entry) isDeleted() bool { return e.flags&flagDeleted != 0 }
+
+func compareEntryToID(e entry, id ChunkID) int { return compareIDs(e.id, id) }
+
+// totals summarizes the shards of a member. The exported fields are stored in the footer.
+type totals struct {
+	ShardCount, DamagedCount, StoredBytes int64
+	// PresentDigest covers every shard, and IntactDigest those that are not marked as damaged.
+	PresentDigest, IntactDigest uint64
+}
+
+// addEntry adds e with sign 1, and subtracts it with sign -1.
+func (t *totals) addEntry(e entry, sign int64) {
+	hash := e.id.getHash()
+	t.ShardCount += sign
+	t.StoredBytes += sign * e.getStoredSize()
+	t.PresentDigest ^= hash
+	if e.isDamaged() {
+		t.DamagedCount += sign
+	} else {
+		t.IntactDigest ^= hash
+	}
+}
+
+// memberFile is a member's open file and index: the footer's entries, overridden by the delta.
+// One writer at a time may call the methods that change it. Lookups may run concurrently with that
+// writer, except with installFooter.
+type memberFile struct {
+	file File
+	seed checksumSeed
+	// end is the offset of the next batch.
+	end    int64
+	footer footer
+	totals totals
+	// isTailTorn means that recovery dropped a record, and that no footer has recorded that yet.
+	isTailTorn bool
+	holes      holeTracker
+
+	deltaMutex sync.Mutex
+	delta      *btree.BTreeG[entry]
+}
+
+func newMemberFile(file File, seed checksumSeed) *memberFile {
+	return &memberFile{file: file, seed: seed, end: BlockSize, delta: newDelta()}
+}
+
+func newDelta() *btree.BTreeG[entry] {
+	isLess := func(left, right entry) bool { return compareIDs(left.id, right.id) < 0 }
+	return btree.NewBTreeGOptions(isLess, btree.Options{Degree: 64, NoLocks: true})
+}
+
+func (f *memberFile) findEntry(id ChunkID) (entry, bool, error) {
+	f.deltaMutex.Lock()
+	found, ok := f.delta.Get(entry{id: id})
+	f.deltaMutex.Unlock()
+	if ok {
+		return found, !found.isDeleted(), nil
+	}
+	return f.findFooterEntry(id)
+}
+
+// putEntry adds or replaces an entry, or with flagDeleted removes one.
+func (f *memberFile) putEntry(next entry) error {
+	var previous entry
+	var exists bool
+	f.deltaMutex.Lock()
+	if next.isDeleted() && len(f.footer.firstIDs) == 0 {
+		previous, exists = f.delta.Delete(next)
+	} else {
+		previous, exists = f.delta.Set(next)
+	}
+	f.deltaMutex.Unlock()
+	if !exists {
+		var err error
+		if previous, exists, err = f.findFooterEntry(next.id); err != nil {
+			return err
+		}
+	}
+	if exists && !previous.isDeleted() {
+		f.totals.addEntry(previous, -1)
+		if previous.offset != next.offset {
+			f.holes.addExtent(previous.offset, previous.getExtentEnd())
+		}
+	}
+	if !next.isDeleted() {
+		f.totals.addEntry(next, 1)
+	}
+	return nil
+}
+
+// applyID applies one ID of a record of kindDeletion or kindDamage.
+func (f *memberFile) applyID(kind recordKind, id ChunkID) error {
+	if kind == kindDeletion {
+		return f.putEntry(entry{id: id, layout: layout{flags: flagDeleted}})
+	}
+	found, exists, err := f.findEntry(id)
+	if !exists {
+		return err
+	}
+	found.flags |= flagDamaged
+	return f.putEntry(found)
+}
+
+// cursor is a position in chunk ID order. It stays valid when the index or the file changes.
+type cursor struct {
+	next   ChunkID
+	isDone bool
+}
+
+// readEntries returns the next entries, possibly none, and advances position past them.
+func (f *memberFile) readEntries(position *cursor) (entries []entry, err error) {
+	limit := cursor{isDone: true}
+	if pageCount := len(f.footer.firstIDs); pageCount > 0 {
+		pageIndex := max(0, f.footer.findPage(position.next))
+		if pageIndex+1 < pageCount {
+			limit = cursor{next: f.footer.firstIDs[pageIndex+1]}
+		}
+		if entries, err = f.readPageEntries(pageIndex); err != nil {
+			return nil, err
+		}
+	}
+	isOutside := func(e entry) bool {
+		return compareIDs(e.id, position.next) < 0 || !limit.isDone && compareIDs(e.id, limit.next) >= 0
+	}
+	remaining := 8 * entriesPerPage
+	f.deltaMutex.Lock()
+	f.delta.Ascend(entry{id: position.next}, func(changed entry) bool {
+		if isOutside(changed) {
+			return false
+		}
+		if remaining--; remaining < 0 {
+			limit = cursor{next: changed.id}
+			return false
+		}
+		if index, exists := slices.BinarySearchFunc(entries, changed.id, compareEntryToID); exists {
+			entries[index] = changed
+		} else {
+			entries = slices.Insert(entries, index, changed)
+		}
+		return true
+	})
+	f.deltaMutex.Unlock()
+	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.isDeleted() || isOutside(e) })
+	*position = limit
+	return entries, nil
+}

@@ -1,0 +1,247 @@
+package volumefile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// Member holds one shard of each chunk of a volume. It is safe for concurrent use.
+//
+// Lock order: maintenanceMutex, commitMutex, fileMutex, then mutex or Store.mutex.
+type Member struct {
+	store    *Store
+	volumeID uint64
+	slot     uint32
+	seed     checksumSeed
+	lastUse  atomic.Int64
+	// hasGarbage means that the member may have space to reclaim.
+	hasGarbage atomic.Bool
+
+	// maintenanceMutex serializes Reclaim and removal.
+	maintenanceMutex sync.Mutex
+	// commitMutex is held by the one goroutine that may change file or its content.
+	commitMutex sync.Mutex
+	// changedIDs is non-nil during a rewrite, which must then catch up with these chunks.
+	changedIDs map[ChunkID]struct{}
+	// fileMutex is held shared during reads, and exclusively, in addition to commitMutex, to replace
+	// file or its footer.
+	fileMutex sync.RWMutex
+	// file is nil while the member is not loaded.
+	file *memberFile
+
+	mutex sync.Mutex
+	queue []operation
+	// isCommitting means that a goroutine is draining queue.
+	isCommitting bool
+	isSealed     bool
+	// closeErr is returned for every operation once the member is removed or closed.
+	closeErr error
+	// acceptedBytes and acceptedCount measure the client writes, to detect that the member is full.
+	acceptedBytes, acceptedCount int64
+	// totals is a copy that outlives file. It is valid if hasTotals is set.
+	totals    totals
+	hasTotals bool
+	// loadErr is the reason why the last load failed.
+	loadErr error
+	// If hasLostRecords is set, expectedDigest is the PresentDigest with those records.
+	hasLostRecords bool
+	expectedDigest uint64
+}
+
+// GetVolumeID returns the ID of the member's volume.
+func (m *Member) GetVolumeID() uint64 { return m.volumeID }
+
+// GetSlot returns the member's position in its volume.
+func (m *Member) GetSlot() uint32 { return m.slot }
+
+func (m *Member) getPath() string {
+	return filepath.Join(m.store.options.Directory, fmt.Sprintf(memberNameFormat, m.volumeID, m.slot))
+}
+
+func (m *Member) isDamaged() bool {
+	return m.totals.DamagedCount > 0 || m.hasLostRecords || m.loadErr != nil
+}
+
+// GetInfo summarizes the member. The first call after a restart waits for its recovery. A member
+// that cannot be loaded is reported as damaged.
+func (m *Member) GetInfo() (*pb.MemberInfo, error) {
+	m.mutex.Lock()
+	hasTotals := m.hasTotals
+	m.mutex.Unlock()
+	var err error
+	if !hasTotals {
+		err = m.useFile(func(*memberFile) error { return nil })
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err != nil && (m.loadErr == nil || errors.Is(err, object.NoSuchMember)) {
+		return nil, err
+	}
+	return &pb.MemberInfo{
+		VolumeId: m.volumeID, Slot: m.slot, IsSealed: m.isSealed, IsDamaged: m.isDamaged(),
+		ShardCount: uint64(m.totals.ShardCount), StoredBytes: m.totals.StoredBytes, InventoryDigest: m.totals.IntactDigest,
+	}, nil
+}
+
+// ConfirmRepair stops reporting records whose chunk IDs were lost with their headers. The caller
+// has compared the inventory with that of the other members and restored what was missing.
+func (m *Member) ConfirmRepair() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasLostRecords = false
+}
+
+func (m *Member) publishTotals() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.totals, m.hasTotals = m.file.totals, true
+	m.hasLostRecords = m.hasLostRecords && m.totals.PresentDigest != m.expectedDigest
+}
+
+// useFile calls read with the loaded file, and again after rebuilding a damaged footer.
+func (m *Member) useFile(read func(*memberFile) error) error {
+	m.lastUse.Store(m.store.useCount.Add(1))
+	m.fileMutex.RLock()
+	if m.file != nil {
+		if err := read(m.file); !errors.Is(err, errFooterDamaged) {
+			m.fileMutex.RUnlock()
+			return err
+		}
+	}
+	m.fileMutex.RUnlock()
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	return m.useLockedFile(read)
+}
+
+// useLockedFile is useFile for the holder of commitMutex.
+func (m *Member) useLockedFile(use func(*memberFile) error) error {
+	if m.file == nil {
+		if err := m.loadFile(true); err != nil {
+			return err
+		}
+	}
+	err := use(m.file)
+	if !errors.Is(err, errFooterDamaged) {
+		return err
+	}
+	m.store.options.Logger.Warn("Rebuilding a member's index", "path", m.getPath(), "error", err)
+	m.replaceFile(nil)
+	if err := m.loadFile(false); err != nil {
+		return err
+	}
+	return use(m.file)
+}
+
+func (m *Member) loadFile(useFooter bool) error {
+	m.mutex.Lock()
+	closeErr := m.closeErr
+	m.mutex.Unlock()
+	if closeErr != nil {
+		return closeErr
+	}
+	var loaded *memberFile
+	var lostDigest uint64
+	file, err := m.store.options.FS.OpenFile(m.getPath())
+	if err == nil {
+		if loaded, lostDigest, err = recoverFile(file, m.seed, useFooter); err != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = object.NewError(object.NoSuchMember, "file %q is missing", m.getPath())
+	} else if err != nil {
+		err = fmt.Errorf("load member %q: %w", m.getPath(), err)
+	}
+
+	m.mutex.Lock()
+	m.loadErr = err
+	if err == nil && m.hasTotals && loaded.totals.PresentDigest != m.totals.PresentDigest {
+		lostDigest = loaded.totals.PresentDigest ^ m.totals.PresentDigest
+	}
+	if err == nil && lostDigest != 0 {
+		m.hasLostRecords, m.expectedDigest = true, loaded.totals.PresentDigest^lostDigest
+		m.store.options.Logger.Error("A member has unreadable records", "path", m.getPath())
+	}
+	m.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	m.hasGarbage.Store(true)
+	m.replaceFile(loaded)
+	m.writeFooterIfDue()
+	return nil
+}
+
+// replaceFile closes the current file, if any, and installs next, which may be nil.
+func (m *Member) replaceFile(next *memberFile) {
+	m.fileMutex.Lock()
+	previous := m.file
+	m.file = next
+	m.fileMutex.Unlock()
+	if previous != nil {
+		// Everything acknowledged is synced, so a failure to close loses nothing.
+		_ = previous.file.Close()
+	}
+	if next != nil {
+		m.publishTotals()
+	}
+	m.store.setLoaded(m, next != nil)
+}
+
+// writeFooterIfDue needs commitMutex. After a failure the index stays in memory and remains valid.
+func (m *Member) writeFooterIfDue() {
+	m.mutex.Lock()
+	isDrained := m.isSealed && (len(m.queue) == 0 || !m.queue[0].isClientWrite)
+	m.mutex.Unlock()
+	if !isDrained || m.file == nil || !m.file.isFooterDue() || m.store.GetFailure() != nil {
+		return
+	}
+	next, err := m.file.appendFooter()
+	if err != nil {
+		m.store.options.Logger.Warn("Writing a member's footer failed", "path", m.getPath(), "error", m.discardTail(err))
+		return
+	}
+	m.fileMutex.Lock()
+	m.file.installFooter(next)
+	m.fileMutex.Unlock()
+	m.hasGarbage.Store(true)
+}
+
+// tryUnload closes the file of an idle sealed member.
+func (m *Member) tryUnload() bool {
+	if !m.commitMutex.TryLock() {
+		return false
+	}
+	defer m.commitMutex.Unlock()
+	m.mutex.Lock()
+	isIdle := m.isSealed && !m.isCommitting
+	m.mutex.Unlock()
+	if !isIdle || m.changedIDs != nil || m.file == nil {
+		return false
+	}
+	for hasMore, err := true, error(nil); hasMore && err == nil; {
+		hasMore, err = m.file.punchHole()
+	}
+	m.replaceFile(nil)
+	return true
+}
+
+// closeFile completes the queued operations, and makes later ones fail with closeErr.
+func (m *Member) closeFile(closeErr error) {
+	// A failed disk cannot seal, and needs no footer.
+	_ = m.Seal()
+	m.mutex.Lock()
+	m.closeErr, m.isSealed = closeErr, true
+	m.mutex.Unlock()
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	m.replaceFile(nil)
+}

@@ -1,0 +1,226 @@
+package volumefile
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"syscall"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+var errRecordDamaged = errors.New("record is damaged")
+
+// Load recovers the member if it is not in memory, so that the next read does not wait for that.
+func (m *Member) Load() error { return m.useFile(func(*memberFile) error { return nil }) }
+
+// ReadShard returns length verified bytes from offset, or the rest of the shard if length is 0.
+// The caller releases the result. Damage is recorded, and returned as object.ShardDamaged.
+func (m *Member) ReadShard(id ChunkID, offset, length int) (content buffer.Slice, err error) {
+	var found entry
+	err = m.useFile(func(f *memberFile) (err error) {
+		// A concurrent deletion or replacement may deallocate the record, so a failure counts as
+		// damage only if the entry is still the same afterward.
+		for failed := (entry{}); ; failed = found {
+			var exists bool
+			if found, exists, err = f.findEntry(id); err != nil {
+				return err
+			} else if !exists {
+				return object.NewError(object.NoSuchShard, "volume %d slot %d has no shard %v", m.volumeID, m.slot, id)
+			} else if found == failed {
+				return errRecordDamaged
+			}
+			if content, err = f.readRange(found, offset, length); !errors.Is(err, errRecordDamaged) {
+				return err
+			}
+		}
+	})
+	if errors.Is(err, errRecordDamaged) {
+		m.markDamaged([]entry{found})
+		err = object.NewError(object.ShardDamaged, "shard %v at offset %d of %q fails verification", id, found.offset, m.getPath())
+	}
+	return content, err
+}
+
+// markDamaged records damage durably. If that fails, the next read or scrub finds the damage again.
+func (m *Member) markDamaged(entries []entry) {
+	if entries = slices.DeleteFunc(entries, entry.isDamaged); len(entries) > 0 {
+		err := m.runOperation(operation{damagedEntries: entries})
+		m.store.options.Logger.Warn("Shards fail verification", "path", m.getPath(), "count", len(entries), "first_chunk", entries[0].id, "record_error", err)
+	}
+}
+
+// readCached fills destination. A media error or a truncated file is errRecordDamaged.
+func (f *memberFile) readCached(destination []byte, offset int64) error {
+	_, err := f.file.ReadAt(destination, offset)
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+		return errRecordDamaged
+	}
+	return err
+}
+
+// parseEntryHeader verifies that content starts with the header of found.
+func (f *memberFile) parseEntryHeader(content []byte, found entry) (recordHeader, error) {
+	header, ok := f.seed.parseHeader(content, found.offset)
+	if !ok || header.kind != kindShard || header.payloadSize != found.payloadSize || !bytes.Contains(header.descriptor, found.id[:object.IDSize]) {
+		return recordHeader{}, errRecordDamaged
+	}
+	return header, nil
+}
+
+func (f *memberFile) readRange(found entry, offset, length int) (buffer.Slice, error) {
+	payloadSize := int(found.payloadSize)
+	if offset < 0 || length < 0 || offset+length > payloadSize {
+		return buffer.Slice{}, object.NewError(object.InvalidArgument, "offset %d and length %d exceed the %d bytes of shard %v", offset, length, payloadSize, found.id)
+	}
+	length = cmp.Or(length, payloadSize-offset)
+	start := offset &^ (checksumBlockSize - 1)
+	end := min(payloadSize, (offset+length+checksumBlockSize-1)&^(checksumBlockSize-1))
+
+	// One read serves both the header and the blocks if they are adjacent.
+	var headerBytes, blocks []byte
+	var owner *buffer.Buffer
+	var err error
+	if start == 0 && payloadSize < alignedPayloadSize {
+		owner = buffer.Get(int(found.headerSize) + end)
+		headerBytes, blocks = owner.Bytes[:found.headerSize], owner.Bytes[found.headerSize:]
+		err = f.readCached(owner.Bytes, found.offset)
+	} else {
+		owner = buffer.Get(end - start)
+		headerBytes, blocks = make([]byte, found.headerSize), owner.Bytes
+		if err = f.readCached(headerBytes, found.offset); err == nil {
+			err = f.readCached(blocks, found.getPayloadOffset()+int64(start))
+		}
+	}
+	if err == nil {
+		var header recordHeader
+		if header, err = f.parseEntryHeader(headerBytes, found); err == nil && !header.verifyPayload(blocks, start) {
+			err = errRecordDamaged
+		}
+	}
+	if err != nil {
+		owner.Release()
+		return buffer.Slice{}, err
+	}
+	return buffer.Slice{Bytes: blocks[offset-start:][:length], Owner: owner}, nil
+}
+
+// ListShards returns at most limit shards in chunk ID order, starting after an optional ID.
+func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, error) {
+	response := &pb.ListShardsResponse{}
+	var position cursor
+	if after != nil {
+		position.next = *after
+	}
+	var damaged []entry
+	for !position.isDone && !response.HasMore {
+		err := m.useFile(func(f *memberFile) error {
+			entries, err := f.readEntries(&position)
+			for _, found := range entries {
+				if after != nil && found.id == *after {
+					continue
+				}
+				if response.HasMore = len(response.Shards) == limit; response.HasMore {
+					break
+				}
+				header, err := f.readShardHeader(found)
+				isDamaged := errors.Is(err, errRecordDamaged)
+				if isDamaged {
+					damaged = append(damaged, found)
+					header = &pb.ShardHeader{Chunk: &pb.ChunkReference{WriteId: found.id[:object.IDSize], ChunkIndex: found.id.getIndex()}}
+				} else if err != nil {
+					return err
+				}
+				response.Shards = append(response.Shards, &pb.ShardInfo{Header: header, IsDamaged: isDamaged || found.isDamaged()})
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	m.markDamaged(damaged)
+	return response, nil
+}
+
+func (f *memberFile) readShardHeader(found entry) (*pb.ShardHeader, error) {
+	content := make([]byte, found.headerSize)
+	if err := f.readCached(content, found.offset); err != nil {
+		return nil, err
+	}
+	header, err := f.parseEntryHeader(content, found)
+	if err != nil {
+		return nil, err
+	}
+	decoded, _, err := header.decodeShardHeader()
+	return decoded, err
+}
+
+// Throttle delays background work that has just transferred size bytes. An error ends the work.
+type Throttle func(ctx context.Context, size int64) error
+
+// Scrub reads every shard and footer page from the disk, and records the damage that it finds.
+func (m *Member) Scrub(ctx context.Context, throttle Throttle) error {
+	return m.visitShards(ctx, throttle, func(entry, recordHeader, []byte) error { return nil })
+}
+
+// visitShards calls visit with each shard that verifies, and marks the others as damaged. Shards
+// that change meanwhile may be skipped. visit must not retain its arguments.
+func (m *Member) visitShards(ctx context.Context, throttle Throttle, visit func(entry, recordHeader, []byte) error) error {
+	var reader *sequentialReader
+	for position := (cursor{}); !position.isDone; {
+		var entries []entry
+		var source *memberFile
+		first := position
+		err := m.useFile(func(f *memberFile) (err error) {
+			source, entries, position = f, nil, first
+			for len(entries) < 4096 && !position.isDone && err == nil {
+				var page []entry
+				page, err = f.readEntries(&position)
+				entries = append(entries, page...)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(entries, func(left, right entry) int { return cmp.Compare(left.offset, right.offset) })
+		if reader == nil {
+			reader = &sequentialReader{seed: m.seed}
+		}
+		// The window may predate these entries' batches.
+		reader.file, reader.window = source.file, reader.window[:0]
+		for len(entries) > 0 {
+			var size int64
+			var damaged []entry
+			err := m.useFile(func(f *memberFile) error {
+				if f != source { // The file was reloaded or rewritten, so the offsets may be stale.
+					entries, position = nil, first
+					return nil
+				}
+				for ; len(entries) > 0 && size < maxReadSize; entries = entries[1:] {
+					size += entries[0].getStoredSize()
+					if header, payload, ok := reader.readRecord(entries[0].layout); !ok {
+						damaged = append(damaged, entries[0])
+					} else if err := visit(entries[0], header, payload); err != nil {
+						return err
+					}
+				}
+				return reader.err
+			})
+			if err != nil {
+				return err
+			}
+			m.markDamaged(damaged)
+			if err := throttle(ctx, size); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package volumefile
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+)
+
+// minRewriteGain is the least space that a rewrite must return.
+const minRewriteGain = 64 << 10
+
+// Reclaim returns the space of deleted shards: it punches holes, and rewrites a sealed member if
+// more than a fifth of its allocated space is still unused. It is cheap if nothing was deleted.
+func (m *Member) Reclaim(ctx context.Context, throttle Throttle) (err error) {
+	if !m.hasGarbage.Swap(false) {
+		return nil
+	}
+	m.maintenanceMutex.Lock()
+	defer m.maintenanceMutex.Unlock()
+	defer func() {
+		if err != nil {
+			m.hasGarbage.Store(true)
+		}
+	}()
+	for hasMore := true; hasMore; {
+		err := m.useFile(func(f *memberFile) (err error) {
+			for count := 0; count < 64 && hasMore && err == nil; count++ {
+				hasMore, err = f.punchHole()
+			}
+			return err
+		})
+		if err == nil && hasMore {
+			err = throttle(ctx, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if isDue, err := m.isRewriteDue(); !isDue {
+		return err
+	}
+	return m.rewriteFile(ctx, throttle)
+}
+
+// isRewriteDue is false for a damaged member, whose remaining bytes may be needed for its repair.
+func (m *Member) isRewriteDue() (bool, error) {
+	m.mutex.Lock()
+	current, isEligible := m.totals, m.isSealed && !m.isDamaged()
+	m.mutex.Unlock()
+	if !isEligible {
+		return false, nil
+	}
+	var size, allocated int64
+	err := m.useFile(func(f *memberFile) (err error) {
+		size, allocated, err = f.file.GetSize()
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	needed := current.StoredBytes + current.ShardCount*(encodedEntrySize+1)
+	// A file of mostly holes has many extents and is slow to scan, and cheap to rewrite.
+	if allocated-needed < max(needed/4, minRewriteGain) && size-needed < max(8*needed, 1<<30) {
+		return false, nil
+	}
+	_, available, err := m.store.options.FS.GetSpace(m.store.options.Directory)
+	return err == nil && available > needed+needed/4+minRewriteGain, err
+}
+
+// rewriteFile copies the shards to a new file while the member keeps serving, catches up with the
+// changes made meanwhile, and renames the new file over the old one.
+func (m *Member) rewriteFile(ctx context.Context, throttle Throttle) (err error) {
+	path := m.getPath() + temporarySuffix
+	target, err := m.store.createFile(path, m.seed)
+	if err != nil {
+		return err
+	}
+	m.commitMutex.Lock()
+	m.changedIDs = map[ChunkID]struct{}{}
+	m.commitMutex.Unlock()
+
+	copier := shardCopier{target: target}
+	err = m.visitShards(ctx, func(ctx context.Context, size int64) error {
+		if err := copier.flushIfFull(); err != nil {
+			return err
+		}
+		return throttle(ctx, size)
+	}, copier.addShard)
+
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	if err == nil {
+		err = m.useLockedFile(func(source *memberFile) error { return copier.finishCopy(source, m.changedIDs) })
+	}
+	m.changedIDs = nil
+	if err == nil {
+		err = m.store.options.FS.RenameFile(path, m.getPath())
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("rewrite %q: %w", m.getPath(), err), target.file.Close(), m.store.options.FS.RemoveFile(path))
+	}
+	m.replaceFile(target)
+	// commitMutex delays every write to the new file until the rename is durable.
+	if err := m.store.options.FS.SyncDirectory(m.store.options.Directory); err != nil {
+		return m.store.Fail(err)
+	}
+	return nil
+}
+
+// shardCopier appends verified shards to a new file in large batches.
+type shardCopier struct {
+	target      *memberFile
+	pending     []operation
+	pendingSize int
+}
+
+func (c *shardCopier) addShard(source entry, header recordHeader, payload []byte) error {
+	decoded, _, err := header.decodeShardHeader()
+	c.pending = append(c.pending, operation{header: decoded, id: source.id, payload: buffer.Slice{Bytes: bytes.Clone(payload)}})
+	c.pendingSize += operationOverhead + len(payload)
+	return err
+}
+
+func (c *shardCopier) flushIfFull() error {
+	if c.pendingSize < maxBatchSize {
+		return nil
+	}
+	return c.flushBatch()
+}
+
+func (c *shardCopier) flushBatch() error {
+	_, err := c.target.appendBatch(c.pending)
+	c.pending, c.pendingSize = nil, 0
+	return err
+}
+
+// finishCopy applies the changes, checks that the target has exactly the shards of source, and
+// writes its footer.
+func (c *shardCopier) finishCopy(source *memberFile, changedIDs map[ChunkID]struct{}) error {
+	if err := c.flushBatch(); err != nil {
+		return err
+	}
+	reader := source.newReader()
+	for id := range changedIDs {
+		current, exists, err := source.findEntry(id)
+		if err != nil {
+			return err
+		}
+		if !exists {
+			c.pending = append(c.pending, operation{deletedIDs: []ChunkID{id}})
+		} else if header, payload, ok := reader.readRecord(current.layout); ok {
+			if err := errors.Join(c.addShard(current, header, payload), c.flushIfFull()); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.flushBatch(); err != nil {
+		return err
+	}
+	if c.target.totals != source.totals {
+		return fmt.Errorf("the copy has totals %+v, expected %+v", c.target.totals, source.totals)
+	}
+	next, err := c.target.appendFooter()
+	if err == nil {
+		c.target.installFooter(next)
+	}
+	return err
+}

@@ -1,0 +1,316 @@
+package volumefile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+const (
+	memberNameFormat = "%012d-%d.member"
+	temporarySuffix  = ".rewrite"
+	// commitSlotCount is the number of batches that one disk writes concurrently. A low count makes
+	// batches large; see journal/group-commit.md.
+	commitSlotCount = 2
+)
+
+// Options configures a Store. A zero limit selects the default.
+type Options struct {
+	FS        FS
+	Directory string
+	DiskID    uint64
+	// MaxMemberSize bounds the file that client writes produce. The default is 8 GiB.
+	MaxMemberSize int64
+	// MaxQueuedBytes bounds the writes that wait for the disk. The default is 512 MiB.
+	MaxQueuedBytes int64
+	// MaxLoadedMembers bounds the members that have file descriptors and an index in memory. Open
+	// and busy members stay loaded. The default is 128.
+	MaxLoadedMembers int
+	Logger           *slog.Logger
+}
+
+// Store holds the members in one directory.
+type Store struct {
+	options                   Options
+	failure                   atomic.Pointer[object.Error]
+	queuedBytes, writtenBytes atomic.Int64
+	useCount                  atomic.Int64
+
+	openedAt    time.Time
+	commitSlots chan int
+	// commitStarts holds for each slot the time since openedAt at which it was acquired, or 0.
+	commitStarts [commitSlotCount]atomic.Int64
+
+	// directoryMutex serializes the creation and removal of members.
+	directoryMutex sync.Mutex
+	isClosed       bool
+
+	mutex   sync.RWMutex
+	members map[uint64]*Member
+	loaded  map[*Member]struct{}
+}
+
+// Open lists the members in a directory, which it creates if necessary. Each is recovered on first use.
+func Open(options Options) (*Store, error) {
+	options.MaxMemberSize = cmp.Or(options.MaxMemberSize, 8<<30)
+	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, 512<<20)
+	options.MaxLoadedMembers = cmp.Or(options.MaxLoadedMembers, 128)
+	s := &Store{
+		options: options, openedAt: time.Now(), commitSlots: make(chan int, commitSlotCount),
+		members: map[uint64]*Member{}, loaded: map[*Member]struct{}{},
+	}
+	for slot := range commitSlotCount {
+		s.commitSlots <- slot
+	}
+	if err := options.FS.MakeDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	names, err := options.FS.ListDirectory(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		var volumeID uint64
+		var slot uint32
+		if strings.HasSuffix(name, temporarySuffix) {
+			if err := options.FS.RemoveFile(filepath.Join(options.Directory, name)); err != nil {
+				return nil, err
+			}
+		} else if _, err := fmt.Sscanf(name, "%d-%d.member", &volumeID, &slot); err == nil && name == fmt.Sprintf(memberNameFormat, volumeID, slot) {
+			s.members[volumeID] = s.newMember(volumeID, slot, true)
+		}
+	}
+	// After a process crash a creation or rename may be visible and still not durable.
+	return s, options.FS.SyncDirectory(options.Directory)
+}
+
+func (s *Store) newMember(volumeID uint64, slot uint32, isSealed bool) *Member {
+	return &Member{store: s, volumeID: volumeID, slot: slot, seed: newChecksumSeed(s.options.DiskID, volumeID, slot), isSealed: isSealed}
+}
+
+// getClientWriteLimit leaves room below MaxMemberSize for the last writes and the footer.
+func (s *Store) getClientWriteLimit() int64 {
+	return s.options.MaxMemberSize - s.options.MaxMemberSize/32
+}
+
+func (s *Store) createFile(path string, seed checksumSeed) (*memberFile, error) {
+	file, err := s.options.FS.CreateFile(path)
+	if err != nil {
+		return nil, s.convertWriteError(err)
+	}
+	created := newMemberFile(file, seed)
+	if err := created.writeDurably([][]byte{encodeFileHeader(formatVersion)}, 0); err != nil {
+		return nil, errors.Join(s.convertWriteError(err), file.Close(), s.options.FS.RemoveFile(path))
+	}
+	return created, nil
+}
+
+func (s *Store) convertWriteError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return object.NewError(object.StorageFull, "%v", err)
+	}
+	return err
+}
+
+// CreateMember durably creates an empty member, or returns the existing one if it has the same
+// slot. It never unseals: asking for an open member where a sealed one exists is object.MemberSealed.
+func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Member, error) {
+	s.directoryMutex.Lock()
+	defer s.directoryMutex.Unlock()
+	if s.isClosed {
+		return nil, s.newClosedError()
+	}
+	if member, err := s.GetMember(volumeID); err == nil {
+		member.mutex.Lock()
+		defer member.mutex.Unlock()
+		if member.slot != slot {
+			return nil, object.NewError(object.Conflict, "the member of volume %d has slot %d, expected %d", volumeID, member.slot, slot)
+		}
+		if member.isSealed && !isSealed {
+			return nil, object.NewError(object.MemberSealed, "member of volume %d exists and is sealed", volumeID)
+		}
+		member.isSealed = member.isSealed || isSealed
+		return member, nil
+	}
+	member := s.newMember(volumeID, slot, isSealed)
+	created, err := s.createFile(member.getPath(), member.seed)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.options.FS.SyncDirectory(s.options.Directory); err != nil {
+		return nil, errors.Join(s.Fail(err), created.file.Close())
+	}
+	member.commitMutex.Lock()
+	defer member.commitMutex.Unlock()
+	member.lastUse.Store(s.useCount.Add(1))
+	member.replaceFile(created)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.members[volumeID] = member
+	return member, nil
+}
+
+// GetMember returns a member, or object.NoSuchMember.
+func (s *Store) GetMember(volumeID uint64) (*Member, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if member := s.members[volumeID]; member != nil {
+		return member, nil
+	}
+	return nil, s.newMissingError(volumeID)
+}
+
+func (s *Store) newMissingError(volumeID uint64) error {
+	return object.NewError(object.NoSuchMember, "directory %q has no member of volume %d", s.options.Directory, volumeID)
+}
+
+func (s *Store) newClosedError() error {
+	return object.NewError(object.ServiceUnavailable, "directory %q is closed", s.options.Directory)
+}
+
+// ListMembers returns every member in volume ID order.
+func (s *Store) ListMembers() []*Member {
+	s.mutex.RLock()
+	members := slices.Collect(maps.Values(s.members))
+	s.mutex.RUnlock()
+	slices.SortFunc(members, func(left, right *Member) int { return cmp.Compare(left.volumeID, right.volumeID) })
+	return members
+}
+
+// RemoveMember durably deletes a member and its shards. An absent member is no error.
+func (s *Store) RemoveMember(volumeID uint64) error {
+	s.directoryMutex.Lock()
+	defer s.directoryMutex.Unlock()
+	if s.isClosed {
+		return s.newClosedError()
+	}
+	member, err := s.GetMember(volumeID)
+	if errors.Is(err, object.NoSuchMember) {
+		return nil
+	}
+	member.closeFile(s.newMissingError(volumeID))
+	// A rewrite fails at its next step, and must be gone before the name is reused.
+	member.maintenanceMutex.Lock()
+	defer member.maintenanceMutex.Unlock()
+	if err = s.options.FS.RemoveFile(member.getPath()); err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = s.options.FS.SyncDirectory(s.options.Directory)
+	}
+	if err != nil {
+		return s.Fail(err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.members, volumeID)
+	return nil
+}
+
+// setLoaded tracks member, and unloads the least recently used other members above the limit.
+func (s *Store) setLoaded(member *Member, isLoaded bool) {
+	s.mutex.Lock()
+	if !isLoaded {
+		delete(s.loaded, member)
+		s.mutex.Unlock()
+		return
+	}
+	s.loaded[member] = struct{}{}
+	excess := len(s.loaded) - s.options.MaxLoadedMembers
+	var candidates []*Member
+	if excess > 0 {
+		candidates = slices.Collect(maps.Keys(s.loaded))
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(candidates, func(left, right *Member) int { return cmp.Compare(left.lastUse.Load(), right.lastUse.Load()) })
+	for _, candidate := range candidates {
+		if excess > 0 && candidate != member && candidate.tryUnload() {
+			excess--
+		}
+	}
+}
+
+func (s *Store) acquireCommitSlot() int {
+	slot := <-s.commitSlots
+	s.commitStarts[slot].Store(int64(max(time.Since(s.openedAt), 1)))
+	return slot
+}
+
+func (s *Store) releaseCommitSlot(slot int) {
+	s.commitStarts[slot].Store(0)
+	s.commitSlots <- slot
+}
+
+// GetCommitAge returns for how long the oldest running batch has been running. Time in the queue
+// does not count, so the result is low on a busy disk and high on a stalled one.
+func (s *Store) GetCommitAge() (age time.Duration) {
+	for slot := range s.commitStarts {
+		if start := s.commitStarts[slot].Load(); start != 0 {
+			age = max(age, time.Since(s.openedAt)-time.Duration(start))
+		}
+	}
+	return age
+}
+
+// GetWrittenBytes returns the size of all batches since Open.
+func (s *Store) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
+
+// Fail makes every later write fail, and returns the object.NoSuchDisk error of the first failure.
+// After a failed write or sync the content of a file is unknown, so nothing is retried.
+func (s *Store) Fail(cause error) error {
+	if s.failure.CompareAndSwap(nil, object.NewError(object.NoSuchDisk, "disk of %q has failed: %v", s.options.Directory, cause)) {
+		s.options.Logger.Error("A disk has failed", "directory", s.options.Directory, "error", cause)
+	}
+	return s.GetFailure()
+}
+
+// GetFailure returns nil unless the disk has failed.
+func (s *Store) GetFailure() error {
+	if failure := s.failure.Load(); failure != nil {
+		return failure
+	}
+	return nil
+}
+
+// Summary describes a Store without reading the disk.
+type Summary struct {
+	// StoredBytes covers the members that were loaded at least once.
+	StoredBytes int64
+	// OpenVolumeIDs and DamagedVolumeIDs are ascending.
+	OpenVolumeIDs, DamagedVolumeIDs []uint64
+}
+
+// GetSummary returns the current Summary.
+func (s *Store) GetSummary() (summary Summary) {
+	for _, member := range s.ListMembers() {
+		member.mutex.Lock()
+		summary.StoredBytes += member.totals.StoredBytes
+		if !member.isSealed {
+			summary.OpenVolumeIDs = append(summary.OpenVolumeIDs, member.volumeID)
+		}
+		if member.isDamaged() {
+			summary.DamagedVolumeIDs = append(summary.DamagedVolumeIDs, member.volumeID)
+		}
+		member.mutex.Unlock()
+	}
+	return summary
+}
+
+// Close completes the queued writes, seals every member and closes its file.
+func (s *Store) Close() {
+	s.directoryMutex.Lock()
+	defer s.directoryMutex.Unlock()
+	s.isClosed = true
+	for _, member := range s.ListMembers() {
+		member.closeFile(s.newClosedError())
+	}
+}
