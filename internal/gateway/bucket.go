@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// GetBucket reads the published record of a bucket linearizably.
+func (g *Gateway) GetBucket(ctx context.Context, name string) (*pb.Bucket, error) {
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}}
+	result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
+	if err != nil {
+		if errors.Is(err, object.NoSuchBucket) {
+			g.bucketIDs.removeID(name)
+		}
+		return nil, convertMetadataError(err)
+	}
+	if len(result.Buckets) != 1 {
+		return nil, object.NewError(object.InternalError, "lookup of bucket %q returned %d records", name, len(result.Buckets))
+	}
+	g.bucketIDs.setID(name, result.Buckets[0].Id)
+	return result.Buckets[0], nil
+}
+
+// ListBuckets returns all buckets in name order.
+func (g *Gateway) ListBuckets(ctx context.Context) ([]*pb.Bucket, error) {
+	var buckets []*pb.Bucket
+	page := &pb.ListBuckets{Limit: MaxPageSize}
+	for {
+		query := &pb.SystemQuery{Operation: &pb.SystemQuery_ListBuckets{ListBuckets: page}}
+		result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
+		if err != nil {
+			return nil, convertMetadataError(err)
+		}
+		buckets = append(buckets, result.Buckets...)
+		if len(result.Buckets) < MaxPageSize {
+			return buckets, nil
+		}
+		page.AfterName = buckets[len(buckets)-1].Name
+	}
+}
+
+// CreateBucket creates a bucket. Object lock implies versioning.
+func (g *Gateway) CreateBucket(ctx context.Context, caller Caller, name string, isLockEnabled bool) error {
+	create := &pb.CreateBucket{IsLockEnabled: isLockEnabled}
+	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_Create{Create: create}})
+}
+
+// DeleteBucket deletes a bucket that has no version, delete marker or open upload.
+func (g *Gateway) DeleteBucket(ctx context.Context, caller Caller, name string) error {
+	defer g.bucketIDs.removeID(name)
+	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_Delete{Delete: true}})
+}
+
+// PutBucketVersioning enables or suspends versioning.
+func (g *Gateway) PutBucketVersioning(ctx context.Context, caller Caller, name string, versioning pb.Versioning) error {
+	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetVersioning{SetVersioning: versioning}})
+}
+
+// PutBucketLock enables object lock. A nil defaultRetention removes the default.
+func (g *Gateway) PutBucketLock(ctx context.Context, caller Caller, name string, defaultRetention *pb.DefaultRetention) error {
+	lock := &pb.SetObjectLock{DefaultRetention: defaultRetention}
+	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetObjectLock{SetObjectLock: lock}})
+}
+
+// PutBucketLifecycle replaces the lifecycle rules. No rules removes the configuration.
+func (g *Gateway) PutBucketLifecycle(ctx context.Context, caller Caller, name string, rules []*pb.LifecycleRule) error {
+	lifecycle := &pb.Lifecycle{Rules: rules}
+	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}})
+}
+
+// PutBucketTags replaces the bucket's tags.
+func (g *Gateway) PutBucketTags(ctx context.Context, caller Caller, name string, tags []*pb.Attribute) error {
+	list := &pb.AttributeList{Attributes: tags}
+	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetTags{SetTags: list}})
+}
+
+// changeBucket returns once every range of the bucket applies the change.
+func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.BucketChange) error {
+	change.RequestId = deriveChangeID(caller, change)
+	change.SignedAtUs = caller.SignedAt
+	_, err := g.metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})
+	return convertMetadataError(err)
+}

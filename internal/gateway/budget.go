@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"context"
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+// DefaultBufferSize is the default of Options.BufferSize.
+const DefaultBufferSize = 512 << 20
+
+const (
+	// maxSmallSize is the largest transfer that uses a small pool and is hashed inline.
+	maxSmallSize = 128 << 10
+	// maxChunksInFlight bounds the chunks that one request holds.
+	maxChunksInFlight = 4
+	// reservationTimeout stays under the 60-second socket timeout of the AWS clients.
+	reservationTimeout = 30 * time.Second
+	maxWaiterCount     = 16384
+)
+
+// budget divides the buffer memory into four pools, so that a backlog of one kind of request,
+// typically large uploads, delays no other kind.
+type budget struct{ writes, reads poolPair }
+
+type poolPair struct{ small, large *memoryPool }
+
+func newBudget(size int64) budget {
+	if size <= 0 {
+		size = DefaultBufferSize
+	}
+	share := size / 16
+	return budget{
+		writes: poolPair{small: newMemoryPool(share, maxSmallSize), large: newMemoryPool(9*share, object.ChunkSize)},
+		reads:  poolPair{small: newMemoryPool(share, maxSmallSize), large: newMemoryPool(5*share, object.ChunkSize)},
+	}
+}
+
+// reserve waits for the memory of one buffer of size bytes, at most object.ChunkSize.
+func (p poolPair) reserve(ctx context.Context, size int64) (reservation, error) {
+	pool := p.large
+	if size <= maxSmallSize {
+		pool = p.small
+	}
+	// Package buffer rounds capacities up to a power of two.
+	capacity := int64(1) << bits.Len64(uint64(max(size, 1024)-1))
+	if err := pool.acquire(ctx, capacity); err != nil {
+		return reservation{}, err
+	}
+	return reservation{pool: pool, size: capacity}, nil
+}
+
+// memoryPool grants bytes in order of arrival.
+type memoryPool struct {
+	bytes       *semaphore.Weighted
+	waiterCount atomic.Int32
+	timeout     time.Duration
+}
+
+func newMemoryPool(size, largestReservation int64) *memoryPool {
+	return &memoryPool{bytes: semaphore.NewWeighted(max(size, largestReservation)), timeout: reservationTimeout}
+}
+
+func (p *memoryPool) acquire(ctx context.Context, size int64) error {
+	if p.bytes.TryAcquire(size) {
+		return nil
+	}
+	defer p.waiterCount.Add(-1)
+	if p.waiterCount.Add(1) > maxWaiterCount {
+		return object.NewError(object.SlowDown, "%d requests are already waiting for buffer memory", maxWaiterCount)
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	if p.bytes.Acquire(ctx, size) != nil {
+		return object.NewError(object.SlowDown, "no buffer of %d bytes became free within %v", size, p.timeout)
+	}
+	return nil
+}
+
+// reservation is the memory that one request holds. It is not safe for concurrent use.
+type reservation struct {
+	pool *memoryPool
+	size int64
+}
+
+// tryGrow raises the reservation to at least size, unless that would wait or pass a waiting request.
+func (r *reservation) tryGrow(size int64) bool {
+	if size > r.size {
+		if !r.pool.bytes.TryAcquire(size - r.size) {
+			return false
+		}
+		r.size = size
+	}
+	return true
+}
+
+// shrink lowers the reservation to at most size.
+func (r *reservation) shrink(size int64) {
+	if size < r.size {
+		r.pool.bytes.Release(r.size - size)
+		r.size = size
+	}
+}
+
+func (r *reservation) release() { r.shrink(0) }

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/base64"
+	"hash"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// digester computes the MD5 and the optional checksum of one body. It is the only user of MD5 on
+// object bytes, and receives whole chunks.
+type digester struct{ md5, checksum hash.Hash }
+
+func newDigester(algorithm pb.ChecksumAlgorithm) digester {
+	return digester{md5: md5.New(), checksum: checksum.New(algorithm)}
+}
+
+func (d digester) addChunk(data []byte) {
+	d.md5.Write(data)
+	if d.checksum != nil {
+		d.checksum.Write(data)
+	}
+}
+
+// finishPart stores the digests in part and compares them with those that body expects. The body
+// must have reached io.EOF.
+func (d digester) finishPart(body *Body, part *pb.Part) error {
+	part.Md5 = d.md5.Sum(nil)
+	if body.ExpectedMD5 != nil && !bytes.Equal(body.ExpectedMD5, part.Md5) {
+		return newDigestError("Content-MD5", body.ExpectedMD5, part.Md5)
+	}
+	if d.checksum == nil {
+		return nil
+	}
+	part.Checksum = &pb.Checksum{Algorithm: body.ChecksumAlgorithm, Value: d.checksum.Sum(nil)}
+	expected := body.ExpectedChecksum
+	if body.Trailer != nil {
+		expected = body.Trailer.GetChecksum()
+	}
+	if (expected != nil || body.Trailer != nil) && !bytes.Equal(expected, part.Checksum.Value) {
+		return newDigestError(getAlgorithmName(body.ChecksumAlgorithm), expected, part.Checksum.Value)
+	}
+	return nil
+}
+
+func newDigestError(name string, expected, computed []byte) error {
+	return object.NewError(object.BadDigest, "the request gives %s %s, but the body has %s",
+		name, base64.StdEncoding.EncodeToString(expected), base64.StdEncoding.EncodeToString(computed))
+}
+
+func getAlgorithmName(algorithm pb.ChecksumAlgorithm) string {
+	return strings.TrimPrefix(algorithm.String(), "CHECKSUM_ALGORITHM_")
+}

@@ -1,0 +1,159 @@
+// Package gateway implements the S3 operations on top of the metadata ranges and the volumes. It
+// keeps no durable state and knows nothing of HTTP or XML.
+//
+// Invariants:
+//
+//  1. A part is proposed only after its body has reached io.EOF, its digests have matched and every
+//     chunk is durable. The gateway never deletes a chunk.
+//  2. A part is committed only under the range key that its chunks name as their owner. Otherwise
+//     the sweeper would find them unreferenced.
+//  3. Every rejection of a mutation that depends on object state comes from apply. An unknown
+//     outcome is ServiceUnavailable.
+//  4. Object bytes are held only under a reservation from a fixed budget. A request waits only for
+//     its first reservation from a pool, and a copy reserves its read before its write, so waits
+//     cannot form a cycle.
+//  5. A read delivers every selected byte or fails.
+//
+// Errors are *object.Error values, except that an error of a Body's reader is returned unchanged.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volume"
+)
+
+// Metadata is the part of *metadataclient.Client that the gateway uses.
+type Metadata interface {
+	Propose(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error)
+	CheckPrecondition(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error)
+	Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error)
+	QuerySystem(ctx context.Context, key keys.RangeKey, query *pb.SystemQuery) (*pb.SystemResult, error)
+	Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
+	LookupRanges(key keys.RangeKey, limit int) []keys.Span
+}
+
+// Volumes is the part of *volume.Client that the gateway uses.
+type Volumes interface {
+	WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data *buffer.Buffer) (volumeID uint64, err error)
+	ReadChunk(ctx context.Context, address volume.ChunkAddress, offset, length int) ([]buffer.Slice, error)
+}
+
+// Cluster is the part of *membership.Member that the gateway uses.
+type Cluster interface {
+	// GetTime returns a new value on each call, or nil until the node is ready.
+	GetTime() *pb.CommandTime
+	GetSettings() *pb.Settings
+}
+
+// Options configures a Gateway.
+type Options struct {
+	Metadata Metadata
+	Volumes  Volumes
+	Cluster  Cluster
+	// BufferSize is the budget in bytes for bodies in transit, without parity shards. 0 selects
+	// DefaultBufferSize.
+	BufferSize int64
+	Logger     *slog.Logger
+}
+
+// Gateway serves object and bucket operations. It is safe for concurrent use.
+type Gateway struct {
+	metadata  Metadata
+	volumes   Volumes
+	cluster   Cluster
+	logger    *slog.Logger
+	budget    budget
+	bucketIDs bucketCache
+}
+
+// New returns a Gateway. It starts no goroutine.
+func New(options Options) *Gateway {
+	return &Gateway{
+		metadata: options.Metadata,
+		volumes:  options.Volumes,
+		cluster:  options.Cluster,
+		logger:   options.Logger,
+		budget:   newBudget(options.BufferSize),
+	}
+}
+
+// getTime returns the current cluster time for a request that was signed at signedAt.
+func (g *Gateway) getTime(signedAt int64) (*pb.CommandTime, error) {
+	now := g.cluster.GetTime()
+	if now == nil {
+		return nil, object.NewError(object.ServiceUnavailable, "the node has not joined the cluster yet")
+	}
+	now.SignedAtUs = signedAt
+	return now, nil
+}
+
+// getLatestUptime returns the upper bound of the cluster uptime.
+func getLatestUptime(now *pb.CommandTime) int64 { return now.UptimeUs + now.ElapsedUs }
+
+// stampCommand sets the time of a command that is about to be sent.
+func (g *Gateway) stampCommand(caller *Caller, command *pb.Command) (err error) {
+	if command.Time, err = g.getTime(caller.SignedAt); err != nil {
+		return err
+	}
+	// Only the gateway retries a generated token, so its window starts here, however long the body took.
+	if command.Token.GetIsGenerated() {
+		command.Token.StartedUptimeUs = getLatestUptime(command.Time)
+	}
+	return nil
+}
+
+func (g *Gateway) propose(ctx context.Context, caller *Caller, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	if err := g.stampCommand(caller, command); err != nil {
+		return nil, err
+	}
+	outcome, err := g.metadata.Propose(ctx, key, command)
+	return outcome, convertMetadataError(err)
+}
+
+// mutateObject proposes a command that stores no bytes, under the caller's request token.
+func (g *Gateway) mutateObject(ctx context.Context, caller *Caller, name ObjectName, itemIndex int, command *pb.Command) (outcome *pb.Outcome, err error) {
+	if command.Token, err = g.newToken(caller, itemIndex, command, ""); err != nil {
+		return nil, err
+	}
+	err = g.runInBucket(ctx, name.Bucket, func(bucketID uint64) (err error) {
+		outcome, err = g.propose(ctx, caller, keys.MakeObjectKey(bucketID, name.Key), command)
+		return err
+	})
+	return outcome, err
+}
+
+// queryObject runs a query on the range of an object key. The result may accompany an error.
+func (g *Gateway) queryObject(ctx context.Context, name ObjectName, query *pb.Query) (result *pb.QueryResult, err error) {
+	err = g.runInBucket(ctx, name.Bucket, func(bucketID uint64) (err error) {
+		result, err = g.metadata.Query(ctx, keys.MakeObjectKey(bucketID, name.Key), query)
+		return convertMetadataError(err)
+	})
+	return result, err
+}
+
+// convertMetadataError reports a failure without a code, such as a canceled context, as an unknown outcome.
+func convertMetadataError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if coded, ok := errors.AsType[*object.Error](err); ok {
+		return coded
+	}
+	return object.NewError(object.ServiceUnavailable, "metadata request: %v", err)
+}
+
+// convertVolumeError keeps the codes used between nodes, such as NotFound, from reaching a client.
+func convertVolumeError(operation string, err error) error {
+	code := object.GetCode(err)
+	if code != object.SlowDown && code != object.StorageFull {
+		code = object.ServiceUnavailable
+	}
+	return object.NewError(code, "%s: %v", operation, err)
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// initialPartCount bounds the part records that a read holds while it waits for memory.
+const initialPartCount = 64
+
+// HeadObject describes a version and the selected bytes. It also serves the calls that read tags,
+// retention, legal hold and attributes.
+//
+// The result's VersionResult also accompanies the errors that concern an existing version: NoSuchKey
+// and MethodNotAllowed for a delete marker, PreconditionFailed, InvalidRange and InvalidPartNumber.
+func (g *Gateway) HeadObject(ctx context.Context, request *GetObjectRequest) (ObjectResult, error) {
+	result, _, err := g.lookUpVersion(ctx, request, min(request.PartNumber, 1))
+	return result, err
+}
+
+// GetObject is HeadObject with a Body, whose first bytes are already fetched. The Body has every
+// part record from one snapshot, so a later overwrite or deletion cannot change what it delivers.
+func (g *Gateway) GetObject(ctx context.Context, request *GetObjectRequest) (ObjectResult, error) {
+	result, layout, err := g.lookUpVersion(ctx, request, initialPartCount)
+	if err != nil || result.IsNotModified {
+		return result, err
+	}
+	size, isComplete := min(result.Length, object.ChunkSize), coversSelection(layout)
+	if !isComplete {
+		size = object.ChunkSize
+	}
+	memory, err := g.budget.reads.reserve(ctx, size)
+	if err != nil {
+		return ObjectResult{}, err
+	}
+	if !isComplete {
+		if result, layout, err = g.lookUpVersion(ctx, request, object.MaxPartCount); err != nil || result.IsNotModified {
+			memory.release()
+			return result, err
+		}
+	}
+	if result.Body, err = g.openReader(ctx, layout, memory); err != nil {
+		return ObjectResult{}, err
+	}
+	return result, nil
+}
+
+// coversSelection reports whether the parts of layout hold all of its selected bytes.
+func coversSelection(layout *pb.QueryResult) bool {
+	end := layout.FirstPartOffset
+	for _, part := range layout.Parts {
+		end += part.Size
+	}
+	return layout.Length == 0 || layout.FirstPartOffset <= layout.Offset && layout.Offset+layout.Length <= end
+}
+
+func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, maxParts uint32) (ObjectResult, *pb.QueryResult, error) {
+	versionID, err := parseVersionID(request.VersionID)
+	if err != nil {
+		return ObjectResult{}, nil, err
+	}
+	layout, selectionErr := g.queryObject(ctx, request.ObjectName, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{
+		Version: versionID, Range: request.Range, PartNumber: request.PartNumber, MaxParts: maxParts,
+	}}})
+	version := layout.GetVersion()
+	if version == nil {
+		if selectionErr == nil {
+			selectionErr = object.NewError(object.InternalError, "query of key %q returned neither a version nor an error", request.Key)
+		}
+		return ObjectResult{}, nil, selectionErr
+	}
+	result := ObjectResult{VersionResult: describeVersion(version, layout.Versioning), IsLockEnabled: layout.IsLockEnabled}
+	if version.IsDeleteMarker {
+		if versionID == nil {
+			return result, nil, object.NewError(object.NoSuchKey, "the current version of key %q is a delete marker", request.Key)
+		}
+		return result, nil, object.NewError(object.MethodNotAllowed, "version %s of key %q is a delete marker", request.VersionID, request.Key)
+	}
+	// HTTP evaluates conditions before the range.
+	if result.IsNotModified, err = request.Conditions.evaluateVersion(version); err != nil || result.IsNotModified {
+		return result, nil, err
+	}
+	result.Offset, result.Length = layout.Offset, layout.Length
+	if request.PartNumber != 0 && len(layout.Parts) > 0 {
+		result.PartChecksum = layout.Parts[0].Checksum
+	}
+	return result, layout, selectionErr
+}
+
+// evaluateVersion follows RFC 9110: an ETag condition overrides the date condition of the same sense.
+func (c *ReadConditions) evaluateVersion(version *pb.Version) (isNotModified bool, err error) {
+	// HTTP dates have whole seconds.
+	lastModified := time.UnixMicro(version.LastModifiedUs).Truncate(time.Second).UnixMicro()
+	if len(c.IfMatch) > 0 {
+		if !matchesETag(c.IfMatch, version.Etag) {
+			return false, object.NewError(object.PreconditionFailed, "If-Match does not list the ETag of the version")
+		}
+	} else if c.IfUnmodifiedSince != 0 && lastModified > c.IfUnmodifiedSince {
+		return false, object.NewError(object.PreconditionFailed, "the version was modified after If-Unmodified-Since")
+	}
+	if len(c.IfNoneMatch) > 0 {
+		return matchesETag(c.IfNoneMatch, version.Etag), nil
+	}
+	return c.IfModifiedSince != 0 && lastModified <= c.IfModifiedSince, nil
+}
+
+func matchesETag(candidates []string, etag *pb.ETag) bool {
+	return slices.Contains(candidates, "*") || slices.Contains(candidates, string(object.AppendETag(nil, etag.GetDigest(), etag.GetPartCount())))
+}

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"hash/crc32"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	nullVersionID = "null"
+	// nullMarkerPrefix starts a version-id-marker that names a null version by its sequence. A plain
+	// "null" would lose its position once that version is deleted or replaced.
+	nullMarkerPrefix         = "null."
+	continuationTokenVersion = 1
+)
+
+// AppendVersionID appends the text of a version ID: its sequence in 16 hexadecimal digits, or "null".
+func AppendVersionID(destination []byte, sequence uint64, isNull bool) []byte {
+	if isNull {
+		return append(destination, nullVersionID...)
+	}
+	var encoded [8]byte
+	binary.BigEndian.PutUint64(encoded[:], sequence)
+	return hex.AppendEncode(destination, encoded[:])
+}
+
+func formatVersionID(id *pb.VersionID) string {
+	return string(AppendVersionID(make([]byte, 0, 16), id.GetSequence(), id.GetIsNull()))
+}
+
+// parseVersionID returns nil for the empty text, which selects the current version.
+func parseVersionID(text string) (*pb.VersionID, error) {
+	switch text {
+	case "":
+		return nil, nil
+	case nullVersionID:
+		return &pb.VersionID{IsNull: true}, nil
+	}
+	var encoded [8]byte
+	if !decodeHex(encoded[:], text) || encoded == [8]byte{} {
+		return nil, object.NewError(object.InvalidArgument, "version ID %.64q is neither null nor a nonzero number of 16 hexadecimal digits", text)
+	}
+	return &pb.VersionID{Sequence: binary.BigEndian.Uint64(encoded[:])}, nil
+}
+
+func formatVersionMarker(sequence uint64, isNull bool) string {
+	marker := formatVersionID(&pb.VersionID{Sequence: sequence})
+	if isNull {
+		return nullMarkerPrefix + marker
+	}
+	return marker
+}
+
+// parseVersionMarker accepts a version ID or the result of formatVersionMarker.
+func parseVersionMarker(text string) (*pb.VersionID, error) {
+	if sequence, isNull := strings.CutPrefix(text, nullMarkerPrefix); isNull {
+		if id, _ := parseVersionID(sequence); id.GetSequence() != 0 {
+			id.IsNull = true
+			return id, nil
+		}
+	}
+	return parseVersionID(text)
+}
+
+// uploadID is a big-endian sequence followed by a nonce. The nonce's last byte is the upload's
+// checksum algorithm, so UploadPart knows which checksum to compute without reading the upload.
+type uploadID [object.IDSize]byte
+
+func newUploadNonce(algorithm pb.ChecksumAlgorithm) uint64 {
+	return rand.Uint64()<<8 | uint64(algorithm)
+}
+
+func (id *uploadID) getChecksumAlgorithm() pb.ChecksumAlgorithm {
+	return pb.ChecksumAlgorithm(id[len(id)-1])
+}
+
+// AppendUploadID appends the text of an upload ID. The texts sort like the IDs.
+func AppendUploadID(destination, uploadID []byte) []byte {
+	return hex.AppendEncode(destination, uploadID)
+}
+
+// parseUploadID reports false for a text that no upload can have.
+func parseUploadID(text string) (id uploadID, ok bool) {
+	if !decodeHex(id[:], text) {
+		return id, false
+	}
+	algorithm := id.getChecksumAlgorithm()
+	return id, algorithm == checksum.None || checksum.GetSize(algorithm) != 0
+}
+
+// decodeHex reports whether text is the hexadecimal form of exactly len(destination) bytes.
+func decodeHex(destination []byte, text string) bool {
+	if len(text) != hex.EncodedLen(len(destination)) {
+		return false
+	}
+	_, err := hex.Decode(destination, []byte(text))
+	return err == nil
+}
+
+// formatContinuationToken encodes a format version, the last key or common prefix, and a CRC, which
+// keeps a truncated token from resuming at another key.
+func formatContinuationToken(lastKey string) string {
+	payload := append([]byte{continuationTokenVersion}, lastKey...)
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(payload, crc32.ChecksumIEEE(payload)))
+}
+
+func parseContinuationToken(token string) (lastKey string, err error) {
+	decoded, err := base64.RawURLEncoding.DecodeString(token)
+	payloadSize := len(decoded) - crc32.Size
+	if err != nil || payloadSize < 1 || crc32.ChecksumIEEE(decoded[:payloadSize]) != binary.BigEndian.Uint32(decoded[payloadSize:]) {
+		return "", object.NewError(object.InvalidArgument, "continuation token %.64q was not returned by a listing", token)
+	}
+	if decoded[0] != continuationTokenVersion {
+		return "", object.NewError(object.InvalidArgument, "continuation token has format version %d, expected %d", decoded[0], continuationTokenVersion)
+	}
+	return string(decoded[1:payloadSize]), nil
+}

@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"context"
+	"crypto/md5"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// CreateUpload opens a multipart upload.
+func (g *Gateway) CreateUpload(ctx context.Context, request *CreateUploadRequest) (uploadID string, err error) {
+	create := &pb.CreateUpload{Attributes: request.Attributes, Checksum: request.Checksum, Nonce: newUploadNonce(request.Checksum.GetAlgorithm())}
+	outcome, err := g.mutateObject(ctx, &request.Caller, request.ObjectName, 0, &pb.Command{Operation: &pb.Command_CreateUpload{CreateUpload: create}})
+	if err != nil {
+		return "", err
+	}
+	return string(AppendUploadID(nil, outcome.UploadId)), nil
+}
+
+// resolveUpload parses the upload ID of name.
+func (g *Gateway) resolveUpload(ctx context.Context, name *UploadName) (uploadID, error) {
+	id, ok := parseUploadID(name.UploadID)
+	if ok {
+		return id, nil
+	}
+	if _, err := g.GetBucket(ctx, name.Bucket); err != nil {
+		return id, err
+	}
+	return id, object.NewError(object.NoSuchUpload, "upload ID %.64q was not returned by CreateMultipartUpload", name.UploadID)
+}
+
+// UploadPart stores a part, and returns its record. The part's ETag is its MD5. It has the upload's
+// checksum even if the request names none.
+func (g *Gateway) UploadPart(ctx context.Context, request *UploadPartRequest) (*pb.Part, error) {
+	if request.PartNumber < 1 || request.PartNumber > object.MaxPartCount {
+		return nil, object.NewError(object.InvalidArgument, "part number %d is not between 1 and %d", request.PartNumber, object.MaxPartCount)
+	}
+	id, err := g.resolveUpload(ctx, &request.UploadName)
+	if err != nil {
+		return nil, err
+	}
+	// One allocation holds the whole command.
+	state := &struct {
+		partWrite
+		id        uploadID
+		operation pb.Command_CommitPart
+		commit    pb.CommitPart
+	}{partWrite: partWrite{gateway: g, caller: request.Caller, name: request.ObjectName, body: request.Body}, id: id}
+	if algorithm := id.getChecksumAlgorithm(); algorithm != checksum.None {
+		if given := request.Body.ChecksumAlgorithm; given != checksum.None && given != algorithm {
+			return nil, object.NewError(object.InvalidRequest, "the part has a %s checksum, but the upload was created with %s",
+				getAlgorithmName(given), getAlgorithmName(algorithm))
+		}
+		state.body.ChecksumAlgorithm = algorithm
+	}
+	state.contentID, state.part.Number = state.id[:], request.PartNumber
+	state.commit.UploadId, state.commit.Part = state.contentID, &state.part
+	state.operation.CommitPart = &state.commit
+	state.command.Operation = &state.operation
+	if _, err := state.run(ctx); err != nil {
+		return nil, err
+	}
+	state.part.LastModifiedUs = state.command.Time.WallUs + state.command.Time.ElapsedUs
+	return &state.part, nil
+}
+
+// CompleteUpload makes the listed parts a new version. A repeated call returns the same version.
+func (g *Gateway) CompleteUpload(ctx context.Context, request *CompleteUploadRequest) (VersionResult, error) {
+	id, err := g.resolveUpload(ctx, &request.UploadName)
+	if err != nil {
+		return VersionResult{}, err
+	}
+	complete, err := summarizeParts(request.Parts)
+	if err != nil {
+		return VersionResult{}, err
+	}
+	complete.UploadId, complete.MinPartSize = id[:], g.cluster.GetSettings().GetMinPartSize()
+	complete.ExpectedChecksum, complete.ExpectedSize = request.ExpectedChecksum, request.ExpectedSize
+	outcome, err := g.mutateObject(ctx, &request.Caller, request.ObjectName, 0,
+		&pb.Command{Precondition: request.Precondition, Operation: &pb.Command_CompleteUpload{CompleteUpload: complete}})
+	if err != nil {
+		return VersionResult{}, err
+	}
+	return describeNewVersion(outcome), nil
+}
+
+// summarizeParts reduces a part list to runs of numbers and two digests, which keeps the log entry small.
+func summarizeParts(parts []CompletedPart) (*pb.CompleteUpload, error) {
+	if len(parts) == 0 {
+		return nil, object.NewError(object.InvalidRequest, "the request lists no part")
+	}
+	complete := &pb.CompleteUpload{}
+	etagDigest, checksumDigest := md5.New(), md5.New()
+	partMD5 := make([]byte, md5.Size)
+	for index, part := range parts {
+		if index > 0 && part.Number <= parts[index-1].Number {
+			return nil, object.NewError(object.InvalidPartOrder, "part %d is listed after part %d", part.Number, parts[index-1].Number)
+		}
+		if part.Number < 1 || part.Number > object.MaxPartCount {
+			return nil, object.NewError(object.InvalidPart, "part number %d is not between 1 and %d", part.Number, object.MaxPartCount)
+		}
+		if !decodeHex(partMD5, strings.Trim(part.ETag, `"`)) {
+			return nil, object.NewError(object.InvalidPart, "ETag %.64q of part %d is not 32 hexadecimal digits", part.ETag, part.Number)
+		}
+		etagDigest.Write(partMD5)
+		complete.Parts = appendPartNumber(complete.Parts, part.Number)
+		if len(part.Checksum) > 0 {
+			checksumDigest.Write(part.Checksum)
+			complete.ChecksumParts = appendPartNumber(complete.ChecksumParts, part.Number)
+		}
+	}
+	complete.EtagDigest = etagDigest.Sum(nil)
+	if len(complete.ChecksumParts) > 0 {
+		complete.ChecksumDigest = checksumDigest.Sum(nil)
+	}
+	return complete, nil
+}
+
+func appendPartNumber(runs []*pb.PartRun, number uint32) []*pb.PartRun {
+	if len(runs) > 0 {
+		if last := runs[len(runs)-1]; last.First+last.Count == number {
+			last.Count++
+			return runs
+		}
+	}
+	return append(runs, &pb.PartRun{First: number, Count: 1})
+}
+
+// AbortUpload discards an open upload. After CompleteUpload it fails with NoSuchUpload.
+func (g *Gateway) AbortUpload(ctx context.Context, caller Caller, name UploadName) error {
+	id, err := g.resolveUpload(ctx, &name)
+	if err != nil {
+		return err
+	}
+	_, err = g.mutateObject(ctx, &caller, name.ObjectName, 0, &pb.Command{Operation: &pb.Command_AbortUpload{AbortUpload: &pb.AbortUpload{UploadId: id[:]}}})
+	return err
+}
+
+// ListParts returns at most maxParts parts of an open upload with numbers above afterNumber.
+func (g *Gateway) ListParts(ctx context.Context, name UploadName, afterNumber uint32, maxParts int) (PartPage, error) {
+	id, err := g.resolveUpload(ctx, &name)
+	if err != nil {
+		return PartPage{}, err
+	}
+	return g.listParts(ctx, name.ObjectName, &pb.GetParts{ContentId: id[:], AfterNumber: afterNumber, RequireUpload: true}, maxParts)
+}
+
+// ListVersionParts is ListParts for a version that HeadObject returned.
+func (g *Gateway) ListVersionParts(ctx context.Context, name ObjectName, version *pb.Version, afterNumber uint32, maxParts int) (PartPage, error) {
+	return g.listParts(ctx, name, &pb.GetParts{ContentId: version.ContentId, AfterNumber: afterNumber}, maxParts)
+}
+
+func (g *Gateway) listParts(ctx context.Context, name ObjectName, scan *pb.GetParts, maxParts int) (PartPage, error) {
+	maxParts = min(max(maxParts, 0), MaxPageSize)
+	scan.MaxParts = uint32(maxParts) + 1
+	result, err := g.queryObject(ctx, name, &pb.Query{Operation: &pb.Query_GetParts{GetParts: scan}})
+	if err != nil {
+		return PartPage{}, err
+	}
+	return PartPage{
+		Upload:      result.Upload,
+		Parts:       result.Parts[:min(maxParts, len(result.Parts))],
+		IsTruncated: maxParts > 0 && len(result.Parts) > maxParts,
+	}, nil
+}

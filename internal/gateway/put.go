@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// PutObject stores a new version. It may fail before it has read the body.
+func (g *Gateway) PutObject(ctx context.Context, request *PutObjectRequest) (VersionResult, error) {
+	token, err := g.newToken(&request.Caller, 0, makePutCommand(request.Attributes, request.Precondition), "")
+	if err != nil {
+		return VersionResult{}, err
+	}
+	return g.putObject(ctx, request, token)
+}
+
+// makePutCommand returns the fields of a PutObject that its fingerprint covers.
+func makePutCommand(attributes *pb.ObjectAttributes, precondition *pb.Precondition) *pb.Command {
+	return &pb.Command{Precondition: precondition, Operation: &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: attributes}}}
+}
+
+func (g *Gateway) putObject(ctx context.Context, request *PutObjectRequest, token *pb.RequestToken) (VersionResult, error) {
+	if len(request.Precondition.GetIfMatch())+len(request.Precondition.GetIfNoneMatch()) > 0 {
+		if err := g.checkPrecondition(ctx, request, token); err != nil {
+			return VersionResult{}, err
+		}
+	}
+	write := &partWrite{gateway: g, caller: request.Caller, name: request.ObjectName, body: request.Body}
+	write.part.Number = 1
+	write.command.Token, write.command.Precondition = token, request.Precondition
+	write.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: request.Attributes, Part: &write.part}}
+	outcome, err := write.run(ctx)
+	if err != nil {
+		return VersionResult{}, err
+	}
+	return describeNewVersion(outcome), nil
+}
+
+// checkPrecondition keeps a writer that has already lost from storing its bytes.
+func (g *Gateway) checkPrecondition(ctx context.Context, request *PutObjectRequest, token *pb.RequestToken) error {
+	command := makeCheckCommand(token, request.Precondition)
+	return g.runInBucket(ctx, request.Bucket, func(bucketID uint64) error {
+		if err := g.stampCommand(&request.Caller, command); err != nil {
+			return err
+		}
+		_, err := g.metadata.CheckPrecondition(ctx, keys.MakeObjectKey(bucketID, request.Key), command)
+		return convertMetadataError(err)
+	})
+}
+
+func makeCheckCommand(token *pb.RequestToken, precondition *pb.Precondition) *pb.Command {
+	return &pb.Command{Token: token, Precondition: precondition, Operation: &pb.Command_CheckPrecondition{CheckPrecondition: &pb.Empty{}}}
+}
+
+// describeNewVersion omits the ID of a null version, as S3 does after an upload.
+func describeNewVersion(outcome *pb.Outcome) VersionResult {
+	if outcome.Version.GetId().GetIsNull() {
+		return VersionResult{Version: outcome.Version}
+	}
+	return describeVersion(outcome.Version, outcome.Versioning)
+}
+
+// describeVersion omits the version ID in a bucket that never had versioning.
+func describeVersion(version *pb.Version, versioning pb.Versioning) VersionResult {
+	if version == nil || version.Id.GetIsNull() && versioning == pb.Versioning_VERSIONING_NEVER_ENABLED {
+		return VersionResult{Version: version}
+	}
+	return VersionResult{Version: version, VersionID: formatVersionID(version.Id)}
+}

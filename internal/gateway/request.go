@@ -1,0 +1,242 @@
+package gateway
+
+import (
+	"io"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// UnknownSize is the Size of a Body whose length is known only at its end.
+const UnknownSize = -1
+
+// MaxPageSize is the largest number of entries in one page of any listing.
+const MaxPageSize = 1000
+
+// Caller identifies an authorized request. Only mutations use it.
+type Caller struct {
+	AccessKeyID string
+	// SignedAt is the SigV4 date in microseconds.
+	SignedAt int64
+	// ClientToken is x-amz-client-token and InvocationID is amz-sdk-invocation-id; both may be empty.
+	ClientToken, InvocationID string
+}
+
+// ObjectName names an object key in a bucket.
+type ObjectName struct{ Bucket, Key string }
+
+// VersionName names a version. An empty VersionID selects the current one.
+type VersionName struct {
+	ObjectName
+	VersionID string
+}
+
+// Body is the payload of a write. The gateway reads it to io.EOF before it commits anything, on the
+// caller's goroutine, and returns any other error of Reader unchanged.
+type Body struct {
+	Reader io.Reader
+	// Size is the declared length, or UnknownSize.
+	Size int64
+	// ExpectedMD5 is the decoded Content-MD5, or nil.
+	ExpectedMD5 []byte
+	// ChecksumAlgorithm selects the checksum to compute and store.
+	ChecksumAlgorithm pb.ChecksumAlgorithm
+	// ExpectedChecksum is the decoded checksum header, or nil.
+	ExpectedChecksum []byte
+	// Trailer, unless nil, supplies the expected checksum in place of ExpectedChecksum.
+	Trailer ChecksumTrailer
+}
+
+// ChecksumTrailer is a checksum that follows the body.
+type ChecksumTrailer interface {
+	// GetChecksum returns the decoded value. It is called only after io.EOF.
+	GetChecksum() []byte
+}
+
+// ReadConditions are the conditional headers of a read or of a copy's source. ETags are unquoted or
+// "*"; times are microseconds, and 0 means absent.
+type ReadConditions struct {
+	IfMatch, IfNoneMatch               []string
+	IfModifiedSince, IfUnmodifiedSince int64
+}
+
+// VersionResult describes the version that an operation read, created, changed or removed.
+type VersionResult struct {
+	// Version may be nil after a deletion. After a mutation it lacks headers and tags.
+	Version *pb.Version
+	// VersionID is the value of x-amz-version-id; empty if the header must be omitted.
+	VersionID string
+}
+
+// PutObjectRequest is the input of PutObject.
+type PutObjectRequest struct {
+	Caller
+	ObjectName
+	Attributes   *pb.ObjectAttributes
+	Precondition *pb.Precondition
+	Body         Body
+}
+
+// GetObjectRequest is the input of GetObject and HeadObject.
+type GetObjectRequest struct {
+	VersionName
+	Conditions ReadConditions
+	// At most one of Range and PartNumber is set.
+	Range      *pb.ByteRange
+	PartNumber uint32
+}
+
+// ObjectResult is the result of GetObject and HeadObject.
+type ObjectResult struct {
+	VersionResult
+	// IsLockEnabled is the bucket's object lock setting.
+	IsLockEnabled bool
+	// IsNotModified means that the response is 304. Body is then nil.
+	IsNotModified bool
+	// Offset and Length are the selected bytes.
+	Offset, Length int64
+	// PartChecksum is the checksum of the part that PartNumber selected, if it has one.
+	PartChecksum *pb.Checksum
+	// Body is set by GetObject only, and must be closed.
+	Body *ObjectReader
+}
+
+// DeleteObjectRequest is the input of DeleteObject.
+type DeleteObjectRequest struct {
+	Caller
+	VersionName
+	Precondition     *pb.Precondition
+	BypassGovernance bool
+}
+
+// DeleteItem is one entry of DeleteObjects.
+type DeleteItem struct {
+	Key, VersionID   string
+	Precondition     *pb.Precondition
+	BypassGovernance bool
+	// Refusal, unless nil, is the item's result: the caller has rejected it. Keeping such items in
+	// the list keeps the indexes, which scope the request token, equal across retries.
+	Refusal error
+}
+
+// DeleteResult is the result of one DeleteItem.
+type DeleteResult struct {
+	VersionResult
+	Err error
+}
+
+// CreateUploadRequest is the input of CreateUpload.
+type CreateUploadRequest struct {
+	Caller
+	ObjectName
+	Attributes *pb.ObjectAttributes
+	// Checksum holds the algorithm and type, or is nil.
+	Checksum *pb.Checksum
+}
+
+// UploadName names an open multipart upload.
+type UploadName struct {
+	ObjectName
+	UploadID string
+}
+
+// UploadPartRequest is the input of UploadPart.
+type UploadPartRequest struct {
+	Caller
+	UploadName
+	PartNumber uint32
+	Body       Body
+}
+
+// CompletedPart is one part that a client lists in CompleteUpload.
+type CompletedPart struct {
+	Number uint32
+	// ETag is hexadecimal, with or without quotes.
+	ETag string
+	// Checksum is the decoded checksum, or nil.
+	Checksum []byte
+}
+
+// CompleteUploadRequest is the input of CompleteUpload.
+type CompleteUploadRequest struct {
+	Caller
+	UploadName
+	// Parts is in the client's order; the gateway checks it.
+	Parts        []CompletedPart
+	Precondition *pb.Precondition
+	// ExpectedChecksum and ExpectedSize describe the whole object, or are nil.
+	ExpectedChecksum *pb.Checksum
+	ExpectedSize     *int64
+}
+
+// CopySource is the version that a copy reads.
+type CopySource struct {
+	VersionName
+	Conditions ReadConditions
+}
+
+// CopyObjectRequest is the input of CopyObject.
+type CopyObjectRequest struct {
+	Caller
+	ObjectName
+	Source CopySource
+	// Attributes supplies retention and legal hold, headers if ReplaceHeaders, and tags if ReplaceTags.
+	Attributes                  *pb.ObjectAttributes
+	ReplaceHeaders, ReplaceTags bool
+	// ChecksumAlgorithm defaults to that of the source.
+	ChecksumAlgorithm pb.ChecksumAlgorithm
+	Precondition      *pb.Precondition
+}
+
+// CopyObjectResult is the result of CopyObject.
+type CopyObjectResult struct {
+	VersionResult
+	SourceVersionID string
+}
+
+// CopyPartRequest is the input of CopyPart.
+type CopyPartRequest struct {
+	Caller
+	UploadName
+	PartNumber uint32
+	Source     CopySource
+	// Range has both bounds, or is nil for the whole source.
+	Range *pb.ByteRange
+}
+
+// CopyPartResult is the result of CopyPart.
+type CopyPartResult struct {
+	Part            *pb.Part
+	SourceVersionID string
+}
+
+// PartPage is a page of the parts of an upload or of a version.
+type PartPage struct {
+	// Upload is set by ListParts only.
+	Upload *pb.Upload
+	// The next page starts after the Number of the last part.
+	Parts       []*pb.Part
+	IsTruncated bool
+}
+
+// ListRequest is the input of ListObjects, ListVersions and ListUploads.
+type ListRequest struct {
+	Bucket, Prefix, Delimiter string
+	// MaxEntries is capped at MaxPageSize. 0 gives an empty page that is not truncated.
+	MaxEntries int
+	// KeyMarker is marker, start-after or key-marker.
+	KeyMarker string
+	// IDMarker is version-id-marker or upload-id-marker.
+	IDMarker string
+	// ContinuationToken, unless empty, overrides KeyMarker in ListObjects.
+	ContinuationToken string
+}
+
+// ListPage is one page of a listing. It is full unless the listing ends.
+type ListPage struct {
+	// Entries holds keys and common prefixes in one order. AppendVersionID and AppendUploadID
+	// format their IDs.
+	Entries     []*pb.ListEntry
+	IsTruncated bool
+	// The remaining fields are set only if IsTruncated. NextIDMarker is empty after a common prefix.
+	NextKeyMarker, NextIDMarker, NextContinuationToken string
+}

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// How long after the first attempt a retry may start.
+const (
+	clientTokenWindow    = 24 * time.Hour
+	invocationIDWindow   = time.Hour
+	generatedTokenWindow = 5 * time.Minute
+)
+
+const (
+	tokenIDSize = 16
+	// fingerprintSize need only detect a client's accidental reuse of its own token.
+	fingerprintSize = 8
+)
+
+// getToken returns the token that the client supplied, or "", and its window.
+func (c *Caller) getToken() (token string, window time.Duration) {
+	if c.ClientToken != "" {
+		return c.ClientToken, clientTokenWindow
+	}
+	return c.InvocationID, invocationIDWindow
+}
+
+// newToken returns the request token of a command that has no time, token or part yet. copySource
+// describes the source of a copy. The record's key adds the bucket and object key to the scope.
+func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, copySource string) (*pb.RequestToken, error) {
+	token, window := caller.getToken()
+	if token == "" {
+		return &pb.RequestToken{Id: newRandomToken(), WindowUs: generatedTokenWindow.Microseconds(), IsGenerated: true}, nil
+	}
+	now, err := g.getTime(caller.SignedAt)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.RequestToken{
+		Id:              digestFields(token, window.String(), caller.AccessKeyID, getOperationName(command), strconv.Itoa(itemIndex))[:tokenIDSize],
+		Fingerprint:     digestFields(encodeStableFields(command), copySource)[:fingerprintSize],
+		WindowUs:        window.Microseconds(),
+		StartedUptimeUs: getLatestUptime(now),
+	}, nil
+}
+
+// deriveChangeID returns the request ID of a bucket change that has no request ID or date yet.
+func deriveChangeID(caller *Caller, change *pb.BucketChange) []byte {
+	token, _ := caller.getToken()
+	if token == "" {
+		return newRandomToken()
+	}
+	encoded, _ := change.MarshalVT() // Cannot fail: the schema has no required or validated field.
+	return digestFields(token, caller.AccessKeyID, string(encoded))[:tokenIDSize]
+}
+
+func newRandomToken() []byte {
+	token := binary.BigEndian.AppendUint64(make([]byte, 0, tokenIDSize), rand.Uint64())
+	return binary.BigEndian.AppendUint64(token, rand.Uint64())
+}
+
+// digestFields hashes length-prefixed fields, so that different lists never have the same input.
+func digestFields(fields ...string) []byte {
+	input := make([]byte, 0, 512)
+	for _, field := range fields {
+		input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
+	}
+	digest := sha256.Sum256(input)
+	return digest[:]
+}
+
+// getOperationName returns a name that is part of stored token IDs, and so must never change.
+func getOperationName(command *pb.Command) string {
+	switch command.Operation.(type) {
+	case *pb.Command_PutObject:
+		return "put"
+	case *pb.Command_CreateUpload:
+		return "create-upload"
+	case *pb.Command_CompleteUpload:
+		return "complete-upload"
+	case *pb.Command_AbortUpload:
+		return "abort-upload"
+	case *pb.Command_DeleteObject:
+		return "delete"
+	case *pb.Command_PutRetention:
+		return "put-retention"
+	case *pb.Command_PutLegalHold:
+		return "put-legal-hold"
+	case *pb.Command_PutTags:
+		return "put-tags"
+	default:
+		panic("command takes no request token")
+	}
+}
+
+// encodeStableFields encodes a command without the fields that may differ between two attempts.
+func encodeStableFields(command *pb.Command) string {
+	stable := command.CloneVT()
+	switch operation := stable.Operation.(type) {
+	case *pb.Command_PutObject:
+		sortAttributes(operation.PutObject.Attributes)
+	case *pb.Command_CreateUpload:
+		sortAttributes(operation.CreateUpload.Attributes)
+		operation.CreateUpload.Nonce = 0
+	case *pb.Command_CompleteUpload:
+		operation.CompleteUpload.MinPartSize = 0
+	}
+	encoded, _ := stable.MarshalVT() // Cannot fail: the schema has no required or validated field.
+	return string(encoded)
+}
+
+// sortAttributes removes the order of HTTP headers and tags, which has no meaning.
+func sortAttributes(attributes *pb.ObjectAttributes) {
+	compareNames := func(left, right *pb.Attribute) int { return strings.Compare(left.Name, right.Name) }
+	slices.SortStableFunc(attributes.GetHeaders(), compareNames)
+	slices.SortStableFunc(attributes.GetTags(), compareNames)
+}

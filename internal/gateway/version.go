@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// maxDeleteConcurrency lets the items of one DeleteObjects call share a few Raft batches.
+const maxDeleteConcurrency = 128
+
+// DeleteObject removes the named version or, without one, follows the bucket's versioning state.
+// Version.IsDeleteMarker in the result says whether a marker was created or removed.
+func (g *Gateway) DeleteObject(ctx context.Context, request *DeleteObjectRequest) (VersionResult, error) {
+	item := DeleteItem{Key: request.Key, VersionID: request.VersionID, Precondition: request.Precondition, BypassGovernance: request.BypassGovernance}
+	return g.deleteItem(ctx, &request.Caller, request.Bucket, 0, &item)
+}
+
+// DeleteObjects applies the items in no particular order and returns one result for each. If any
+// outcome is unknown, the whole call fails, so that the client retries it under the same token.
+func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket string, items []DeleteItem) ([]DeleteResult, error) {
+	if _, err := g.resolveBucket(ctx, bucket); err != nil {
+		return nil, err
+	}
+	results := make([]DeleteResult, len(items))
+	var startedCount atomic.Int64
+	workers, ctx := errgroup.WithContext(ctx)
+	for range min(len(items), maxDeleteConcurrency) {
+		workers.Go(func() error {
+			for {
+				index := int(startedCount.Add(1)) - 1
+				if index >= len(items) {
+					return nil
+				}
+				result := &results[index]
+				if result.Err = items[index].Refusal; result.Err != nil {
+					continue
+				}
+				// Item index 0 belongs to DeleteObject.
+				result.VersionResult, result.Err = g.deleteItem(ctx, &caller, bucket, index+1, &items[index])
+				if result.Err != nil && (!isRejection(result.Err) || object.GetCode(result.Err) == object.NoSuchBucket) {
+					return result.Err
+				}
+			}
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// isRejection reports whether err is a definite refusal that a retry would not change.
+func isRejection(err error) bool {
+	switch object.GetCode(err) {
+	case object.ServiceUnavailable, object.SlowDown, object.InternalError, object.StorageFull:
+		return false
+	default:
+		return true
+	}
+}
+
+func (g *Gateway) deleteItem(ctx context.Context, caller *Caller, bucket string, itemIndex int, item *DeleteItem) (VersionResult, error) {
+	versionID, err := parseVersionID(item.VersionID)
+	if err != nil {
+		return VersionResult{}, err
+	}
+	outcome, err := g.mutateObject(ctx, caller, ObjectName{Bucket: bucket, Key: item.Key}, itemIndex, &pb.Command{
+		Precondition: item.Precondition,
+		Operation:    &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{Version: versionID, BypassGovernance: item.BypassGovernance}},
+	})
+	if err != nil {
+		return VersionResult{}, err
+	}
+	if versionID != nil {
+		return VersionResult{Version: outcome.Version, VersionID: item.VersionID}, nil
+	}
+	return describeVersion(outcome.Version, outcome.Versioning), nil
+}
+
+// PutRetention sets the retention of a version, or removes it if retention is nil.
+func (g *Gateway) PutRetention(ctx context.Context, caller Caller, name VersionName, retention *pb.Retention, bypassGovernance bool) (VersionResult, error) {
+	operation := &pb.PutRetention{Retention: retention, BypassGovernance: bypassGovernance}
+	return g.updateVersion(ctx, &caller, name, &operation.Version, &pb.Command{Operation: &pb.Command_PutRetention{PutRetention: operation}})
+}
+
+// PutLegalHold sets the legal hold of a version.
+func (g *Gateway) PutLegalHold(ctx context.Context, caller Caller, name VersionName, legalHold pb.LegalHold) (VersionResult, error) {
+	operation := &pb.PutLegalHold{LegalHold: legalHold}
+	return g.updateVersion(ctx, &caller, name, &operation.Version, &pb.Command{Operation: &pb.Command_PutLegalHold{PutLegalHold: operation}})
+}
+
+// PutTags replaces the tags of a version.
+func (g *Gateway) PutTags(ctx context.Context, caller Caller, name VersionName, tags []*pb.Attribute) (VersionResult, error) {
+	operation := &pb.PutTags{Tags: tags}
+	return g.updateVersion(ctx, &caller, name, &operation.Version, &pb.Command{Operation: &pb.Command_PutTags{PutTags: operation}})
+}
+
+// updateVersion parses the version ID into versionField, a field of command, and proposes command.
+func (g *Gateway) updateVersion(ctx context.Context, caller *Caller, name VersionName, versionField **pb.VersionID, command *pb.Command) (result VersionResult, err error) {
+	if *versionField, err = parseVersionID(name.VersionID); err != nil {
+		return VersionResult{}, err
+	}
+	outcome, err := g.mutateObject(ctx, caller, name.ObjectName, 0, command)
+	return describeVersion(outcome.GetVersion(), outcome.GetVersioning()), err
+}
