@@ -82,10 +82,12 @@ type Volume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Increases with every change; updates compare and set it.
-	Generation    uint64          `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Code          *RedundancyCode `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
-	Members       []*VolumeMember `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
-	IsSealed      bool            `protobuf:"varint,5,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	Generation uint64          `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Code       *RedundancyCode `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
+	Members    []*VolumeMember `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	IsSealed   bool            `protobuf:"varint,5,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	// The volume is sealed, and the sweeper has checked every chunk since the last repair.
+	IsSwept       bool `protobuf:"varint,6,opt,name=is_swept,json=isSwept,proto3" json:"is_swept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *Volume) GetMembers() []*VolumeMember {
 func (x *Volume) GetIsSealed() bool {
 	if x != nil {
 		return x.IsSealed
+	}
+	return false
+}
+
+func (x *Volume) GetIsSwept() bool {
+	if x != nil {
+		return x.IsSwept
 	}
 	return false
 }
@@ -691,11 +700,14 @@ func (x *ShardInfo) GetIsDamaged() bool {
 }
 
 type ListShardsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*ShardInfo           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
-	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shards  []*ShardInfo           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	HasMore bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// This process created the member for client writes, so it lists every shard that it has
+	// acknowledged and not deleted. False after a restart and for the target of a repair.
+	HasFullHistory bool `protobuf:"varint,3,opt,name=has_full_history,json=hasFullHistory,proto3" json:"has_full_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListShardsResponse) Reset() {
@@ -738,6 +750,13 @@ func (x *ListShardsResponse) GetShards() []*ShardInfo {
 func (x *ListShardsResponse) GetHasMore() bool {
 	if x != nil {
 		return x.HasMore
+	}
+	return false
+}
+
+func (x *ListShardsResponse) GetHasFullHistory() bool {
+	if x != nil {
+		return x.HasFullHistory
 	}
 	return false
 }
@@ -1059,7 +1078,7 @@ const file_storage_proto_rawDesc = "" +
 	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\"A\n" +
 	"\fVolumeMember\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb9\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd4\x01\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1067,7 +1086,8 @@ const file_storage_proto_rawDesc = "" +
 	"generation\x12.\n" +
 	"\x04code\x18\x03 \x01(\v2\x1a.rangestore.RedundancyCodeR\x04code\x122\n" +
 	"\amembers\x18\x04 \x03(\v2\x18.rangestore.VolumeMemberR\amembers\x12\x1b\n" +
-	"\tis_sealed\x18\x05 \x01(\bR\bisSealed\"@\n" +
+	"\tis_sealed\x18\x05 \x01(\bR\bisSealed\x12\x19\n" +
+	"\bis_swept\x18\x06 \x01(\bR\aisSwept\"@\n" +
 	"\bMemberID\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\":\n" +
@@ -1103,10 +1123,11 @@ const file_storage_proto_rawDesc = "" +
 	"\tShardInfo\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x02 \x01(\bR\tisDamaged\"^\n" +
+	"is_damaged\x18\x02 \x01(\bR\tisDamaged\"\x88\x01\n" +
 	"\x12ListShardsResponse\x12-\n" +
 	"\x06shards\x18\x01 \x03(\v2\x15.rangestore.ShardInfoR\x06shards\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xe8\x01\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12(\n" +
+	"\x10has_full_history\x18\x03 \x01(\bR\x0ehasFullHistory\"\xe8\x01\n" +
 	"\n" +
 	"MemberInfo\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x12\n" +

@@ -48,6 +48,7 @@ func (m *Volume) CloneVT() *Volume {
 	r.Generation = m.Generation
 	r.Code = m.Code.CloneVT()
 	r.IsSealed = m.IsSealed
+	r.IsSwept = m.IsSwept
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*VolumeMember, len(rhs))
 		for k, v := range rhs {
@@ -251,6 +252,7 @@ func (m *ListShardsResponse) CloneVT() *ListShardsResponse {
 	}
 	r := new(ListShardsResponse)
 	r.HasMore = m.HasMore
+	r.HasFullHistory = m.HasFullHistory
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardInfo, len(rhs))
 		for k, v := range rhs {
@@ -422,6 +424,9 @@ func (this *Volume) EqualVT(that *Volume) bool {
 		}
 	}
 	if this.IsSealed != that.IsSealed {
+		return false
+	}
+	if this.IsSwept != that.IsSwept {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -693,6 +698,9 @@ func (this *ListShardsResponse) EqualVT(that *ListShardsResponse) bool {
 	if this.HasMore != that.HasMore {
 		return false
 	}
+	if this.HasFullHistory != that.HasFullHistory {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -927,6 +935,16 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSwept {
+		i--
+		if m.IsSwept {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsSealed {
 		i--
@@ -1506,6 +1524,16 @@ func (m *ListShardsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFullHistory {
+		i--
+		if m.HasFullHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.HasMore {
 		i--
 		if m.HasMore {
@@ -1867,6 +1895,9 @@ func (m *Volume) SizeVT() (n int) {
 	if m.IsSealed {
 		n += 2
 	}
+	if m.IsSwept {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2063,6 +2094,9 @@ func (m *ListShardsResponse) SizeVT() (n int) {
 		}
 	}
 	if m.HasMore {
+		n += 2
+	}
+	if m.HasFullHistory {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2440,6 +2474,26 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSealed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSwept", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSwept = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3665,6 +3719,26 @@ func (m *ListShardsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMore = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFullHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFullHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4653,6 +4727,26 @@ func (m *Volume) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSealed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSwept", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSwept = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5875,6 +5969,26 @@ func (m *ListShardsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasMore = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFullHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFullHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,346 @@
+package volumeplanner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	copyCount    = 3
+	minCopyCount = 2
+	// minCodedNodeCount is the number of live nodes from which coded volumes open.
+	minCodedNodeCount = 8
+	maxOpeningCount   = 256
+	// suspensionTime keeps new members off a disk that has failed to create one.
+	suspensionTime = 2 * time.Second
+	// openReportTimeout is how long a member of an open volume may be absent from its disk's reports.
+	openReportTimeout = 5 * time.Second
+	// retirementDelay lets gateways switch to other volumes before a healthy volume is sealed.
+	retirementDelay = 3 * time.Second
+	// reducedIdleTimeout seals a volume with a vacant slot once no gateway has needed it for this long.
+	reducedIdleTimeout = 3 * time.Second
+
+	// A member is sealed early at 1/rotationDivisor of its disk's stored bytes, so that a nearly
+	// empty cluster has members small enough to balance.
+	rotationDivisor = 10
+	minRotationSize = 16 << 20
+	minRotationAge  = 10 * time.Second
+)
+
+type poolKind uint8
+
+const (
+	poolReplicated poolKind = iota
+	poolCoded
+	// poolReduced holds volumes with two copies and a vacant slot, opened only on demand.
+	poolReduced
+	poolCount
+)
+
+type allocator struct {
+	openVolumes map[uint64]*openVolume
+	// pools hold the volumes that gateways may get, including those still opening, in position order.
+	pools        [poolCount][]*openVolume
+	nextVolumeID uint64
+	openingCount int
+	isPoolStale  bool
+	// poolChanged is closed and replaced when an attempt to open a volume ends.
+	poolChanged chan struct{}
+}
+
+type openVolume struct {
+	id   uint64
+	kind poolKind
+	// disks has no vacant slots.
+	disks []*disk
+	// record is nil while the volume is opening.
+	record *pb.Volume
+	// isClosing means that the volume has left its pool and is sealed at sealAt.
+	isClosing bool
+
+	openedAt, confirmedAt, neededAt, sealAt time.Duration
+	// measuredDiskSize is the stored bytes of disks[0] when the volume's size was last requested.
+	measuredDiskSize int64
+}
+
+// getPosition returns the volume's pseudo-random position on the ring of its pool.
+func (o *openVolume) getPosition() uint64 { return o.id * 0x9e3779b97f4a7c15 }
+
+func (o *openVolume) hasMemberOn(n *node) bool {
+	return slices.ContainsFunc(o.disks, func(d *disk) bool { return d.node == n })
+}
+
+func findPosition(pool []*openVolume, position uint64) int {
+	index, _ := slices.BinarySearchFunc(pool, position, func(o *openVolume, target uint64) int {
+		return cmp.Compare(o.getPosition(), target)
+	})
+	return index
+}
+
+func (p *Planner) addOpenVolume(id uint64, kind poolKind, disks []*disk) *openVolume {
+	open := &openVolume{id: id, kind: kind, disks: disks, openedAt: p.now, confirmedAt: p.now, neededAt: p.now}
+	p.openVolumes[id] = open
+	p.pools[kind] = slices.Insert(p.pools[kind], findPosition(p.pools[kind], open.getPosition()), open)
+	for _, d := range disks {
+		d.poolMemberCount[kind]++
+		d.node.poolVolumes[kind] = append(d.node.poolVolumes[kind], open)
+	}
+	return open
+}
+
+// adoptOpenVolume makes an unsealed record available to gateways, whoever created it.
+func (p *Planner) adoptOpenVolume(v *volume, record *pb.Volume) {
+	disks := slices.DeleteFunc(slices.Clone(v.disks), func(d *disk) bool { return d == nil })
+	open := p.openVolumes[v.id]
+	if open == nil || !slices.Equal(open.disks, disks) {
+		p.removeOpenVolume(v.id)
+		kind := poolReplicated
+		if v.dataCount > 1 {
+			kind = poolCoded
+		} else if len(disks) < len(v.disks) {
+			kind = poolReduced
+		}
+		open = p.addOpenVolume(v.id, kind, disks)
+	}
+	open.record, open.confirmedAt = record, p.now
+}
+
+// closeVolume stops handing out an open volume, and has it sealed after delay.
+func (p *Planner) closeVolume(id uint64, delay time.Duration) {
+	open := p.openVolumes[id]
+	if open == nil || open.isClosing && open.sealAt <= p.now+delay {
+		return
+	}
+	if !open.isClosing {
+		isThis := func(other *openVolume) bool { return other == open }
+		p.pools[open.kind] = slices.DeleteFunc(p.pools[open.kind], isThis)
+		for _, d := range open.disks {
+			d.poolMemberCount[open.kind]--
+			d.node.poolVolumes[open.kind] = slices.DeleteFunc(d.node.poolVolumes[open.kind], isThis)
+		}
+	}
+	open.isClosing, open.sealAt, p.isPoolStale = true, p.now+delay, true
+	if open.record != nil {
+		p.evaluateVolume(p.volumes[id])
+	}
+	p.wakeLoop()
+}
+
+func (p *Planner) removeOpenVolume(id uint64) {
+	p.closeVolume(id, 0)
+	delete(p.openVolumes, id)
+}
+
+// checkOpenVolumes closes the volumes that should take no more writes.
+func (p *Planner) checkOpenVolumes() {
+	canOpenFullVolume := len(p.listWritableNodes(nil)) >= copyCount
+	for id, open := range p.openVolumes {
+		isBroken, isConfirmed := false, true
+		for _, d := range open.disks {
+			if d.condition != conditionUnknown {
+				isBroken = isBroken || !d.isActive() || d.isFull()
+				isConfirmed = isConfirmed && slices.Contains(d.report.GetOpenVolumeIds(), id)
+			}
+		}
+		if isConfirmed || open.record == nil {
+			open.confirmedAt = p.now
+		}
+		switch {
+		case isBroken, p.now-open.confirmedAt > openReportTimeout:
+			p.closeVolume(id, 0)
+		case open.record == nil || open.isClosing:
+		case open.kind == poolReduced && canOpenFullVolume && p.now-open.neededAt > reducedIdleTimeout:
+			p.closeVolume(id, 0)
+		case open.kind == poolCoded && !open.record.Code.EqualVT(p.settings.ErasureCode):
+			p.closeVolume(id, retirementDelay)
+		case p.now-open.openedAt >= minRotationAge:
+			p.checkRotation(open)
+		}
+	}
+}
+
+// checkRotation retires a volume that has grown large relative to its disk. The growth of the disk
+// bounds that of the member, so the member's size is requested only when it may be over the limit.
+func (p *Planner) checkRotation(open *openVolume) {
+	v, d := p.volumes[open.id], open.disks[0]
+	diskSize := d.report.GetStoredBytes()
+	limit := max(minRotationSize, diskSize/rotationDivisor)
+	open.measuredDiskSize = min(open.measuredDiskSize, diskSize)
+	if v.memberSize >= limit {
+		p.closeVolume(v.id, retirementDelay)
+	} else if diskSize-open.measuredDiskSize >= max(limit-v.memberSize, limit/4) {
+		open.measuredDiskSize = diskSize
+		p.startTask(func(ctx context.Context) func() {
+			request := &pb.ListMembersRequest{DiskId: d.id, FirstVolumeId: open.id, Limit: 1}
+			page, _ := p.storage.ListMembers(ctx, d.node.address, request) // More growth repeats the request.
+			return func() {
+				if members := page.GetMembers(); len(members) > 0 && members[0].VolumeId == v.id {
+					v.memberSize = members[0].StoredBytes
+				}
+			}
+		})
+	}
+}
+
+// getShape returns the data shards and the members that are not vacant in new volumes of a pool.
+func (p *Planner) getShape(kind poolKind) (dataCount, memberCount int) {
+	switch code := p.settings.GetErasureCode(); kind {
+	case poolCoded:
+		return int(code.GetDataCount()), int(code.GetDataCount() + code.GetParityCount())
+	case poolReduced:
+		return 1, minCopyCount
+	default:
+		return 1, copyCount
+	}
+}
+
+func (p *Planner) countNodes(expected condition) (nodeCount int) {
+	for _, n := range p.nodeList {
+		if n.condition == expected && n.state != pb.NodeState_NODE_STATE_DECOMMISSIONED {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+func (p *Planner) canOpen(kind poolKind, candidates []*node) bool {
+	dataCount, memberCount := p.getShape(kind)
+	if kind == poolCoded && (dataCount < 2 || p.countNodes(conditionOnline) < minCodedNodeCount) {
+		return false
+	}
+	return len(candidates) >= memberCount && p.openingCount < maxOpeningCount
+}
+
+// getPoolTarget returns the pool size that gives a node 3 open members, or 1.5 per disk if that is
+// more. If every volume must use every node, more than one member per disk would gain nothing.
+func (p *Planner) getPoolTarget(kind poolKind, candidates []*node) int {
+	_, memberCount := p.getShape(kind)
+	totalCount := 0
+	for _, n := range candidates {
+		diskCount := 0
+		for _, d := range n.disks {
+			if d.canTakeMember(p.now) {
+				diskCount++
+			}
+		}
+		if len(candidates) > memberCount {
+			diskCount = max(3, diskCount*3/2)
+		}
+		totalCount += diskCount
+	}
+	return (totalCount + memberCount - 1) / max(memberCount, 1)
+}
+
+// fillPools opens volumes until each pool has its target size, has a member on every writable node,
+// and has for every node a volume without it.
+func (p *Planner) fillPools() {
+	p.isPoolStale = false
+	candidates := p.listWritableNodes(nil)
+	for _, kind := range []poolKind{poolReplicated, poolCoded} {
+		_, memberCount := p.getShape(kind)
+		target := p.getPoolTarget(kind, candidates)
+		for p.canOpen(kind, candidates) {
+			var unused *node
+			ubiquitous := map[*node]bool{}
+			for _, n := range candidates {
+				if count := len(n.poolVolumes[kind]); count == 0 {
+					unused = n
+				} else if count == len(p.pools[kind]) && len(ubiquitous) < len(candidates)-memberCount {
+					ubiquitous[n] = true
+				}
+			}
+			if unused == nil && len(ubiquitous) == 0 && len(p.pools[kind]) >= target {
+				break
+			}
+			p.startOpening(kind, slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return ubiquitous[n] }), unused)
+		}
+	}
+}
+
+// startOpening creates the members of a new volume and then its record. If either step fails, the
+// ID is skipped, and the members that exist become stale members.
+func (p *Planner) startOpening(kind poolKind, candidates []*node, required *node) {
+	dataCount, memberCount := p.getShape(kind)
+	disks := p.chooseMembers(kind, memberCount, candidates, required)
+	open := p.addOpenVolume(p.nextVolumeID, kind, disks)
+	p.nextVolumeID++
+	p.openingCount++
+	record := makeRecord(open.id, 1, dataCount, disks)
+	if kind == poolReduced {
+		record = makeRecord(open.id, 1, dataCount, append(slices.Clone(disks), nil))
+	}
+	bootIDs := getBootIDs(disks)
+	p.startTask(func(ctx context.Context) func() {
+		var group errgroup.Group
+		memberErrors := make([]error, len(disks))
+		for slot, d := range disks {
+			group.Go(func() error {
+				member := &pb.MemberID{DiskId: d.id, VolumeId: open.id}
+				request := &pb.OpenMemberRequest{Member: member, BootId: bootIDs[slot], Slot: uint32(slot)}
+				memberErrors[slot] = p.storage.OpenMember(ctx, d.node.address, request)
+				return memberErrors[slot]
+			})
+		}
+		err := group.Wait()
+		if err == nil {
+			err = p.records.PutVolume(ctx, record)
+		}
+		return func() { p.finishOpening(open, record, bootIDs, memberErrors, err) }
+	})
+}
+
+func (p *Planner) finishOpening(open *openVolume, record *pb.Volume, bootIDs []uint64, memberErrors []error, err error) {
+	p.openingCount--
+	p.isPoolStale = true
+	close(p.poolChanged)
+	p.poolChanged = make(chan struct{})
+	if err == nil {
+		v := p.applyRecord(record)
+		v.markCompared(^slotSet(0), open.disks, bootIDs)
+		v.sweepAt = p.now + time.Duration(p.settings.CommitFloorUs)*time.Microsecond
+		if !slices.Equal(getBootIDs(open.disks), bootIDs) {
+			p.closeVolume(v.id, 0)
+		}
+		p.evaluateVolume(v)
+		return
+	}
+	p.logger.Warn("volume was not opened", "volume_id", open.id, "error", err)
+	if p.openVolumes[open.id] == open && open.record == nil {
+		p.removeOpenVolume(open.id)
+	}
+	for slot, d := range open.disks {
+		// Conflict means that another controller has used the ID, not that the disk is faulty.
+		if memberErrors[slot] != nil && !errors.Is(memberErrors[slot], object.Conflict) {
+			d.suspendedUntil = p.now + suspensionTime
+		}
+		p.addStaleMember(d, open.id)
+	}
+}
+
+func getBootIDs(disks []*disk) []uint64 {
+	bootIDs := make([]uint64, len(disks))
+	for slot, d := range disks {
+		if d != nil {
+			bootIDs[slot] = d.bootID
+		}
+	}
+	return bootIDs
+}
+
+// markCompared records that slots were complete on disks during the boots bootIDs. It ignores a
+// slot whose disk or boot has changed since.
+func (v *volume) markCompared(slots slotSet, disks []*disk, bootIDs []uint64) {
+	for slot, d := range disks {
+		if slots&(1<<slot) != 0 && d != nil && slot < len(v.disks) && d == v.disks[slot] && d.bootID == bootIDs[slot] {
+			v.setUncompared(v.uncompared &^ (1 << slot))
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package volumeplanner
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	openWaitTimeout = 2 * time.Second
+	// topologySettleTime keeps a starting cluster from opening two-copy volumes between heartbeats.
+	topologySettleTime = time.Second
+
+	// A gateway gets, of each pool, between minLocalCount and maxLocalCount volumes with a member on
+	// its own node, or remoteCount volumes if it has no such node.
+	minLocalCount = 3
+	maxLocalCount = 8
+	remoteCount   = 8
+	// extraVolumeCount bounds how far volumes opened on demand grow a pool beyond twice its target.
+	extraVolumeCount = 8
+)
+
+func (p *Planner) waitForOpenVolumes(ctx context.Context, request *pb.GetOpenVolumes) (*pb.OpenVolumes, error) {
+	ctx, cancel := context.WithTimeout(ctx, openWaitTimeout)
+	defer cancel()
+	for {
+		var volumes *pb.OpenVolumes
+		var poolChanged chan struct{}
+		p.runLocked(func() { volumes, poolChanged = p.assignVolumes(request), p.poolChanged })
+		if volumes != nil {
+			return volumes, nil
+		}
+		select {
+		case <-poolChanged:
+		case <-time.After(tickInterval):
+		case <-ctx.Done():
+			return nil, object.NewError(object.ServiceUnavailable,
+				"no volume is open for gateway %q: a volume needs %d live storage nodes", request.NodeName, minCopyCount)
+		}
+	}
+}
+
+// assignVolumes returns the volumes of one gateway, or nil if it must wait for one to open.
+func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
+	if !p.isLoaded {
+		return nil
+	}
+	for _, id := range request.ClosedVolumeIds {
+		p.closeVolume(id, 0)
+	}
+	avoided := map[*node]bool{}
+	for _, address := range request.AvoidedAddresses {
+		if n := p.nodes[address]; n != nil {
+			avoided[n] = true
+		}
+	}
+	if len(avoided) > 0 && len(p.listWritableNodes(avoided)) < minCopyCount {
+		clear(avoided) // No volume can exclude them all, so the gateway has to try them again.
+	}
+	volumes := &pb.OpenVolumes{
+		Replicated: p.selectVolumes(poolReplicated, request, avoided),
+		Coded:      p.selectVolumes(poolCoded, request, avoided),
+	}
+	if len(volumes.Coded) == 0 && len(avoided) > 0 {
+		p.openOnDemand(poolCoded, avoided)
+	}
+	if len(volumes.Replicated) > 0 {
+		return volumes
+	}
+	if p.isOutOfSpace() {
+		return &pb.OpenVolumes{IsFull: true}
+	}
+	isOpening := p.openOnDemand(poolReplicated, avoided)
+	if volumes.Replicated = p.selectVolumes(poolReduced, request, avoided); len(volumes.Replicated) > 0 {
+		return volumes
+	}
+	if !isOpening && p.countNodes(conditionUnknown) == 0 && (len(p.volumes) > 0 || p.now-p.topologyChangedAt >= topologySettleTime) {
+		p.openOnDemand(poolReduced, avoided)
+	}
+	return nil
+}
+
+// isOutOfSpace reports whether full disks, and not missing nodes, prevent a volume from opening.
+func (p *Planner) isOutOfSpace() bool {
+	activeCount, spaciousCount := 0, 0
+	for _, n := range p.nodeList {
+		if slices.ContainsFunc(n.disks, (*disk).isActive) {
+			activeCount++
+		}
+		if slices.ContainsFunc(n.disks, func(d *disk) bool { return d.isActive() && !d.isFull() }) {
+			spaciousCount++
+		}
+	}
+	return spaciousCount < min(activeCount, copyCount)
+}
+
+func (o *openVolume) avoidsNodes(avoided map[*node]bool) bool {
+	return len(avoided) == 0 || !slices.ContainsFunc(o.disks, func(d *disk) bool { return avoided[d.node] })
+}
+
+// openOnDemand reports whether a volume without the avoided nodes is opening, and starts one if it can.
+func (p *Planner) openOnDemand(kind poolKind, avoided map[*node]bool) bool {
+	if slices.ContainsFunc(p.pools[kind], func(o *openVolume) bool { return o.avoidsNodes(avoided) }) {
+		return true
+	}
+	candidates := p.listWritableNodes(avoided)
+	if !p.canOpen(kind, candidates) {
+		return false
+	}
+	if pool := p.pools[kind]; len(pool) >= 2*p.getPoolTarget(kind, p.listWritableNodes(nil))+extraVolumeCount {
+		if kind == poolCoded {
+			return false // The gateway writes copies instead.
+		}
+		p.closeVolume(pool[p.random.IntN(len(pool))].id, retirementDelay)
+	}
+	p.startOpening(kind, candidates, nil)
+	return true
+}
+
+// selectVolumes returns a gateway's part of a pool, local volumes first. It depends only on the
+// pool and the request, and changes little when the pool does. As far as the pool allows, it has
+// for every node a volume without that node.
+func (p *Planner) selectVolumes(kind poolKind, request *pb.GetOpenVolumes, avoided map[*node]bool) []*pb.Volume {
+	var records []*pb.Volume
+	var common []*disk // Members on the nodes that every selected volume uses.
+	addVolume := func(open *openVolume) {
+		if open.record == nil || !open.avoidsNodes(avoided) || slices.Contains(records, open.record) {
+			return
+		}
+		if records = append(records, open.record); len(records) == 1 {
+			common = slices.Clone(open.disks)
+		}
+		common = slices.DeleteFunc(common, func(d *disk) bool { return !open.hasMemberOn(d.node) })
+		open.neededAt = p.now
+	}
+	if local := p.nodes[request.LocalAddress]; local != nil {
+		for _, open := range local.poolVolumes[kind] {
+			if open.disks[0].node == local && len(records) < maxLocalCount {
+				addVolume(open)
+			}
+		}
+		for _, open := range local.poolVolumes[kind] {
+			if len(records) < minLocalCount {
+				addVolume(open)
+			}
+		}
+	}
+	minCount := 0
+	if len(records) == 0 {
+		minCount = remoteCount
+	}
+	pool := p.pools[kind]
+	nameHash := sha256.Sum256([]byte(request.NodeName))
+	start := findPosition(pool, binary.BigEndian.Uint64(nameHash[:]))
+	for offset := 0; offset < len(pool) && (len(records) < minCount || len(common) > 0); offset++ {
+		open := pool[(start+offset)%len(pool)]
+		if len(records) < minCount || slices.ContainsFunc(common, func(d *disk) bool { return !open.hasMemberOn(d.node) }) {
+			addVolume(open)
+		}
+	}
+	return records
+}

@@ -1,0 +1,247 @@
+package volumeplanner
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	memberPageSize = 4096
+	// The records are read again soon after the term starts, to find the changes that tasks of the
+	// previous controller made late, and from then on rarely.
+	secondScanDelay = time.Minute
+	scanInterval    = time.Hour
+	scanRetryDelay  = 200 * time.Millisecond
+
+	maxInspectionCount   = 64
+	inspectionInterval   = 24 * time.Hour
+	inspectionRetryDelay = time.Second
+
+	// staleMemberDelay lets reads that use the former record finish. It is also the retry interval.
+	staleMemberDelay = time.Second
+	// failedDropDelay is the time between attempts to drop a member.
+	failedDropDelay = 10 * time.Second
+)
+
+// inspectionState is the progress of a disk's inventory comparison in its current boot.
+type inspectionState uint8
+
+const (
+	// inspectionPending means that the planner has not asked whether a predecessor compared the disk.
+	inspectionPending inspectionState = iota
+	inspectionComparing
+	// inspectionRecorded means that the node holds a ComparedBoot for this boot.
+	inspectionRecorded
+)
+
+type memberKey struct{ diskID, volumeID uint64 }
+
+// staleMember is a member that its record does not name, or that is open while its record is sealed.
+type staleMember struct {
+	memberKey
+	dueAt time.Duration
+}
+
+type inventory struct {
+	volumes        map[uint64]*volume
+	tombstoneCount int
+	isScanning     bool
+	scanAt         time.Duration
+
+	inspectionCount int
+	staleMembers    []staleMember
+	isStale         map[memberKey]bool
+}
+
+// startRecordScan reads all volume records if that is due.
+func (p *Planner) startRecordScan() {
+	if p.isScanning || p.now < p.scanAt {
+		return
+	}
+	p.isScanning = true
+	p.startTask(func(ctx context.Context) func() {
+		err := p.records.ScanVolumes(ctx, 0, p.mergeRecord)
+		isFirstLoad := false
+		p.runLocked(func() { isFirstLoad, p.isLoaded = err == nil && !p.isLoaded, p.isLoaded || err == nil })
+		p.observeCluster()
+		return func() {
+			p.isScanning, p.isPoolStale = false, true
+			switch {
+			case err != nil:
+				p.logger.Warn("volume records were not loaded", "error", err)
+				p.scanAt = p.now + scanRetryDelay
+			case isFirstLoad:
+				p.scanAt = p.now + secondScanDelay
+			default:
+				p.scanAt = p.now + scanInterval
+			}
+		}
+	})
+}
+
+func (p *Planner) mergeRecord(record *pb.Volume) {
+	p.runLocked(func() {
+		if known := p.volumes[record.Id]; known == nil || known.generation < record.Generation {
+			p.evaluateVolume(p.applyRecord(record))
+		}
+	})
+}
+
+// checkDisks inspects the disks that have appeared or restarted, and records finished comparisons.
+func (p *Planner) checkDisks() {
+	for _, d := range p.disks {
+		if d.condition != conditionOnline || d.isInspecting || p.inspectionCount >= maxInspectionCount {
+			continue
+		}
+		if p.now >= d.inspectAt {
+			p.startInspection(d, p.inspectDisk)
+		} else if d.inspection == inspectionComparing && d.uncomparedCount == 0 {
+			p.startInspection(d, p.recordComparison)
+		}
+	}
+}
+
+// startInspection runs step for the current boot of d. After an error the inspection starts over.
+func (p *Planner) startInspection(d *disk, step func(ctx context.Context, d *disk, bootID uint64) error) {
+	bootID := d.bootID
+	d.isInspecting, d.inspectAt = true, p.now+inspectionInterval
+	p.inspectionCount++
+	p.startNodeTask(d.node, 0, func(ctx context.Context) func() {
+		err := step(ctx, d, bootID)
+		return func() {
+			d.isInspecting = false
+			p.inspectionCount--
+			if err != nil {
+				p.logger.Debug("disk inspection failed", "address", d.node.address, "disk_id", d.id, "error", err)
+				d.inspectAt = p.now + inspectionRetryDelay
+			}
+		}
+	})
+}
+
+func (p *Planner) recordComparison(ctx context.Context, d *disk, bootID uint64) error {
+	_, err := p.storage.ExchangeComparedBoot(ctx, d.node.address, &pb.ComparedBoot{DiskId: d.id, BootId: bootID})
+	p.runLocked(func() {
+		if err == nil && d.bootID == bootID {
+			d.inspection = inspectionRecorded
+		}
+	})
+	return err
+}
+
+// inspectDisk finds out whether the members of d must be compared, and which are missing or stale.
+func (p *Planner) inspectDisk(ctx context.Context, d *disk, bootID uint64) error {
+	compared, err := p.storage.ExchangeComparedBoot(ctx, d.node.address, &pb.ComparedBoot{DiskId: d.id})
+	if err != nil {
+		return err
+	}
+	unlisted := map[uint64]bool{}
+	p.runLocked(func() {
+		for _, v := range d.volumes {
+			unlisted[v.id] = true
+		}
+	})
+	for request := (&pb.ListMembersRequest{DiskId: d.id, Limit: memberPageSize}); ; {
+		page, err := p.storage.ListMembers(ctx, d.node.address, request)
+		if err != nil {
+			return err
+		}
+		p.runLocked(func() {
+			for _, member := range page.Members {
+				delete(unlisted, member.VolumeId)
+				if v := p.volumes[member.VolumeId]; v != nil && slices.Contains(v.disks, d) {
+					v.memberSize = member.StoredBytes
+				} else {
+					p.addStaleMember(d, member.VolumeId)
+				}
+			}
+		})
+		if !page.HasMore {
+			break
+		}
+		request.FirstVolumeId = page.Members[len(page.Members)-1].VolumeId + 1
+	}
+	p.runLocked(func() {
+		if d.bootID == bootID {
+			p.finishInspection(d, compared.BootId == bootID, unlisted)
+		}
+	})
+	return nil
+}
+
+func (p *Planner) finishInspection(d *disk, wasCompared bool, missing map[uint64]bool) {
+	isInherited := wasCompared && d.inspection == inspectionPending
+	if d.inspection = inspectionComparing; wasCompared {
+		d.inspection = inspectionRecorded
+	}
+	for _, v := range d.volumes {
+		if missing[v.id] {
+			v.setUncompared(v.uncompared | v.getSlotsOn(d))
+			p.closeVolume(v.id, 0)
+		} else if isInherited {
+			v.setUncompared(v.uncompared &^ v.getSlotsOn(d))
+		}
+		p.evaluateVolume(v)
+	}
+}
+
+func (p *Planner) addStaleMember(d *disk, volumeID uint64) {
+	p.nextVolumeID = max(p.nextVolumeID, volumeID+1)
+	if key := (memberKey{d.id, volumeID}); !p.isStale[key] {
+		p.isStale[key] = true
+		p.staleMembers = append(p.staleMembers, staleMember{memberKey: key, dueAt: p.now + staleMemberDelay})
+	}
+}
+
+// dispatchStaleMembers rotates through the stale members, and has the nodes drop or seal them.
+func (p *Planner) dispatchStaleMembers() {
+	for range min(len(p.staleMembers), maxDispatchCount) {
+		member := p.staleMembers[0]
+		p.staleMembers = p.staleMembers[1:]
+		d, v, open := p.disks[member.diskID], p.volumes[member.volumeID], p.openVolumes[member.volumeID]
+		isNamed := v != nil && slices.Contains(v.disks, d)
+		isReportedOpen := slices.Contains(d.report.GetOpenVolumeIds(), member.volumeID)
+		switch {
+		case d.condition == conditionLost, d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED,
+			isNamed && (!v.isSealed || !isReportedOpen):
+			delete(p.isStale, member.memberKey)
+		case p.now < member.dueAt, d.condition != conditionOnline, d.node.isSaturated(),
+			open != nil && open.record == nil, v != nil && (v.isBusy || v.isDegraded && !isNamed):
+			p.staleMembers = append(p.staleMembers, member)
+		default:
+			p.startDrop(d, v, member)
+		}
+	}
+}
+
+// startDrop has a node reconcile a member with its record. v is nil if the planner knows no record.
+func (p *Planner) startDrop(d *disk, v *volume, member staleMember) {
+	if v != nil {
+		v.isBusy = true
+	}
+	p.startNodeTask(d.node, checkTaskLoad, func(ctx context.Context) func() {
+		result, err := p.storage.DropStaleMember(ctx, d.node.address, &pb.MemberID{DiskId: d.id, VolumeId: member.volumeID})
+		return func() {
+			if err != nil {
+				p.logger.Debug("stale member was not dropped", "address", d.node.address, "volume_id", member.volumeID, "error", err)
+				member.dueAt = p.now + failedDropDelay
+				p.staleMembers = append(p.staleMembers, member)
+			} else {
+				delete(p.isStale, member.memberKey)
+				p.postponeMoves()
+			}
+			if v != nil {
+				v.isBusy = false
+			}
+			if result.GetVolume() != nil {
+				v = p.applyRecord(result.Volume)
+			}
+			if v != nil {
+				p.evaluateVolume(v)
+			}
+		}
+	})
+}

@@ -1,0 +1,186 @@
+// Package volumeplanner opens and seals volumes, and schedules their repair, movement and sweeping.
+//
+// Invariants:
+//
+//  1. The volume records are the truth and change only by compare-and-set. The planner's copy may be
+//     stale, and two planners may run at once: either costs a conflict and a reload, never data.
+//  2. A record is created after all its members exist, on distinct nodes, at least two of them.
+//  3. A member counts toward redundancy only if its disk is online and undamaged, and it was opened,
+//     rebuilt or compared with its peers during the current boot of its node.
+//  4. The planner deletes nothing. Package repair verifies each task against the current record.
+//
+// Periodic work is proportional to the disks and open volumes. A sealed volume is evaluated only
+// when one of its disks changes, its task ends or its timer expires.
+package volumeplanner
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const tickInterval = 100 * time.Millisecond
+
+// Cluster is the controller's view of the cluster.
+type Cluster interface {
+	// ListStorageNodes returns every registered storage node. The result is shared and read-only.
+	ListStorageNodes() []*pb.NodeStatus
+	// GetSettings returns nil before the cluster is initialized.
+	GetSettings() *pb.Settings
+}
+
+// Options are the dependencies of a Planner.
+type Options struct {
+	Cluster  Cluster
+	Metadata Records
+	Client   *rpc.Client
+	Clock    clock.Clock
+	Logger   *slog.Logger
+}
+
+// Planner manages the volumes for one controller term. Its methods call Options.Cluster, so their
+// callers must not hold a lock that the Cluster takes.
+type Planner struct {
+	cluster Cluster
+	records Records
+	storage storageClient
+	clock   clock.Clock
+	logger  *slog.Logger
+	wakeups chan struct{}
+	tasks   sync.WaitGroup
+
+	// observeMutex orders readings of the cluster. It is taken before mutex.
+	observeMutex sync.Mutex
+
+	// mutex guards all that follows, and every node, disk and volume.
+	mutex sync.Mutex
+	// term is the context of Run, and nil while Run is not running.
+	term     context.Context
+	random   *rand.Rand
+	now      time.Duration
+	settings *pb.Settings
+	isLoaded bool
+
+	topology
+	inventory
+	allocator
+	scheduler
+	rebalancer
+}
+
+// New returns a Planner that is idle until Run.
+func New(options Options) *Planner {
+	return newPlanner(options, rpcStorageClient{options.Client}, object.NewRandomID())
+}
+
+func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
+	return &Planner{
+		cluster:    options.Cluster,
+		records:    options.Metadata,
+		storage:    storage,
+		clock:      options.Clock,
+		logger:     options.Logger,
+		wakeups:    make(chan struct{}, 1),
+		random:     rand.New(rand.NewPCG(seed, 0)),
+		topology:   topology{nodes: map[string]*node{}, disks: map[uint64]*disk{}},
+		inventory:  inventory{volumes: map[uint64]*volume{}, isStale: map[memberKey]bool{}},
+		allocator:  allocator{openVolumes: map[uint64]*openVolume{}, nextVolumeID: 1, poolChanged: make(chan struct{})},
+		scheduler:  scheduler{blockingCauses: map[*volume]string{}, sweepCancels: map[*volume]context.CancelFunc{}},
+		rebalancer: rebalancer{moves: map[*volume]move{}},
+	}
+}
+
+// Run plans until ctx ends, and returns when its tasks have stopped.
+func (p *Planner) Run(ctx context.Context) {
+	p.runLocked(func() { p.term = ctx })
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for p.runTick(); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+			p.runTick()
+		case <-p.wakeups:
+			p.runLocked(p.startDueWork)
+		}
+	}
+	p.runLocked(func() { p.term = nil })
+	p.tasks.Wait()
+}
+
+// HandleRequest serves a gateway. It waits up to 2 seconds if a volume must be opened first.
+func (p *Planner) HandleRequest(ctx context.Context, request *pb.VolumeControlRequest) (*pb.VolumeControlResponse, error) {
+	query := request.GetGetOpenVolumes()
+	if query == nil {
+		return nil, object.NewError(object.InvalidArgument, "unknown volume operation %T", request.GetOperation())
+	}
+	volumes, err := p.waitForOpenVolumes(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.VolumeControlResponse{OpenVolumes: volumes}, nil
+}
+
+// runTick reacts to node reports and to the passage of time.
+func (p *Planner) runTick() {
+	p.observeCluster()
+	p.runLocked(func() {
+		if p.settings == nil {
+			return
+		}
+		p.startRecordScan()
+		if p.isLoaded {
+			p.checkOpenVolumes()
+			p.checkDisks()
+			p.planMoves()
+			p.isPoolStale = true
+			p.startDueWork()
+		}
+	})
+}
+
+func (p *Planner) startDueWork() {
+	if !p.isLoaded {
+		return
+	}
+	if p.isPoolStale {
+		p.fillPools()
+	}
+	p.dispatchVolumes()
+	p.dispatchStaleMembers()
+}
+
+func (p *Planner) runLocked(function func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.now = p.clock.GetMonotonic()
+	function()
+}
+
+func (p *Planner) wakeLoop() {
+	select {
+	case p.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// startTask runs task without the mutex, and then the function that it returns with the mutex.
+func (p *Planner) startTask(task func(context.Context) (finish func())) {
+	ctx := p.term
+	if ctx == nil {
+		return
+	}
+	p.tasks.Go(func() {
+		if finish := task(ctx); ctx.Err() == nil {
+			p.runLocked(finish)
+			p.wakeLoop()
+		}
+	})
+}

@@ -1,0 +1,116 @@
+package volumeplanner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// fillTolerance is how far from the mean a disk's fill may be before members move.
+	fillTolerance = 0.08
+	// minImbalanceSize keeps members from moving over a difference that is not worth a task.
+	minImbalanceSize = 1 << 20
+	// rebalanceInterval lets the reports reflect one round's moves and drops before the next round.
+	rebalanceInterval = 3 * time.Second
+	maxMovesPerDisk   = 8
+	// A round examines at most sourceSampleSize members of a source, each against targetSampleSize disks.
+	sourceSampleSize = 256
+	targetSampleSize = 8
+)
+
+type move struct {
+	slot   int
+	target *disk
+}
+
+type rebalancer struct {
+	// moves holds the unfinished moves of the current round.
+	moves       map[*volume]move
+	rebalanceAt time.Duration
+}
+
+// projection is a disk's fill, stored bytes per capacity, after the moves planned so far.
+type projection struct {
+	disk           *disk
+	fill, capacity float64
+	moveCount      int
+}
+
+func (p *Planner) postponeMoves() { p.rebalanceAt = p.now + rebalanceInterval }
+
+func (p *Planner) finishMove(v *volume) {
+	delete(p.moves, v)
+	p.postponeMoves()
+}
+
+// planMoves starts a round of moves from the fullest disks to the emptiest.
+func (p *Planner) planMoves() {
+	if p.now < p.rebalanceAt || len(p.moves) > 0 || p.runningRepairCount > 0 {
+		return
+	}
+	p.postponeMoves()
+	var projections []*projection
+	var stored, capacity float64
+	for _, n := range p.nodeList {
+		for _, d := range n.disks {
+			if d.isActive() && d.report.CapacityBytes > 0 {
+				diskCapacity := float64(d.report.CapacityBytes)
+				projections = append(projections, &projection{disk: d, fill: float64(d.report.StoredBytes) / diskCapacity, capacity: diskCapacity})
+				stored += float64(d.report.StoredBytes)
+				capacity += diskCapacity
+			}
+		}
+	}
+	mean := stored / max(capacity, 1)
+	slices.SortStableFunc(projections, func(a, b *projection) int { return cmp.Compare(a.fill, b.fill) })
+	targets := slices.DeleteFunc(slices.Clone(projections), func(t *projection) bool { return !t.disk.canTakeMember(p.now) })
+	for _, source := range slices.Backward(projections) {
+		volumes := source.disk.volumes
+		start := p.random.IntN(max(len(volumes), 1))
+		for offset := range min(len(volumes), sourceSampleSize) {
+			if len(targets) == 0 || source.moveCount == maxMovesPerDisk || !isImbalanced(source, targets[0], mean) {
+				break
+			}
+			targets = p.planMove(volumes[(start+offset)%len(volumes)], source, targets, mean)
+		}
+	}
+}
+
+func isImbalanced(source, target *projection, mean float64) bool {
+	return (source.fill > mean*(1+fillTolerance) && target.fill < mean || source.fill > mean && target.fill < mean*(1-fillTolerance)) &&
+		(source.fill-target.fill)*target.capacity >= minImbalanceSize
+}
+
+// planMove moves the member of v from source to the emptiest suitable target, if there is one. It
+// returns the targets that can take more, emptiest first.
+func (p *Planner) planMove(v *volume, source *projection, targets []*projection, mean float64) []*projection {
+	if _, isPlanned := p.moves[v]; isPlanned || !v.isSealed || v.isDegraded || v.isBusy || v.memberSize == 0 {
+		return targets
+	}
+	slot := slices.Index(v.disks, source.disk)
+	others := v.getOtherMembers(slot)
+	sourceDomainCount, _ := countConflicts(source.disk.node, others)
+	size := float64(v.memberSize)
+	for index, target := range targets[:min(len(targets), targetSampleSize)] {
+		domainCount, hasMember := countConflicts(target.disk.node, others)
+		// A move may overshoot by at most half of the difference, so members never oscillate.
+		isImprovement := size/source.capacity+size/target.capacity <= 1.5*(source.fill-target.fill)
+		hasSpace := float64(target.disk.report.AvailableBytes)-size*float64(target.moveCount+1) > target.capacity*minAvailablePercent/100
+		if hasMember || domainCount > sourceDomainCount || !isImprovement || !hasSpace || !isImbalanced(source, target, mean) {
+			continue
+		}
+		p.moves[v] = move{slot: slot, target: target.disk}
+		p.evaluateVolume(v)
+		source.fill -= size / source.capacity
+		source.moveCount++
+		target.fill += size / target.capacity
+		target.moveCount++
+		if targets = slices.Delete(targets, index, index+1); target.moveCount < maxMovesPerDisk {
+			position, _ := slices.BinarySearchFunc(targets, target.fill, func(t *projection, fill float64) int { return cmp.Compare(t.fill, fill) })
+			targets = slices.Insert(targets, position, target)
+		}
+		break
+	}
+	return targets
+}

@@ -1,0 +1,272 @@
+package volumeplanner
+
+import (
+	"container/heap"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// A node runs tasks up to a total load of taskLoadPerDisk for each online disk.
+	taskLoadPerDisk = 32
+	copyTaskLoad    = 8
+	checkTaskLoad   = 1
+	// maxDispatchCount bounds the time for which one round holds the mutex.
+	maxDispatchCount = 512
+	minRetryDelay    = 250 * time.Millisecond
+	maxRetryDelay    = 30 * time.Second
+)
+
+type scheduler struct {
+	queue  volumeQueue
+	timers timerHeap
+	// blockingCauses holds the reason for which the last repair or move of a volume failed.
+	blockingCauses map[*volume]string
+	// sweepCancels interrupts running sweeps, which must not delay a seal or a repair.
+	sweepCancels map[*volume]context.CancelFunc
+
+	degradedCount, unavailableCount, runningRepairCount int
+	repairedBytes                                       int64
+}
+
+type actionKind uint8
+
+const (
+	actionNone actionKind = iota
+	actionSeal
+	// actionHeal completes a member on its own disk.
+	actionHeal
+	// actionReplace rebuilds a member on another disk.
+	actionReplace
+	actionSweep
+)
+
+type action struct {
+	kind     actionKind
+	priority priority
+	slot     int
+	// target is set for a replacement whose disk is already chosen.
+	target *disk
+	// dueAt is, for actionNone, the time at which an action becomes due, or 0.
+	dueAt time.Duration
+}
+
+func (v *volume) getUsableSlots() slotSet {
+	return v.getSlotsIn(conditionOnline) &^ v.uncompared &^ v.damaged
+}
+
+// evaluateVolume updates the health of v, and queues it if it needs a task.
+func (p *Planner) evaluateVolume(v *volume) {
+	usable := v.getUsableSlots()
+	setCountedFlag(&v.isDegraded, &p.degradedCount, usable.getCount() < len(v.disks))
+	// A member that is damaged or not yet compared still serves reads.
+	readable := v.getSlotsIn(conditionOnline) | v.getSlotsIn(conditionUnknown)
+	setCountedFlag(&v.isUnavailable, &p.unavailableCount, readable.getCount() < int(v.dataCount))
+	if cancel := p.sweepCancels[v]; cancel != nil && p.planAction(v).priority > priorityMove {
+		cancel()
+	}
+	if v.isBusy || len(v.disks) == 0 {
+		return
+	}
+	if v.failureCount > 0 && v.isSealed && len(p.listRepairs(v)) == 0 {
+		p.clearFailure(v)
+	}
+	if v.isDegraded {
+		delete(p.moves, v)
+	}
+	next := p.planAction(v)
+	if next.priority > v.queuedPriority {
+		v.queuedPriority = next.priority
+		p.queue.pushVolume(v, next.priority)
+	}
+	if next.dueAt != 0 && (v.timerAt == 0 || next.dueAt < v.timerAt) {
+		v.timerAt = next.dueAt
+		heap.Push(&p.timers, timer{dueAt: next.dueAt, volume: v})
+	}
+}
+
+func setCountedFlag(flag *bool, count *int, value bool) {
+	if value && !*flag {
+		*count++
+	} else if !value && *flag {
+		*count--
+	}
+	*flag = value
+}
+
+// planAction returns the most urgent action that is due for v.
+func (p *Planner) planAction(v *volume) action {
+	var dueAt time.Duration
+	isDue := func(at time.Duration) bool {
+		if at > p.now && (dueAt == 0 || at < dueAt) {
+			dueAt = at
+		}
+		return at <= p.now
+	}
+	if open := p.openVolumes[v.id]; !v.isSealed && open != nil && open.isClosing {
+		if isDue(max(open.sealAt, v.retryAt)) {
+			return action{kind: actionSeal, priority: prioritySeal}
+		}
+		return action{dueAt: dueAt}
+	}
+	// After a failure the next slot gets a turn, so that one blocked slot does not starve the others.
+	if repairs := p.listRepairs(v); len(repairs) > 0 && isDue(v.retryAt) {
+		return repairs[int(v.failureCount)%len(repairs)]
+	}
+	if !v.isSwept && v.getSlotsIn(conditionOnline) != 0 && isDue(v.sweepAt) {
+		return action{kind: actionSweep, priority: prioritySweep}
+	}
+	return action{dueAt: dueAt}
+}
+
+// listRepairs returns the heals, replacements and moves that v needs now, cheapest first.
+func (p *Planner) listRepairs(v *volume) []action {
+	online := v.getSlotsIn(conditionOnline)
+	if !v.isSealed || online == 0 || v.getSlotsIn(conditionUnknown) != 0 {
+		return nil
+	}
+	spareCount := online.getCount() - int(v.dataCount)
+	level := priorityHighestRepair - priority(min(max(spareCount, 0), int(priorityHighestRepair-priorityLowestRepair)))
+	var repairs []action
+	for slot := range (online & (v.uncompared | v.damaged)).listSlots() {
+		if v.disks[slot].inspection != inspectionPending {
+			repairs = append(repairs, action{kind: actionHeal, priority: level, slot: slot, target: v.disks[slot]})
+		}
+	}
+	replaced := v.getSlotsOn(nil) | v.getSlotsIn(conditionLost) | v.getSlotsIn(conditionOverdue)
+	if spareCount <= 0 {
+		replaced |= v.getOfflineSlots()
+	}
+	// A disk that is nearly full cannot take rebuilt shards, so its incomplete members move.
+	replaced |= online & (v.uncompared | v.damaged) & v.selectSlots(func(d *disk) bool { return d != nil && d.isFull() })
+	// Lost and vacant slots come first: an offline member may return.
+	for _, slots := range []slotSet{replaced &^ v.getOfflineSlots(), replaced & v.getOfflineSlots()} {
+		for slot := range slots.listSlots() {
+			repairs = append(repairs, action{kind: actionReplace, priority: level, slot: slot})
+		}
+	}
+	evacuated := v.selectSlots(func(d *disk) bool { return d != nil && d.node.isEvacuating() })
+	for slot := range (evacuated &^ replaced).listSlots() {
+		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: slot})
+	}
+	if planned, isPlanned := p.moves[v]; isPlanned {
+		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: planned.slot, target: planned.target})
+	}
+	return repairs
+}
+
+func (n *node) getTaskCapacity() int {
+	diskCount := 0
+	for _, d := range n.disks {
+		if d.condition == conditionOnline {
+			diskCount++
+		}
+	}
+	return max(diskCount, 1) * taskLoadPerDisk
+}
+
+func (n *node) isSaturated() bool { return n.taskLoad >= n.getTaskCapacity() }
+
+// dispatchVolumes starts the tasks that are due, in priority order on each node.
+func (p *Planner) dispatchVolumes() {
+	for len(p.timers) > 0 && p.timers[0].dueAt <= p.now {
+		if expired := heap.Pop(&p.timers).(timer); expired.volume.timerAt == expired.dueAt {
+			expired.volume.timerAt = 0
+			p.evaluateVolume(expired.volume)
+		}
+	}
+	for count := 0; count < maxDispatchCount && p.queue.length > 0; count++ {
+		v := p.queue.popVolume()
+		v.queuedPriority = priorityNone
+		p.dispatchVolume(v)
+	}
+	if p.queue.length > 0 {
+		p.wakeLoop()
+	}
+}
+
+func (p *Planner) dispatchVolume(v *volume) {
+	if v.isBusy {
+		return
+	}
+	next := p.planAction(v)
+	switch next.kind {
+	case actionNone:
+		p.evaluateVolume(v)
+		return
+	case actionSeal:
+		p.startSeal(v)
+		return
+	case actionSweep:
+		online := slices.Collect(v.getSlotsIn(conditionOnline).listSlots())
+		next.target = v.disks[online[v.id%uint64(len(online))]]
+	case actionReplace:
+		if next.target == nil {
+			next.target = p.chooseRepairTarget(v, next.slot)
+		}
+		if next.target == nil {
+			p.recordFailure(v, fmt.Sprintf("slot %d needs an active storage node with free space and no other member of the volume", next.slot))
+			p.evaluateVolume(v)
+			return
+		}
+	}
+	switch n := next.target.node; {
+	case n.isSaturated():
+		n.waiting.pushVolume(v, next.priority)
+	case next.kind == actionSweep:
+		p.startSweep(v, n)
+	default:
+		p.startRepair(v, next)
+	}
+}
+
+// startNodeTask is startTask for a task that adds load to n, and is canceled if n fails or restarts.
+func (p *Planner) startNodeTask(n *node, load int, task func(context.Context) (finish func())) {
+	if p.term == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(p.term)
+	n.taskLoad += load
+	n.taskCancels[&cancel] = struct{}{}
+	p.startTask(func(context.Context) func() {
+		defer cancel()
+		finish := task(ctx)
+		return func() {
+			n.taskLoad -= load
+			delete(n.taskCancels, &cancel)
+			finish()
+			for count := 0; n.waiting.length > 0 && !n.isSaturated(); count++ {
+				if v := n.waiting.popVolume(); count < maxDispatchCount {
+					p.dispatchVolume(v)
+				} else {
+					p.evaluateVolume(v)
+				}
+			}
+		}
+	})
+}
+
+func (p *Planner) recordFailure(v *volume, cause string) {
+	p.blockingCauses[v] = cause
+	delete(p.moves, v)
+	v.retryAt = p.now + min(minRetryDelay<<min(v.failureCount, 10), maxRetryDelay)
+	// The count must keep changing, because it also selects the next slot to try.
+	if v.failureCount++; v.failureCount == 0 {
+		v.failureCount = 16
+	}
+}
+
+func (p *Planner) clearFailure(v *volume) {
+	v.failureCount, v.retryAt = 0, 0
+	delete(p.blockingCauses, v)
+}
+
+// retryBlockedVolumes ends the backoff of failed repairs, because a disk has become available.
+func (p *Planner) retryBlockedVolumes() {
+	for v := range p.blockingCauses {
+		v.failureCount, v.retryAt = 1, 0
+		p.evaluateVolume(v)
+	}
+}

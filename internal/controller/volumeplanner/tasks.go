@@ -1,0 +1,151 @@
+package volumeplanner
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// failedSweepDelay is the time between attempts to sweep a volume.
+const failedSweepDelay = 10 * time.Second
+
+// reloadAfterError returns the record that a task may have changed or conflicted with before it
+// failed with err. It returns nil if the task succeeded or the record cannot be read.
+func (p *Planner) reloadAfterError(ctx context.Context, id uint64, err error) *pb.Volume {
+	if err == nil {
+		return nil
+	}
+	record, _ := p.records.GetVolume(ctx, id) // The next attempt conflicts and reloads again.
+	return record
+}
+
+// finishTask releases v and adopts the records that its task obtained. Nil records are skipped.
+func (p *Planner) finishTask(v *volume, records ...*pb.Volume) {
+	v.isBusy = false
+	for _, record := range records {
+		if record != nil {
+			p.applyRecord(record)
+		}
+	}
+}
+
+// startSeal seals the online members and then the record. Safety does not depend on it: repair and
+// sweeping seal or check every member that they list.
+func (p *Planner) startSeal(v *volume) {
+	v.isBusy = true
+	record := makeRecord(v.id, v.generation+1, int(v.dataCount), v.disks)
+	record.IsSealed = true
+	online := v.getSlotsIn(conditionOnline)
+	p.startTask(func(ctx context.Context) func() {
+		var group sync.WaitGroup
+		infos, memberErrors := make([]*pb.MemberInfo, len(record.Members)), make([]error, len(record.Members))
+		for slot := range online.listSlots() {
+			group.Go(func() {
+				member := record.Members[slot]
+				infos[slot], memberErrors[slot] = p.storage.SealMember(ctx, member.Address, &pb.MemberID{DiskId: member.DiskId, VolumeId: record.Id})
+			})
+		}
+		group.Wait()
+		err := p.records.PutVolume(ctx, record)
+		reloaded := p.reloadAfterError(ctx, record.Id, err)
+		return func() {
+			for slot, info := range infos {
+				v.memberSize = max(v.memberSize, info.GetStoredBytes())
+				if errors.Is(memberErrors[slot], object.NoSuchMember) {
+					v.setUncompared(v.uncompared | 1<<slot)
+				}
+			}
+			if err == nil {
+				p.clearFailure(v)
+				p.finishTask(v, record)
+			} else {
+				p.recordFailure(v, "seal: "+err.Error())
+				p.finishTask(v, reloaded)
+			}
+			p.evaluateVolume(v)
+		}
+	})
+}
+
+func (p *Planner) startRepair(v *volume, next action) {
+	v.isBusy = true
+	p.runningRepairCount++
+	target, term := next.target, p.term
+	request := &pb.RepairMemberRequest{
+		Target:       &pb.MemberID{DiskId: target.id, VolumeId: v.id},
+		Generation:   v.generation,
+		Slot:         uint32(next.slot),
+		OfflineSlots: uint64(v.getOfflineSlots()),
+	}
+	disks := slices.Clone(v.disks)
+	disks[next.slot] = target
+	bootIDs := getBootIDs(disks)
+	load := copyTaskLoad
+	if next.kind == actionHeal {
+		load = checkTaskLoad
+	}
+	p.startNodeTask(target.node, load, func(ctx context.Context) func() {
+		result, err := p.storage.RepairMember(ctx, target.node.address, request)
+		reloaded := p.reloadAfterError(term, request.Target.VolumeId, err)
+		return func() {
+			p.runningRepairCount--
+			p.finishMove(v)
+			p.finishTask(v, result.GetVolume(), reloaded)
+			if err != nil {
+				p.handleRepairError(v, next, err)
+			} else {
+				p.clearFailure(v)
+				p.repairedBytes += result.WrittenBytes
+				v.markCompared(slotSet(result.CompleteSlots), disks, bootIDs)
+				v.damaged &^= 1 << next.slot
+				v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, p.now, 0
+			}
+			p.evaluateVolume(v)
+		}
+	})
+}
+
+func (p *Planner) handleRepairError(v *volume, failed action, err error) {
+	if cause := err.Error(); cause != p.blockingCauses[v] {
+		p.logger.Warn("volume repair failed", "volume_id", v.id, "slot", failed.slot, "target", failed.target.node.address, "error", err)
+	}
+	p.recordFailure(v, err.Error())
+	if failed.kind != actionReplace {
+		return
+	}
+	p.addStaleMember(failed.target, v.id)
+	switch object.GetCode(err) {
+	case object.ShardDamaged, object.ServiceUnavailable, object.Conflict:
+		v.partialTarget = failed.target // The other members or the record are at fault, not the target.
+	default:
+		v.partialTarget = nil
+	}
+}
+
+func (p *Planner) startSweep(v *volume, executor *node) {
+	v.isBusy = true
+	request := &pb.SweepVolumeRequest{VolumeId: v.id, OfflineSlots: uint64(v.getOfflineSlots()), CheckedDigest: v.checkedDigest}
+	p.startNodeTask(executor, copyTaskLoad, func(ctx context.Context) func() {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		p.runLocked(func() { p.sweepCancels[v] = cancel })
+		result, err := p.storage.SweepVolume(ctx, executor.address, request)
+		return func() {
+			delete(p.sweepCancels, v)
+			p.finishTask(v, result.GetVolume())
+			if err != nil {
+				p.logger.Debug("volume sweep failed", "volume_id", v.id, "error", err)
+				v.sweepAt = p.now + failedSweepDelay
+			} else {
+				v.sweepAt = p.now + time.Duration(result.NextSweepDelayUs)*time.Microsecond
+				v.memberSize, v.checkedDigest = result.MemberSize, result.CheckedDigest
+			}
+			p.evaluateVolume(v)
+		}
+	})
+}

@@ -1,0 +1,243 @@
+package volumeplanner
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// firstReportTimeout is how long a new planner waits for a node's heartbeat before it takes the
+	// node for offline.
+	firstReportTimeout = 3 * time.Second
+	// minAvailablePercent is the free space below which a disk gets no new members.
+	minAvailablePercent = 5
+	// damageReportLag covers the heartbeats that still list damage that has just been repaired.
+	damageReportLag = 2 * time.Second
+)
+
+// condition is the availability of a node or a disk.
+type condition uint8
+
+const (
+	// conditionUnknown lasts from the start of the term until the first report or firstReportTimeout.
+	conditionUnknown condition = iota
+	conditionOnline
+	conditionOffline
+	// conditionOverdue is offline for longer than the repair delay.
+	conditionOverdue
+	// conditionLost is a disk that has failed or that its node no longer has.
+	conditionLost
+)
+
+type topology struct {
+	nodes map[string]*node
+	// nodeList holds the values of nodes in order of appearance.
+	nodeList []*node
+	disks    map[uint64]*disk
+	// topologyChangedAt is the last time that a disk changed its condition or boot.
+	topologyChangedAt time.Duration
+}
+
+type node struct {
+	address       string
+	failureDomain string
+	state         pb.NodeState
+	condition     condition
+	report        *pb.NodeReport
+	// lastLiveAt is the last time that the node was live, or the time at which it became known.
+	lastLiveAt time.Duration
+	disks      []*disk
+
+	// weight is the node's share of new members relative to the mean, or 0 if it can take none.
+	weight float64
+	// relativeFill is the node's stored bytes per capacity, relative to the cluster's.
+	relativeFill float64
+	poolVolumes  [poolCount][]*openVolume
+
+	taskLoad    int
+	taskCancels map[*context.CancelFunc]struct{}
+	// waiting holds volumes whose next task found the node saturated.
+	waiting volumeQueue
+}
+
+type disk struct {
+	id        uint64
+	node      *node
+	condition condition
+	bootID    uint64
+	report    *pb.DiskReport
+	// volumes are those whose record names the disk.
+	volumes         []*volume
+	poolMemberCount [poolCount]int
+	// suspendedUntil excludes the disk from placement after it failed a request.
+	suspendedUntil time.Duration
+
+	uncomparedCount int
+	inspection      inspectionState
+	inspectAt       time.Duration
+	isInspecting    bool
+}
+
+func (n *node) getMemberCount() (memberCount int) {
+	for _, d := range n.disks {
+		memberCount += len(d.volumes)
+	}
+	return memberCount
+}
+
+func (n *node) isEvacuating() bool {
+	return n.state == pb.NodeState_NODE_STATE_DECOMMISSIONING || n.state == pb.NodeState_NODE_STATE_DECOMMISSIONED
+}
+
+func (d *disk) isFull() bool {
+	return d.report.GetAvailableBytes() <= d.report.GetCapacityBytes()/100*minAvailablePercent
+}
+
+func (d *disk) isActive() bool {
+	return d.condition == conditionOnline && d.node.state == pb.NodeState_NODE_STATE_ACTIVE
+}
+
+func (d *disk) canTakeMember(now time.Duration) bool {
+	return d.isActive() && !d.isFull() && now >= d.suspendedUntil
+}
+
+func (p *Planner) getOrAddNode(address string) *node {
+	n := p.nodes[address]
+	if n == nil {
+		n = &node{address: address, failureDomain: address, lastLiveAt: p.now, taskCancels: map[*context.CancelFunc]struct{}{}}
+		p.nodes[address] = n
+		p.nodeList = append(p.nodeList, n)
+	}
+	return n
+}
+
+func (p *Planner) getOrAddDisk(id uint64, address string) *disk {
+	d := p.disks[id]
+	if d == nil {
+		d = &disk{id: id, node: p.getOrAddNode(address)}
+		p.disks[id] = d
+		d.node.disks = append(d.node.disks, d)
+	}
+	return d
+}
+
+// observeCluster applies the controller's current view of the nodes and settings.
+func (p *Planner) observeCluster() {
+	p.observeMutex.Lock()
+	defer p.observeMutex.Unlock()
+	statuses, settings := p.cluster.ListStorageNodes(), p.cluster.GetSettings()
+	p.runLocked(func() {
+		p.settings = cmp.Or(settings, p.settings)
+		if !p.isLoaded {
+			return
+		}
+		statusByNode := make(map[*node]*pb.NodeStatus, len(statuses))
+		for _, status := range statuses {
+			// A replacement node may reuse an address under another name.
+			if n := p.getOrAddNode(status.GetReport().GetAddress()); !statusByNode[n].GetIsLive() {
+				statusByNode[n] = status
+			}
+		}
+		for _, n := range p.nodeList {
+			p.observeNode(n, statusByNode[n])
+		}
+		p.computeWeights()
+	})
+}
+
+func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
+	silence := max(p.now-n.lastLiveAt, time.Duration(status.GetSilenceUs())*time.Microsecond)
+	switch {
+	case status.GetIsLive() && status.GetHasReported():
+		n.condition, n.lastLiveAt = conditionOnline, p.now
+	case n.condition == conditionUnknown && silence < firstReportTimeout:
+	case silence < time.Duration(p.settings.GetRepairDelayUs())*time.Microsecond:
+		n.condition = conditionOffline
+	default:
+		n.condition = conditionOverdue
+	}
+	isStateChanged := status != nil && status.State != n.state
+	if isStateChanged {
+		n.state = status.State
+	}
+	isNewReport := status.GetHasReported() && status.Report != n.report
+	if n.condition != conditionOnline || isNewReport && n.report != nil && n.report.BootId != status.Report.BootId {
+		for cancel := range n.taskCancels {
+			(*cancel)()
+		}
+	}
+	if isNewReport {
+		n.report = status.Report
+		n.failureDomain = cmp.Or(n.report.FailureDomain, n.address)
+		for _, d := range n.disks {
+			d.report = nil
+		}
+		for _, report := range n.report.Disks {
+			p.getOrAddDisk(report.DiskId, n.address).report = report
+		}
+	}
+	for _, d := range n.disks {
+		p.observeDisk(d, isStateChanged)
+		if isNewReport && d.condition == conditionOnline {
+			p.observeReportedMembers(d)
+		}
+	}
+}
+
+func (p *Planner) observeDisk(d *disk, isStateChanged bool) {
+	current := d.node.condition
+	if d.node.report != nil && (d.report == nil || d.report.IsFailed) {
+		current = conditionLost
+	}
+	isNewBoot := d.report != nil && d.bootID != d.node.report.BootId
+	if current == d.condition && !isNewBoot && !isStateChanged {
+		return
+	}
+	d.condition, p.topologyChangedAt = current, p.now
+	isRestart := isNewBoot && d.bootID != 0
+	if isNewBoot {
+		d.bootID, d.inspection, d.inspectAt = d.node.report.BootId, inspectionPending, 0
+	}
+	for _, v := range d.volumes {
+		if isNewBoot {
+			v.setUncompared(v.uncompared | v.getSlotsOn(d))
+		}
+		if isRestart {
+			p.closeVolume(v.id, 0)
+		}
+		p.evaluateVolume(v)
+	}
+	if current == conditionOnline {
+		p.retryBlockedVolumes()
+	}
+}
+
+// observeReportedMembers handles the open and damaged members that a heartbeat lists.
+func (p *Planner) observeReportedMembers(d *disk) {
+	for _, id := range d.report.OpenVolumeIds {
+		switch v := p.volumes[id]; {
+		case v == nil || v.isSealed || !slices.Contains(v.disks, d):
+			p.addStaleMember(d, id)
+		case v.uncompared&v.getSlotsOn(d) != 0:
+			// A member is open only in the boot that created it, so it has every shard.
+			v.setUncompared(v.uncompared &^ v.getSlotsOn(d))
+			p.evaluateVolume(v)
+		}
+	}
+	for _, id := range d.report.DamagedVolumeIds {
+		v := p.volumes[id]
+		if v == nil {
+			continue
+		}
+		if slots := v.getSlotsOn(d) &^ v.damaged; slots != 0 {
+			v.damaged |= slots
+			v.retryAt = max(v.retryAt, v.repairedAt+damageReportLag)
+			p.closeVolume(id, 0)
+			p.evaluateVolume(v)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package volumeplanner
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// slotSet has bit i set for member i of a volume.
+type slotSet uint64
+
+func (s slotSet) getCount() int { return bits.OnesCount64(uint64(s)) }
+
+func (s slotSet) listSlots() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for ; s != 0 && yield(bits.TrailingZeros64(uint64(s))); s &= s - 1 {
+		}
+	}
+}
+
+// volume is the compact form of a record, with the planner's knowledge of its members.
+type volume struct {
+	id, generation uint64
+	// disks has nil for a vacant slot. It is empty for a tombstone: an ID that was never used.
+	disks             []*disk
+	dataCount         uint8
+	isSealed, isSwept bool
+
+	isDegraded, isUnavailable bool
+	// isBusy is set while the volume's one task runs.
+	isBusy       bool
+	failureCount uint8
+	// queuedPriority is the highest priority at which the volume is in the scheduler's queue.
+	queuedPriority priority
+
+	uncompared, damaged slotSet
+	// memberSize is the last known number of bytes in one member.
+	memberSize int64
+	// partialTarget holds the shards that a failed repair has already rebuilt.
+	partialTarget *disk
+	checkedDigest uint64
+
+	retryAt, repairedAt, sweepAt, timerAt time.Duration
+}
+
+func (v *volume) selectSlots(isSelected func(*disk) bool) (slots slotSet) {
+	for slot, d := range v.disks {
+		if isSelected(d) {
+			slots |= 1 << slot
+		}
+	}
+	return slots
+}
+
+func (v *volume) getSlotsOn(target *disk) slotSet {
+	return v.selectSlots(func(d *disk) bool { return d == target })
+}
+
+func (v *volume) getSlotsIn(expected condition) slotSet {
+	return v.selectSlots(func(d *disk) bool { return d != nil && d.condition == expected })
+}
+
+func (v *volume) getOfflineSlots() slotSet {
+	return v.getSlotsIn(conditionOffline) | v.getSlotsIn(conditionOverdue)
+}
+
+// setUncompared keeps disk.uncomparedCount in step with v.uncompared.
+func (v *volume) setUncompared(slots slotSet) {
+	slots &^= v.getSlotsOn(nil)
+	for slot := range (v.uncompared &^ slots).listSlots() {
+		v.disks[slot].uncomparedCount--
+	}
+	for slot := range (slots &^ v.uncompared).listSlots() {
+		v.disks[slot].uncomparedCount++
+	}
+	v.uncompared = slots
+}
+
+func makeRecord(id, generation uint64, dataCount int, disks []*disk) *pb.Volume {
+	record := &pb.Volume{
+		Id:         id,
+		Generation: generation,
+		Code:       &pb.RedundancyCode{DataCount: uint32(dataCount), ParityCount: uint32(len(disks) - dataCount)},
+		Members:    make([]*pb.VolumeMember, len(disks)),
+	}
+	for slot, d := range disks {
+		record.Members[slot] = &pb.VolumeMember{}
+		if d != nil {
+			record.Members[slot].DiskId, record.Members[slot].Address = d.id, d.node.address
+		}
+	}
+	return record
+}
+
+// applyRecord adopts a record unless the planner has a newer one. New members start uncompared.
+// The caller evaluates the returned volume.
+func (p *Planner) applyRecord(record *pb.Volume) *volume {
+	v := p.volumes[record.Id]
+	if v == nil {
+		v = &volume{id: record.Id, disks: make([]*disk, len(record.Members)), dataCount: uint8(record.Code.GetDataCount())}
+		p.volumes[v.id] = v
+		p.nextVolumeID = max(p.nextVolumeID, v.id+1)
+		if len(v.disks) == 0 {
+			p.tombstoneCount++
+		}
+	}
+	if record.Generation <= v.generation {
+		return v
+	}
+	if v.isSwept && !record.IsSwept {
+		v.sweepAt = 0
+	}
+	v.generation, v.isSealed, v.isSwept = record.Generation, record.IsSealed, record.IsSwept
+	for slot, member := range record.Members {
+		if member.GetDiskId() == 0 {
+			continue
+		}
+		if d := p.getOrAddDisk(member.DiskId, member.Address); d != v.disks[slot] {
+			p.replaceMember(v, slot, d)
+		}
+	}
+	if v.isSealed {
+		p.removeOpenVolume(v.id)
+	} else if open := p.openVolumes[v.id]; open == nil || open.record == nil {
+		p.adoptOpenVolume(v, record)
+	}
+	return v
+}
+
+func (p *Planner) replaceMember(v *volume, slot int, replacement *disk) {
+	v.setUncompared(v.uncompared &^ (1 << slot))
+	if former := v.disks[slot]; former != nil {
+		index := slices.Index(former.volumes, v)
+		former.volumes = slices.Delete(former.volumes, index, index+1)
+		p.addStaleMember(former, v.id)
+	}
+	v.disks[slot] = replacement
+	replacement.volumes = append(replacement.volumes, v)
+	v.damaged &^= 1 << slot
+	v.setUncompared(v.uncompared | 1<<slot)
+}

@@ -1,0 +1,66 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+func findSlot(record *pb.Volume, diskID uint64) int {
+	return slices.IndexFunc(record.Members, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
+}
+
+func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.VolumeTaskResult, error) {
+	unlock, err := w.lockVolume(ctx, member.VolumeId)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	record, err := w.options.Metadata.GetVolume(ctx, member.VolumeId)
+	result := &pb.VolumeTaskResult{Volume: record}
+	if errors.Is(err, object.NotFound) {
+		// The fence for a volume that was never recorded is a tombstone: a record without members.
+		record, result.Volume = &pb.Volume{Id: member.VolumeId, IsSealed: true, IsSwept: true}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	isNamed := findSlot(record, member.DiskId) >= 0
+	if isNamed && !record.IsSealed {
+		return result, nil
+	}
+	info, err := rpc.SealMember.Call(ctx, w.options.Client, w.address, member)
+	if errors.Is(err, object.NoSuchMember) || err == nil && isNamed {
+		return result, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if info.ShardCount > 0 || info.IsDamaged {
+		// Shards are surplus only if a complete set of other members exists. A missing record proves nothing.
+		members := w.surveyMembers(ctx, record, 0, rpc.GetMember)
+		if count := members.present.getCount(); count == 0 || count < len(record.Members) {
+			return nil, object.NewError(object.ServiceUnavailable, "keeping %d shards of volume %d on disk %x: %d of its %d recorded members answer",
+				info.ShardCount, record.Id, member.DiskId, count, len(record.Members))
+		}
+	}
+	result.Volume, err = w.fenceAndDrop(ctx, record, member)
+	return result, err
+}
+
+// fenceAndDrop drops a local member that record does not name, provided that record is current. The
+// caller holds the volume's lock.
+func (w *Worker) fenceAndDrop(ctx context.Context, record *pb.Volume, member *pb.MemberID) (*pb.Volume, error) {
+	record, err := w.updateRecord(ctx, record, nil)
+	if err != nil {
+		return nil, err
+	}
+	// The drop must end before the lock is released, so it cannot be abandoned.
+	if _, err := rpc.DropMember.Call(context.WithoutCancel(ctx), w.options.Client, w.address, member); err != nil {
+		return nil, err
+	}
+	w.options.Logger.Debug("dropped stale volume member", "volume_id", member.VolumeId, "disk_id", member.DiskId)
+	return record, nil
+}

@@ -1,0 +1,207 @@
+package repair
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	// requestTimeout bounds one request to a disk that has stalled on a live node.
+	requestTimeout = time.Minute
+	// Pages start small, because a sweep often needs only the first chunk.
+	minPageSize = 64
+	maxPageSize = 4096
+)
+
+// slotSet has bit i set for member i of a volume.
+type slotSet uint64
+
+func (s slotSet) getCount() int         { return bits.OnesCount64(uint64(s)) }
+func (s slotSet) hasSlot(slot int) bool { return s&(1<<slot) != 0 }
+
+// survey is what the members of a volume answered. A vacant slot is in none of the sets.
+type survey struct {
+	record *pb.Volume
+	// infos has an entry for each slot in present.
+	infos   []*pb.MemberInfo
+	present slotSet
+	// lost members certainly have no shards: their node answered that it lacks the disk or the member.
+	lost slotSet
+	// unreachable members may hold any shard.
+	unreachable slotSet
+}
+
+func getMemberID(record *pb.Volume, slot int) *pb.MemberID {
+	return &pb.MemberID{DiskId: record.Members[slot].DiskId, VolumeId: record.Id}
+}
+
+// surveyMembers calls method, SealMember or GetMember, on every member that is not in offline.
+func (w *Worker) surveyMembers(ctx context.Context, record *pb.Volume, offline slotSet, method rpc.Method[*pb.MemberID, *pb.MemberInfo]) *survey {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	result := &survey{record: record, infos: make([]*pb.MemberInfo, len(record.Members))}
+	memberErrors := make([]error, len(record.Members))
+	var group sync.WaitGroup
+	for slot, member := range record.Members {
+		if member.DiskId != 0 && !offline.hasSlot(slot) {
+			group.Go(func() {
+				result.infos[slot], memberErrors[slot] = method.Call(ctx, w.options.Client, member.Address, getMemberID(record, slot))
+			})
+		}
+	}
+	group.Wait()
+	for slot, err := range memberErrors {
+		switch {
+		case record.Members[slot].DiskId == 0:
+		case errors.Is(err, object.NoSuchDisk), errors.Is(err, object.NoSuchMember):
+			result.lost |= 1 << slot
+		case err != nil || offline.hasSlot(slot):
+			result.unreachable |= 1 << slot
+		default:
+			result.present |= 1 << slot
+		}
+	}
+	return result
+}
+
+func (s *survey) getMemberSize() (size int64) {
+	for _, info := range s.infos {
+		size = max(size, info.GetStoredBytes())
+	}
+	return size
+}
+
+// cursor pages through the shards of one member.
+type cursor struct {
+	address string
+	request *pb.ListShardsRequest
+	page    *pb.ListShardsResponse
+	// hasFullHistory is true while every page has come from the process that created the member for
+	// client writes. Such a member lists each shard that it ever acknowledged and that is not deleted.
+	hasFullHistory bool
+}
+
+func newCursor(address string, member *pb.MemberID, info *pb.MemberInfo) *cursor {
+	return &cursor{
+		address:        address,
+		request:        &pb.ListShardsRequest{Member: member, Limit: minPageSize},
+		page:           &pb.ListShardsResponse{HasMore: true},
+		hasFullHistory: !info.IsDamaged,
+	}
+}
+
+// openCursors returns a cursor for each present member, and nil for the other slots.
+func (s *survey) openCursors() []*cursor {
+	cursors := make([]*cursor, len(s.infos))
+	for slot, member := range s.record.Members {
+		if s.present.hasSlot(slot) {
+			cursors[slot] = newCursor(member.Address, getMemberID(s.record, slot), s.infos[slot])
+		}
+	}
+	return cursors
+}
+
+func (c *cursor) needsPage() bool { return c != nil && len(c.page.Shards) == 0 && c.page.HasMore }
+
+func (c *cursor) fetchPage(ctx context.Context, client *rpc.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	page, err := rpc.ListShards.Call(ctx, client, c.address, c.request)
+	if err != nil {
+		return object.NewError(object.ServiceUnavailable, "list volume %d on %s: %v", c.request.Member.VolumeId, c.address, err)
+	}
+	c.page, c.hasFullHistory = page, c.hasFullHistory && page.HasFullHistory
+	if count := len(page.Shards); count > 0 {
+		c.request.After = getChunkID(page.Shards[count-1].Header.GetChunk())
+		c.request.Limit = min(4*c.request.Limit, maxPageSize)
+	}
+	return nil
+}
+
+func getChunkID(chunk *pb.ChunkReference) *pb.ChunkID {
+	return &pb.ChunkID{WriteId: chunk.GetWriteId(), Index: chunk.GetChunkIndex()}
+}
+
+func compareChunks(a, b *pb.ChunkReference) int {
+	return cmp.Or(bytes.Compare(a.GetWriteId(), b.GetWriteId()), cmp.Compare(a.GetChunkIndex(), b.GetChunkIndex()))
+}
+
+// listedChunk is one chunk in the union of several inventories. The sets index the cursors.
+type listedChunk struct {
+	// header has no owner if every stored copy of it is unreadable.
+	header          *pb.ShardHeader
+	present, intact slotSet
+	// isUnacknowledged means that a member with a full history lacks the chunk. If that member is
+	// sealed, the chunk is either deleted already or can never be committed.
+	isUnacknowledged bool
+}
+
+func (c *listedChunk) getStartUptime() int64 {
+	var writeID object.WriteID
+	copy(writeID[:], c.header.Chunk.GetWriteId())
+	return writeID.GetStartUptime()
+}
+
+// readNextChunk returns the lowest chunk that any cursor has left, or nil at the end.
+func (w *Worker) readNextChunk(ctx context.Context, cursors []*cursor) (*listedChunk, error) {
+	if err := w.fetchPages(ctx, cursors); err != nil {
+		return nil, err
+	}
+	var lowest *pb.ShardHeader
+	for _, c := range cursors {
+		if c != nil && len(c.page.Shards) > 0 && (lowest == nil || compareChunks(c.page.Shards[0].Header.GetChunk(), lowest.Chunk) < 0) {
+			lowest = c.page.Shards[0].Header
+		}
+	}
+	if lowest == nil {
+		return nil, nil
+	}
+	chunk := &listedChunk{header: lowest}
+	for index, c := range cursors {
+		if c == nil {
+			continue
+		}
+		if len(c.page.Shards) == 0 || compareChunks(c.page.Shards[0].Header.GetChunk(), lowest.Chunk) != 0 {
+			chunk.isUnacknowledged = chunk.isUnacknowledged || c.hasFullHistory
+			continue
+		}
+		shard := c.page.Shards[0]
+		c.page.Shards = c.page.Shards[1:]
+		chunk.present |= 1 << index
+		if !shard.IsDamaged {
+			chunk.intact |= 1 << index
+		}
+		if chunk.header.Chunk.GetOwner() == nil {
+			chunk.header = shard.Header
+		}
+	}
+	return chunk, nil
+}
+
+// fetchPages refills the exhausted cursors in parallel.
+func (w *Worker) fetchPages(ctx context.Context, cursors []*cursor) error {
+	for slices.ContainsFunc(cursors, (*cursor).needsPage) {
+		var group errgroup.Group
+		for _, c := range cursors {
+			if c.needsPage() {
+				group.Go(func() error { return c.fetchPage(ctx, w.options.Client) })
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

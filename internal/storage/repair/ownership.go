@@ -1,0 +1,112 @@
+package repair
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	// checkBatchSize is how many chunks are collected before they are grouped by range.
+	checkBatchSize = 32768
+	minQuerySize   = 16
+	maxQuerySize   = 1024
+	maxDeleteCount = 4096
+)
+
+// commitFloor is the floor that any range would have if it advanced now.
+type commitFloor struct{ uptime, lag int64 }
+
+func (w *Worker) getCommitFloor() (commitFloor, error) {
+	now, lag := w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().GetCommitFloorUs()
+	if now == nil || lag <= 0 {
+		return commitFloor{}, object.NewError(object.ServiceUnavailable, "node %s has no cluster time and commit floor yet", w.address)
+	}
+	return commitFloor{uptime: now.UptimeUs - lag, lag: lag}, nil
+}
+
+// checkChunks asks the owner ranges about chunks, which all have an owner. It sorts chunks by owner,
+// and returns their states in that order.
+func (w *Worker) checkChunks(ctx context.Context, volumeID uint64, chunks []*listedChunk) ([]pb.ChunkState, error) {
+	floor, err := w.getCommitFloor()
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(chunks, func(a, b *listedChunk) int {
+		return bytes.Compare(a.header.Chunk.Owner.RangeKey, b.header.Chunk.Owner.RangeKey)
+	})
+	states := make([]pb.ChunkState, 0, len(chunks))
+	for querySize := maxQuerySize; len(chunks) > 0; {
+		covered, err := w.checkLeadingChunks(ctx, volumeID, chunks[:min(querySize, len(chunks))], floor)
+		if err != nil {
+			return nil, err
+		}
+		states, chunks = append(states, covered...), chunks[len(covered):]
+		// Chunks beyond the range's end are sent again, so follow the number that a range takes.
+		querySize = min(max(2*len(covered), minQuerySize), maxQuerySize)
+	}
+	return states, nil
+}
+
+// checkLeadingChunks returns the states of the leading chunks that one range owns. It advances the
+// range's floor only if that can decide one of them.
+func (w *Worker) checkLeadingChunks(ctx context.Context, volumeID uint64, chunks []*listedChunk, floor commitFloor) ([]pb.ChunkState, error) {
+	states, err := w.queryChunks(ctx, volumeID, chunks)
+	if err != nil {
+		return nil, err
+	}
+	for index, state := range states {
+		if state != pb.ChunkState_CHUNK_STATE_UNDECIDED || chunks[index].getStartUptime() >= floor.uptime {
+			continue
+		}
+		command := &pb.Command{
+			Time:      w.options.Cluster.GetTime(),
+			Operation: &pb.Command_AdvanceFloor{AdvanceFloor: &pb.AdvanceFloor{LagUs: floor.lag}},
+		}
+		if _, err := w.options.Metadata.Propose(ctx, chunks[0].header.Chunk.Owner.RangeKey, command); err != nil {
+			return nil, err
+		}
+		return w.queryChunks(ctx, volumeID, chunks[:len(states)])
+	}
+	return states, nil
+}
+
+func (w *Worker) queryChunks(ctx context.Context, volumeID uint64, chunks []*listedChunk) ([]pb.ChunkState, error) {
+	check := &pb.CheckChunks{VolumeId: volumeID, Chunks: make([]*pb.ChunkReference, len(chunks))}
+	for index, chunk := range chunks {
+		check.Chunks[index] = chunk.header.Chunk
+	}
+	query := &pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: check}}
+	result, err := w.options.Metadata.Query(ctx, check.Chunks[0].Owner.RangeKey, query)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(result.ChunkStates); count == 0 || count > len(chunks) {
+		return nil, object.NewError(object.InternalError, "CheckChunks returned %d states for %d chunks of volume %d", count, len(chunks), volumeID)
+	}
+	return result.ChunkStates, nil
+}
+
+// deleteShards deletes, from the member at cursor index, its shards of chunks that are reclaimable.
+func (w *Worker) deleteShards(ctx context.Context, cursors []*cursor, index int, reclaimable []*listedChunk) error {
+	var ids []*pb.ChunkID
+	for _, chunk := range reclaimable {
+		if chunk.present.hasSlot(index) {
+			ids = append(ids, getChunkID(chunk.header.Chunk))
+		}
+	}
+	for batch := range slices.Chunk(ids, maxDeleteCount) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		request := &pb.DeleteShardsRequest{Member: cursors[index].request.Member, Chunks: batch}
+		_, err := rpc.DeleteShards.Call(ctx, w.options.Client, cursors[index].address, request)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

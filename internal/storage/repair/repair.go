@@ -1,0 +1,182 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+// maxPassCount bounds how often a repair lists the members again because a shard that was listed
+// could not be read, as happens when it is deleted meanwhile.
+const maxPassCount = 4
+
+// memberRepair makes one local disk the complete member of one slot.
+type memberRepair struct {
+	*Worker
+	record  *pb.Volume
+	slot    int
+	target  *pb.MemberID
+	members *survey
+	// writtenBytes counts the shards of finished passes.
+	writtenBytes int64
+}
+
+func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error) {
+	if err := w.checkLocalDisk(request.Target.GetDiskId()); err != nil {
+		return nil, err
+	}
+	unlock, err := w.lockVolume(ctx, request.Target.VolumeId)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	record, err := w.options.Metadata.GetVolume(ctx, request.Target.VolumeId)
+	if err != nil {
+		return nil, err
+	}
+	r := &memberRepair{Worker: w, record: record, slot: int(request.Slot), target: request.Target}
+	if err := r.checkRequest(request.Generation); err != nil {
+		return nil, err
+	}
+	r.members = w.surveyMembers(ctx, record, slotSet(request.OfflineSlots), rpc.SealMember)
+	result := &pb.VolumeTaskResult{CompleteSlots: 1 << r.slot, MemberSize: r.members.getMemberSize()}
+	if r.isInPlace() && r.members.present.hasSlot(r.slot) && r.members.hasQuorum() && r.members.hasEqualInventories() {
+		result.CompleteSlots = uint64(r.members.present)
+	} else if err := r.completeTarget(ctx); err != nil {
+		return nil, err
+	}
+	result.Volume, result.WrittenBytes = r.record, r.writtenBytes
+	return result, nil
+}
+
+func (r *memberRepair) checkRequest(generation uint64) error {
+	if r.record.Generation != generation || r.slot >= len(r.record.Members) {
+		return object.NewError(object.Conflict, "volume %d has generation %d and %d members; the request is for generation %d and slot %d",
+			r.record.Id, r.record.Generation, len(r.record.Members), generation, r.slot)
+	}
+	for slot, member := range r.record.Members {
+		if slot != r.slot && member.DiskId != 0 && member.Address == r.address {
+			return object.NewError(object.Conflict, "node %s already holds slot %d of volume %d", r.address, slot, r.record.Id)
+		}
+	}
+	return nil
+}
+
+// isInPlace reports whether the record already names the target.
+func (r *memberRepair) isInPlace() bool { return r.record.Members[r.slot].DiskId == r.target.DiskId }
+
+// hasQuorum reports whether the present members are a majority, of which at least one has not been
+// rolled back, or all that remain.
+func (s *survey) hasQuorum() bool {
+	return s.present.getCount() > len(s.infos)/2 || s.present != 0 && s.unreachable == 0
+}
+
+func (s *survey) hasEqualInventories() bool {
+	var first *pb.MemberInfo
+	for slot, info := range s.infos {
+		if !s.present.hasSlot(slot) {
+			continue
+		}
+		if first == nil {
+			first = info
+		}
+		if info.IsDamaged || info.InventoryDigest != first.InventoryDigest || info.ShardCount != first.ShardCount {
+			return false
+		}
+	}
+	return true
+}
+
+// checkCoverage returns an error unless the union of the sealed inventories that cursors list holds
+// every chunk that is or can become referenced. One member with a full history is enough for that.
+func (r *memberRepair) checkCoverage(cursors []*cursor) error {
+	if r.members.hasQuorum() || slices.ContainsFunc(cursors, func(c *cursor) bool { return c != nil && c.hasFullHistory }) {
+		return nil
+	}
+	return object.NewError(object.ServiceUnavailable, "%d of %d members answer and %d are unreachable; repair needs a majority or all that remain",
+		r.members.present.getCount(), len(r.record.Members), r.members.unreachable.getCount())
+}
+
+// completeTarget rebuilds what the target lacks, and then puts it into the record.
+func (r *memberRepair) completeTarget(ctx context.Context) error {
+	probes := r.members.openCursors()
+	if !r.members.hasQuorum() {
+		if err := r.fetchPages(ctx, probes); err != nil {
+			return err
+		}
+	}
+	if err := r.checkCoverage(probes); err != nil {
+		return err
+	}
+	if err := r.prepareTarget(ctx); err != nil {
+		return err
+	}
+	for passCount := 1; ; passCount++ {
+		pass := rebuildPass{memberRepair: r}
+		if err := pass.rebuildUnion(ctx); err != nil {
+			return err
+		}
+		r.writtenBytes += pass.writtenBytes
+		if pass.readError == nil || passCount == maxPassCount {
+			if err := pass.getBlockingError(); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	if _, err := confirmRepair.Call(ctx, r.options.Client, r.address, r.target); err != nil {
+		return err
+	}
+	if !r.isInPlace() {
+		err := r.changeRecord(ctx, &pb.VolumeMember{DiskId: r.target.DiskId, Address: r.address})
+		if err != nil {
+			return err
+		}
+	}
+	if r.writtenBytes > 0 {
+		r.options.Logger.Info("rebuilt volume member", "volume_id", r.record.Id, "slot", r.slot, "written_bytes", r.writtenBytes)
+	}
+	return nil
+}
+
+// changeRecord sets the slot's member, and has the volume swept again: a repair can copy a chunk
+// just before its deletion, and an old disk brings deleted chunks back.
+func (r *memberRepair) changeRecord(ctx context.Context, member *pb.VolumeMember) (err error) {
+	r.record, err = r.updateRecord(ctx, r.record, func(updated *pb.Volume) {
+		updated.Members[r.slot], updated.IsSealed, updated.IsSwept = member, true, false
+	})
+	return err
+}
+
+// prepareTarget creates the target member, or reuses what an earlier attempt left.
+func (r *memberRepair) prepareTarget(ctx context.Context) error {
+	if r.isInPlace() {
+		if err := r.changeRecord(ctx, r.record.Members[r.slot]); err != nil {
+			return err
+		}
+	}
+	info, err := rpc.SealMember.Call(ctx, r.options.Client, r.address, r.target)
+	switch {
+	case errors.Is(err, object.NoSuchMember):
+	case err != nil:
+		return err
+	case int(info.Slot) == r.slot:
+		return nil
+	case r.isInPlace():
+		return object.NewError(object.InternalError, "volume %d names disk %x for slot %d, but its member has slot %d",
+			r.record.Id, r.target.DiskId, r.slot, info.Slot)
+	default:
+		// The disk once held another slot, which a complete member has taken over.
+		if r.record, err = r.fenceAndDrop(ctx, r.record, r.target); err != nil {
+			return err
+		}
+	}
+	_, err = rpc.OpenMember.Call(ctx, r.options.Client, r.address, &pb.OpenMemberRequest{Member: r.target, Slot: uint32(r.slot), IsSealed: true})
+	return err
+}
+
+var confirmRepair = rpc.NewMethod[pb.MemberID, pb.Empty](121, rpc.LaneBackground)

@@ -1,0 +1,125 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	minSweepDelay = time.Second
+	// sweepIdleFactor keeps a volume that needs repeated sweeps idle this many times as long as one takes.
+	sweepIdleFactor = 10
+)
+
+// sweepPass is the outcome of one pass over a volume. Every pass starts at the first chunk, because
+// a slow writer can add a chunk with any write ID to an open volume.
+type sweepPass struct {
+	deletedCount int
+	hasUndecided bool
+	// nextDueDelay is the time until the floor reaches the first chunk that the pass did not check.
+	nextDueDelay time.Duration
+}
+
+func (w *Worker) sweepVolume(ctx context.Context, request *pb.SweepVolumeRequest) (*pb.VolumeTaskResult, error) {
+	startTime := time.Now()
+	floor, err := w.getCommitFloor()
+	if err != nil {
+		return nil, err
+	}
+	record, err := w.options.Metadata.GetVolume(ctx, request.VolumeId)
+	if err != nil {
+		return nil, err
+	}
+	method := rpc.GetMember
+	if record.IsSealed {
+		method = rpc.SealMember
+	}
+	members := w.surveyMembers(ctx, record, slotSet(request.OfflineSlots), method)
+	result := &pb.VolumeTaskResult{Volume: record, MemberSize: members.getMemberSize()}
+	var pass sweepPass
+	digest := members.combineDigests()
+	if !record.IsSwept && digest != request.CheckedDigest {
+		if pass, err = w.runSweepPass(ctx, members, floor); err != nil {
+			return nil, err
+		}
+	}
+	if pass.deletedCount > 0 {
+		w.options.Logger.Info("deleted unreferenced chunks", "volume_id", record.Id, "chunk_count", pass.deletedCount)
+	} else if !pass.hasUndecided {
+		result.CheckedDigest = digest
+	}
+	delay := time.Duration(floor.lag) * time.Microsecond
+	if pass.hasUndecided {
+		delay = min(pass.nextDueDelay, delay) + delay/4
+	}
+	result.NextSweepDelayUs = max(delay, minSweepDelay, sweepIdleFactor*time.Since(startTime)).Microseconds()
+	if record.IsSealed && !record.IsSwept && !pass.hasUndecided && members.lost|members.unreachable == 0 {
+		// A repair that adds shards raises the generation, so this fails if one has begun since the listing.
+		if result.Volume, err = w.updateRecord(ctx, record, func(updated *pb.Volume) { updated.IsSwept = true }); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+// combineDigests returns a nonzero value that changes with the inventory of any present member.
+func (s *survey) combineDigests() uint64 {
+	digest := uint64(s.present)
+	for _, info := range s.infos {
+		digest = (digest^info.GetInventoryDigest())*0x9e3779b97f4a7c15 + info.GetShardCount()
+	}
+	return digest | 1<<63
+}
+
+// runSweepPass checks the chunks behind the floor that any present member holds.
+func (w *Worker) runSweepPass(ctx context.Context, members *survey, floor commitFloor) (sweepPass, error) {
+	var pass sweepPass
+	var batch []*listedChunk
+	cursors := members.openCursors()
+	for isFinished := false; !isFinished; {
+		chunk, err := w.readNextChunk(ctx, cursors)
+		switch {
+		case err != nil:
+			return pass, err
+		case chunk == nil:
+			isFinished = true
+		case chunk.getStartUptime() >= floor.uptime:
+			isFinished, pass.hasUndecided = true, true
+			pass.nextDueDelay = time.Duration(chunk.getStartUptime()-floor.uptime) * time.Microsecond
+		case chunk.header.Chunk.GetOwner() != nil: // No range can release a chunk whose owner is unreadable.
+			batch = append(batch, chunk)
+		}
+		if len(batch) == checkBatchSize || isFinished && len(batch) > 0 {
+			if err := w.sweepBatch(ctx, members.record.Id, cursors, batch, &pass); err != nil {
+				return pass, err
+			}
+			batch = batch[:0]
+		}
+	}
+	return pass, nil
+}
+
+func (w *Worker) sweepBatch(ctx context.Context, volumeID uint64, cursors []*cursor, batch []*listedChunk, pass *sweepPass) error {
+	states, err := w.checkChunks(ctx, volumeID, batch)
+	if err != nil {
+		return err
+	}
+	var reclaimable []*listedChunk
+	for index, state := range states {
+		if state == pb.ChunkState_CHUNK_STATE_RECLAIMABLE {
+			reclaimable = append(reclaimable, batch[index])
+		} else if state != pb.ChunkState_CHUNK_STATE_REFERENCED {
+			pass.hasUndecided = true
+		}
+	}
+	pass.deletedCount += len(reclaimable)
+	for slot := range cursors {
+		if err := w.deleteShards(ctx, cursors, slot, reclaimable); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+// Package repair runs the volume planner's tasks on a storage node: it completes members, drops
+// stale ones and sweeps unreferenced chunks. It reaches every disk, its own too, through RPC.
+//
+// Invariants:
+//
+//  1. A member is listed for repair only after it is sealed and drained, so a chunk that it lacks
+//     can never be acknowledged afterward.
+//  2. A disk enters a record only when it holds every chunk that is or can become referenced.
+//  3. A chunk is deleted only after its owner range has answered that it is reclaimable.
+//  4. Only a node's own worker puts its disks into an existing record or drops their members, under
+//     one lock per volume. It raises the record's generation before a drop, so no swap that is still
+//     in flight can name the dropped member.
+//
+// A task trusts nothing in its request but what to try: a stale or repeated request is harmless.
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+// The methods that a Worker serves; see proto/repair.proto.
+var (
+	RepairMember = rpc.NewMethod[pb.RepairMemberRequest, pb.VolumeTaskResult](140, rpc.LaneBackground)
+	SweepVolume  = rpc.NewMethod[pb.SweepVolumeRequest, pb.VolumeTaskResult](141, rpc.LaneBackground)
+	// DropStaleMember drops a member that its record does not name, and seals one whose record is sealed.
+	DropStaleMember      = rpc.NewMethod[pb.MemberID, pb.VolumeTaskResult](142, rpc.LaneBackground)
+	ExchangeComparedBoot = rpc.NewMethod[pb.ComparedBoot, pb.ComparedBoot](143, rpc.LaneBackground)
+)
+
+// maxBufferedSize bounds the chunk bytes that all repairs of a node have in progress.
+const maxBufferedSize = 64 << 20
+
+// Cluster is the node's view of the cluster. Both methods return nil until the node has joined.
+type Cluster interface {
+	GetTime() *pb.CommandTime
+	GetSettings() *pb.Settings
+}
+
+// Metadata is the part of *metadataclient.Client that a Worker uses.
+type Metadata interface {
+	GetVolume(ctx context.Context, volumeID uint64) (*pb.Volume, error)
+	PutVolume(ctx context.Context, volume *pb.Volume) error
+	Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error)
+	Propose(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error)
+}
+
+// ShardRebuilder is the part of *volume.Client that a Worker uses.
+type ShardRebuilder interface {
+	RebuildShard(ctx context.Context, volume *pb.Volume, chunk *pb.ChunkID, chunkSize, slot int) (buffer.Slice, error)
+}
+
+// Options are the dependencies of a Worker.
+type Options struct {
+	Server    *rpc.Server
+	Client    *rpc.Client
+	Metadata  Metadata
+	Volumes   ShardRebuilder
+	Cluster   Cluster
+	ListDisks func() []*pb.DiskReport
+	Logger    *slog.Logger
+}
+
+// Worker serves the tasks for one storage node.
+type Worker struct {
+	options       Options
+	address       string
+	bufferedBytes *semaphore.Weighted
+	// lifetime ends when Run returns.
+	lifetime context.Context
+	stop     context.CancelFunc
+
+	mutex sync.Mutex
+	// volumeLocks has, for each locked volume, a channel that is closed on unlock.
+	volumeLocks   map[uint64]chan struct{}
+	comparedBoots map[uint64]uint64
+}
+
+// New registers the handlers of a Worker with options.Server.
+func New(options Options) *Worker {
+	w := &Worker{
+		options:       options,
+		address:       options.Server.GetAddress(),
+		bufferedBytes: semaphore.NewWeighted(maxBufferedSize),
+		volumeLocks:   map[uint64]chan struct{}{},
+		comparedBoots: map[uint64]uint64{},
+	}
+	w.lifetime, w.stop = context.WithCancel(context.Background())
+	RepairMember.Handle(options.Server, bindToLifetime(w, w.repairMember))
+	SweepVolume.Handle(options.Server, bindToLifetime(w, w.sweepVolume))
+	DropStaleMember.Handle(options.Server, bindToLifetime(w, w.dropStaleMember))
+	ExchangeComparedBoot.Handle(options.Server, w.exchangeComparedBoot)
+	return w
+}
+
+// Run returns when ctx ends, and cancels the running tasks.
+func (w *Worker) Run(ctx context.Context) {
+	<-ctx.Done()
+	w.stop()
+}
+
+type task[Request any] = func(context.Context, Request) (*pb.VolumeTaskResult, error)
+
+func bindToLifetime[Request any](w *Worker, run task[Request]) task[Request] {
+	return func(ctx context.Context, request Request) (*pb.VolumeTaskResult, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(w.lifetime, cancel)()
+		return run(ctx, request)
+	}
+}
+
+func (w *Worker) exchangeComparedBoot(_ context.Context, request *pb.ComparedBoot) (*pb.ComparedBoot, error) {
+	if err := w.checkLocalDisk(request.DiskId); err != nil {
+		return nil, err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if request.BootId != 0 {
+		w.comparedBoots[request.DiskId] = request.BootId
+	}
+	return &pb.ComparedBoot{DiskId: request.DiskId, BootId: w.comparedBoots[request.DiskId]}, nil
+}
+
+func (w *Worker) checkLocalDisk(diskID uint64) error {
+	for _, disk := range w.options.ListDisks() {
+		if disk.DiskId == diskID && !disk.IsFailed {
+			return nil
+		}
+	}
+	return object.NewError(object.NoSuchDisk, "node %s has no working disk %x", w.address, diskID)
+}
+
+// lockVolume waits until no other task of this node changes the volume's members.
+func (w *Worker) lockVolume(ctx context.Context, volumeID uint64) (unlock func(), err error) {
+	released := make(chan struct{})
+	for {
+		w.mutex.Lock()
+		holder := w.volumeLocks[volumeID]
+		if holder == nil {
+			w.volumeLocks[volumeID] = released
+		}
+		w.mutex.Unlock()
+		if holder == nil {
+			return func() {
+				w.mutex.Lock()
+				defer w.mutex.Unlock()
+				delete(w.volumeLocks, volumeID)
+				close(released)
+			}, nil
+		}
+		select {
+		case <-holder:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// updateRecord stores a changed copy of record by compare-and-set. With a nil change it only raises
+// the generation.
+func (w *Worker) updateRecord(ctx context.Context, record *pb.Volume, change func(*pb.Volume)) (*pb.Volume, error) {
+	updated := record.CloneVT()
+	updated.Generation++
+	if change != nil {
+		change(updated)
+	}
+	if err := w.options.Metadata.PutVolume(ctx, updated); err != nil {
+		return nil, err
+	}
+	return updated, nil
+}
