@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/rangestore/rangestore/internal/buffer"
@@ -55,7 +56,7 @@ func (g *Gateway) openReader(ctx context.Context, layout *pb.QueryResult, memory
 		gateway: g, ctx: ctx, memory: memory, baseSize: memory.size,
 		parts: layout.Parts, partOffset: layout.Offset - layout.FirstPartOffset, unrequestedSize: layout.Length,
 	}
-	if _, err := reader.peekBytes(); err != nil && err != io.EOF {
+	if _, err := reader.peekBytes(); err != nil && !errors.Is(err, io.EOF) {
 		reader.Close()
 		return nil, err
 	}
@@ -79,7 +80,7 @@ func validateLayout(layout *pb.QueryResult) error {
 func (r *ObjectReader) WriteTo(writer io.Writer) (writtenSize int64, err error) {
 	for {
 		available, err := r.peekBytes()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return writtenSize, nil
 		} else if err != nil {
 			return writtenSize, err

@@ -1,0 +1,196 @@
+// Package bench runs a verified nightly backup against any S3 service.
+//
+// Agents upload multipart images under COMPLIANCE retention, and abort a few. For each customer a
+// catalog rewrites one manifest with If-Match. Listings and ranged restores run beside them. Every
+// answer is compared with what was acknowledged before its request began. A failed request is
+// counted and retried on the next endpoint; it is never a wrong answer.
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	listingsPerSecond = 20
+	restoresPerSecond = 100
+	// readerCount workers share each of those rates, so one slow request delays few others.
+	readerCount = 8
+	// setupConcurrency applies to creating and to verifying buckets.
+	setupConcurrency = 8
+)
+
+// workload is the shared state of one run.
+type workload struct {
+	options   Options
+	endpoints []*url.URL
+	tlsConfig *tls.Config
+	// clientCount spreads clients over the endpoints.
+	clientCount atomic.Uint64
+	payload     payloadSource
+	customers   []*customer
+	agents      []*agent
+	deadline    time.Time
+	statistics  statistics
+}
+
+// Run executes the workload in new buckets, which it leaves behind, and reports its progress on
+// progress. An error means that the run could not be set up or verified; see Result.Check for its outcome.
+func Run(ctx context.Context, options Options, progress io.Writer) (*Result, error) {
+	w, err := newWorkload(options)
+	if err != nil {
+		return nil, err
+	}
+	display := newDisplay(progress)
+	display.showMessage("Creating %d buckets with object lock", len(w.customers))
+	if err := w.visitCustomers(ctx, w.createBucket); err != nil {
+		return nil, err
+	}
+	display.showMessage("Backing up with %d agents for %v", options.Agents, options.Duration)
+	partRates := w.runWindow(ctx, display)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	display.showMessage("Verifying every bucket and manifest")
+	if err := w.visitCustomers(ctx, w.verifyCustomer); err != nil {
+		return nil, err
+	}
+	return w.statistics.buildResult(&options, partRates), nil
+}
+
+func newWorkload(options Options) (*workload, error) {
+	if err := options.validateValues(); err != nil {
+		return nil, err
+	}
+	endpoints, err := parseEndpoints(options.Endpoints)
+	if err != nil {
+		return nil, err
+	}
+	w := &workload{options: options, endpoints: endpoints, tlsConfig: &tls.Config{}, payload: newPayloadSource(int64(options.PartSize))}
+	if options.CAFile != "" {
+		certificates, err := os.ReadFile(options.CAFile)
+		if err != nil {
+			return nil, err
+		}
+		if w.tlsConfig.RootCAs = x509.NewCertPool(); !w.tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("CA file %s holds no PEM certificate", options.CAFile)
+		}
+	}
+	runID := rand.Uint32()
+	for index := range min(options.Customers, options.Agents) {
+		w.customers = append(w.customers, &customer{bucket: fmt.Sprintf("bench-%08x-%d", runID, index), hasBacklog: make(chan struct{}, 1)})
+	}
+	for index := range options.Agents {
+		owner := w.customers[index%len(w.customers)]
+		host := &agent{customer: owner, prefix: fmt.Sprintf("%shost-%06d/", imagePrefix, index)}
+		w.agents, owner.agents = append(w.agents, host), append(owner.agents, host)
+	}
+	return w, nil
+}
+
+func (w *workload) visitCustomers(ctx context.Context, visit func(context.Context, *client, *customer) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(setupConcurrency)
+	for _, owner := range w.customers {
+		group.Go(func() error {
+			c := w.newClient()
+			defer c.closeConnections()
+			return visit(ctx, c, owner)
+		})
+	}
+	return group.Wait()
+}
+
+func (w *workload) createBucket(ctx context.Context, c *client, owner *customer) error {
+	create := &request{
+		operation: "CreateBucket", method: http.MethodPut, bucket: owner.bucket,
+		header: http.Header{"X-Amz-Bucket-Object-Lock-Enabled": {"true"}},
+	}
+	if w.options.Region != "us-east-1" {
+		create.body = fmt.Appendf(nil, "<CreateBucketConfiguration><LocationConstraint>%s</LocationConstraint></CreateBucketConfiguration>", w.options.Region)
+	}
+	if answer, err := c.sendRequest(ctx, create); err != nil && answer.errorCode != "BucketAlreadyOwnedByYou" {
+		return fmt.Errorf("create bucket %s: %w", owner.bucket, err)
+	}
+	return nil
+}
+
+// runWindow runs every worker until the deadline, lets them finish, and returns the parts
+// acknowledged in each second.
+func (w *workload) runWindow(ctx context.Context, display *display) []int64 {
+	start := time.Now()
+	w.deadline = start.Add(w.options.Duration)
+	var agents, others sync.WaitGroup
+	agentsDone := make(chan struct{})
+	workerCount := uint64(0)
+	startWorker := func(group *sync.WaitGroup, work func(*client, *rand.Rand)) {
+		workerCount++
+		c, random := w.newClient(), rand.New(rand.NewPCG(w.options.Seed, workerCount))
+		group.Go(func() {
+			defer c.closeConnections()
+			work(c, random)
+		})
+	}
+	for _, host := range w.agents {
+		startWorker(&agents, func(c *client, random *rand.Rand) { w.runAgent(ctx, c, random, host) })
+	}
+	for _, owner := range w.customers {
+		startWorker(&others, func(c *client, _ *rand.Rand) { w.runCatalog(ctx, c, owner, agentsDone) })
+	}
+	startReaders := func(ratePerSecond int, read func(context.Context, *client, *rand.Rand)) {
+		ticker := time.NewTicker(time.Second / time.Duration(ratePerSecond))
+		for range readerCount {
+			startWorker(&others, func(c *client, random *rand.Rand) {
+				for {
+					select {
+					case <-ticker.C:
+						read(ctx, c, random)
+					case <-agentsDone:
+						return
+					}
+				}
+			})
+		}
+	}
+	startReaders(listingsPerSecond, w.listRandomPage)
+	startReaders(restoresPerSecond, w.restoreRandomRange)
+
+	partRates := w.sampleProgress(ctx, display, start)
+	agents.Wait()
+	close(agentsDone)
+	others.Wait()
+	return partRates
+}
+
+func (w *workload) sampleProgress(ctx context.Context, display *display, start time.Time) (partRates []int64) {
+	defer display.endProgress()
+	var previousCount int64
+	for elapsed := time.Second; elapsed <= w.options.Duration && sleepFor(ctx, time.Until(start.Add(elapsed))); elapsed += time.Second {
+		count := w.statistics.acknowledgedPartCount.Load()
+		partRates, previousCount = append(partRates, count-previousCount), count
+		display.showProgress(w.options.Duration, partRates, &w.statistics)
+	}
+	return partRates
+}
+
+// sleepFor reports false if ctx ends first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+// Options configures a run. The tags define its command-line flags and their defaults; a caller
+// that builds Options itself must set every count, size and duration.
+type Options struct {
+	Endpoints     []string      `required:"" placeholder:"URL" help:"S3 endpoints, separated by commas."`
+	AccessKey     string        `required:"" env:"AWS_ACCESS_KEY_ID" help:"Access key ID."`
+	SecretKey     string        `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"Secret access key."`
+	Region        string        `default:"us-east-1" help:"Region to sign for."`
+	CAFile        string        `name:"ca-file" placeholder:"FILE" help:"PEM file of the CA that signed the endpoints' certificates."`
+	Agents        int           `default:"32" help:"Agents that upload concurrently."`
+	Customers     int           `default:"4" help:"Customers, each with one bucket and one manifest."`
+	PartSize      ByteSize      `default:"5MiB" help:"Size of a part; at least the server's minimum."`
+	PartsPerImage int           `default:"16" help:"Mean number of parts in an image."`
+	Duration      time.Duration `default:"30s" help:"Length of the backup window."`
+	Retention     time.Duration `default:"1h" help:"COMPLIANCE retention of each image. Nothing can delete the images before it ends."`
+	Seed          uint64        `default:"1" help:"Seed for image sizes, aborts and restores."`
+}
+
+// ByteSize is a number of bytes that parses from text such as "4KiB" or "5 MB".
+type ByteSize uint64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *ByteSize) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(string(text))
+	*s = ByteSize(size)
+	return err
+}
+
+func (o *Options) validateValues() error {
+	switch {
+	case len(o.Endpoints) == 0:
+		return errors.New("no endpoint is given")
+	case o.Agents < 1 || o.Agents > maxAgentCount || o.Customers < 1:
+		return fmt.Errorf("agents (%d) must be between 1 and %d, and customers (%d) at least 1", o.Agents, maxAgentCount, o.Customers)
+	case o.PartSize < 1 || o.PartSize > object.MaxPartSize:
+		return fmt.Errorf("part size %d is not between 1 byte and 5 GiB", o.PartSize)
+	case o.PartsPerImage < 1 || o.PartsPerImage > object.MaxPartCount:
+		return fmt.Errorf("parts per image (%d) is not between 1 and %d", o.PartsPerImage, object.MaxPartCount)
+	case o.Duration <= 0 || o.Retention <= 0:
+		return fmt.Errorf("duration (%v) and retention (%v) must be positive", o.Duration, o.Retention)
+	}
+	return nil
+}
+
+func parseEndpoints(texts []string) ([]*url.URL, error) {
+	endpoints := make([]*url.URL, len(texts))
+	for index, text := range texts {
+		endpoint, err := url.Parse(text)
+		if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" || len(endpoint.Path) > 1 {
+			return nil, fmt.Errorf("endpoint %q does not have the form http://HOST:PORT or https://HOST:PORT", text)
+		}
+		endpoints[index] = endpoint
+	}
+	return endpoints, nil
+}
