@@ -457,12 +457,13 @@ func (x *WriteShardRequest) GetIsRepair() bool {
 
 // ReadShardRequest is answered with verified bytes as the payload.
 type ReadShardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	Chunk         *ChunkID               `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
-	IsRepair      bool                   `protobuf:"varint,5,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Chunk  *ChunkID               `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Offset uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// 0 selects the rest of the shard.
+	Length        uint32 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	IsRepair      bool   `protobuf:"varint,5,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1071,52 @@ func (x *DiskReport) GetDamagedVolumeIds() []uint64 {
 	return nil
 }
 
+// DiskProgress lets a writer tell a busy disk from a stalled one.
+type DiskProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For how long the oldest running batch has been running. Time in the queue does not count.
+	CommitAgeUs   int64 `protobuf:"varint,1,opt,name=commit_age_us,json=commitAgeUs,proto3" json:"commit_age_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskProgress) Reset() {
+	*x = DiskProgress{}
+	mi := &file_storage_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskProgress) ProtoMessage() {}
+
+func (x *DiskProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskProgress.ProtoReflect.Descriptor instead.
+func (*DiskProgress) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DiskProgress) GetCommitAgeUs() int64 {
+	if x != nil {
+		return x.CommitAgeUs
+	}
+	return 0
+}
+
 var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
@@ -1155,7 +1202,9 @@ const file_storage_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\x12\x1b\n" +
 	"\tis_failed\x18\x06 \x01(\bR\bisFailed\x12&\n" +
 	"\x0fopen_volume_ids\x18\a \x03(\x04R\ropenVolumeIds\x12,\n" +
-	"\x12damaged_volume_ids\x18\b \x03(\x04R\x10damagedVolumeIdsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x12damaged_volume_ids\x18\b \x03(\x04R\x10damagedVolumeIds\"2\n" +
+	"\fDiskProgress\x12\"\n" +
+	"\rcommit_age_us\x18\x01 \x01(\x03R\vcommitAgeUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once
@@ -1169,7 +1218,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_storage_proto_goTypes = []any{
 	(*VolumeMember)(nil),        // 0: rangestore.VolumeMember
 	(*Volume)(nil),              // 1: rangestore.Volume
@@ -1187,13 +1236,14 @@ var file_storage_proto_goTypes = []any{
 	(*ListMembersRequest)(nil),  // 13: rangestore.ListMembersRequest
 	(*ListMembersResponse)(nil), // 14: rangestore.ListMembersResponse
 	(*DiskReport)(nil),          // 15: rangestore.DiskReport
-	(*RedundancyCode)(nil),      // 16: rangestore.RedundancyCode
-	(*ChunkReference)(nil),      // 17: rangestore.ChunkReference
+	(*DiskProgress)(nil),        // 16: rangestore.DiskProgress
+	(*RedundancyCode)(nil),      // 17: rangestore.RedundancyCode
+	(*ChunkReference)(nil),      // 18: rangestore.ChunkReference
 }
 var file_storage_proto_depIdxs = []int32{
-	16, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
+	17, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
 	0,  // 1: rangestore.Volume.members:type_name -> rangestore.VolumeMember
-	17, // 2: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
+	18, // 2: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
 	2,  // 3: rangestore.OpenMemberRequest.member:type_name -> rangestore.MemberID
 	2,  // 4: rangestore.WriteShardRequest.member:type_name -> rangestore.MemberID
 	4,  // 5: rangestore.WriteShardRequest.header:type_name -> rangestore.ShardHeader
@@ -1226,7 +1276,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
@@ -168,6 +169,7 @@ func (m *Member) commitOperations(operations []operation) error {
 		for index := range operations {
 			if operations[index].header != nil {
 				m.changedIDs[operations[index].id] = struct{}{}
+				m.changedBytes.Add(operations[index].getSize())
 			}
 			for _, id := range operations[index].deletedIDs {
 				m.changedIDs[id] = struct{}{}
@@ -185,7 +187,7 @@ func (m *Member) commitOperations(operations []operation) error {
 	m.store.writtenBytes.Add(m.file.end - previousEnd)
 	m.mutex.Lock()
 	// Padding and deletions make the file longer than the accepted writes.
-	m.acceptedBytes = max(m.acceptedBytes, m.file.end)
+	m.acceptedBytes, m.changedAt = max(m.acceptedBytes, m.file.end), time.Now()
 	m.mutex.Unlock()
 	m.publishTotals()
 	return nil

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -30,6 +31,8 @@ type Member struct {
 	commitMutex sync.Mutex
 	// changedIDs is non-nil during a rewrite, which must then catch up with these chunks.
 	changedIDs map[ChunkID]struct{}
+	// changedBytes is the size of the shards written since the rewrite began.
+	changedBytes atomic.Int64
 	// fileMutex is held shared during reads, and exclusively, in addition to commitMutex, to replace
 	// file or its footer.
 	fileMutex sync.RWMutex
@@ -48,11 +51,15 @@ type Member struct {
 	// totals is a copy that outlives file. It is valid if hasTotals is set.
 	totals    totals
 	hasTotals bool
+	// changedAt is the time of the last batch.
+	changedAt time.Time
 	// loadErr is the reason why the last load failed.
 	loadErr error
 	// If hasLostRecords is set, expectedDigest is the PresentDigest with those records.
 	hasLostRecords bool
 	expectedDigest uint64
+	// hasFullHistory is pb.ListShardsResponse.HasFullHistory.
+	hasFullHistory bool
 }
 
 // GetVolumeID returns the ID of the member's volume.
@@ -163,18 +170,21 @@ func (m *Member) loadFile(useFooter bool) error {
 
 	m.mutex.Lock()
 	m.loadErr = err
+	if err == nil && !m.hasTotals {
+		m.hasGarbage.Store(true)
+	}
 	if err == nil && m.hasTotals && loaded.totals.PresentDigest != m.totals.PresentDigest {
 		lostDigest = loaded.totals.PresentDigest ^ m.totals.PresentDigest
 	}
 	if err == nil && lostDigest != 0 {
 		m.hasLostRecords, m.expectedDigest = true, loaded.totals.PresentDigest^lostDigest
+		m.hasFullHistory = false
 		m.store.options.Logger.Error("A member has unreadable records", "path", m.getPath())
 	}
 	m.mutex.Unlock()
 	if err != nil {
 		return err
 	}
-	m.hasGarbage.Store(true)
 	m.replaceFile(loaded)
 	m.writeFooterIfDue()
 	return nil

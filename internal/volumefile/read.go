@@ -145,6 +145,9 @@ func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, 
 		}
 	}
 	m.markDamaged(damaged)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	response.HasFullHistory = m.hasFullHistory
 	return response, nil
 }
 

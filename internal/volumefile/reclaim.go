@@ -2,18 +2,30 @@ package volumefile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 )
 
-// minRewriteGain is the least space that a rewrite must return.
-const minRewriteGain = 64 << 10
+const (
+	// minRewriteGain is the least space that a rewrite must return.
+	minRewriteGain = 64 << 10
+	// A member is rewritten once its unused space exceeds its needed space divided by one of these.
+	// While deletions continue, waiting for more of them saves rewrites.
+	idleWasteDivisor     = 20
+	changingWasteDivisor = 2
+	// maxCatchUpBytes bounds the shards that a rewrite copies while it blocks new writes.
+	maxCatchUpBytes = 16 << 20
+)
 
-// Reclaim returns the space of deleted shards: it punches holes, and rewrites a sealed member if
-// more than a fifth of its allocated space is still unused. It is cheap if nothing was deleted.
+var errRewriteOutpaced = errors.New("too many shards were written during the rewrite")
+
+// Reclaim returns the space of deleted shards: it punches holes, and rewrites the member if too much
+// of its allocated space is still unused. It is cheap if nothing was deleted.
 func (m *Member) Reclaim(ctx context.Context, throttle Throttle) (err error) {
 	if !m.hasGarbage.Swap(false) {
 		return nil
@@ -23,6 +35,9 @@ func (m *Member) Reclaim(ctx context.Context, throttle Throttle) (err error) {
 	defer func() {
 		if err != nil {
 			m.hasGarbage.Store(true)
+		}
+		if errors.Is(err, errRewriteOutpaced) {
+			err = nil
 		}
 	}()
 	for hasMore := true; hasMore; {
@@ -48,8 +63,14 @@ func (m *Member) Reclaim(ctx context.Context, throttle Throttle) (err error) {
 // isRewriteDue is false for a damaged member, whose remaining bytes may be needed for its repair.
 func (m *Member) isRewriteDue() (bool, error) {
 	m.mutex.Lock()
-	current, isEligible := m.totals, m.isSealed && !m.isDamaged()
+	current, isIdle := m.totals, time.Since(m.changedAt) >= m.store.options.IdleDelay
+	isEligible := (m.isSealed || isIdle) && !m.isDamaged()
 	m.mutex.Unlock()
+	wasteDivisor := int64(idleWasteDivisor)
+	if !isIdle {
+		wasteDivisor = changingWasteDivisor
+		m.hasGarbage.Store(true)
+	}
 	if !isEligible {
 		return false, nil
 	}
@@ -63,7 +84,7 @@ func (m *Member) isRewriteDue() (bool, error) {
 	}
 	needed := current.StoredBytes + current.ShardCount*(encodedEntrySize+1)
 	// A file of mostly holes has many extents and is slow to scan, and cheap to rewrite.
-	if allocated-needed < max(needed/4, minRewriteGain) && size-needed < max(8*needed, 1<<30) {
+	if allocated-needed < max(needed/wasteDivisor, minRewriteGain) && size-needed < max(8*needed, 1<<30) {
 		return false, nil
 	}
 	_, available, err := m.store.options.FS.GetSpace(m.store.options.Directory)
@@ -80,11 +101,12 @@ func (m *Member) rewriteFile(ctx context.Context, throttle Throttle) (err error)
 	}
 	m.commitMutex.Lock()
 	m.changedIDs = map[ChunkID]struct{}{}
+	m.changedBytes.Store(0)
 	m.commitMutex.Unlock()
 
 	copier := shardCopier{target: target}
 	err = m.visitShards(ctx, func(ctx context.Context, size int64) error {
-		if err := copier.flushIfFull(); err != nil {
+		if err := cmp.Or(m.checkCatchUpSize(), copier.flushIfFull()); err != nil {
 			return err
 		}
 		return throttle(ctx, size)
@@ -92,7 +114,7 @@ func (m *Member) rewriteFile(ctx context.Context, throttle Throttle) (err error)
 
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
-	if err == nil {
+	if err = cmp.Or(err, m.checkCatchUpSize()); err == nil {
 		err = m.useLockedFile(func(source *memberFile) error { return copier.finishCopy(source, m.changedIDs) })
 	}
 	m.changedIDs = nil
@@ -106,6 +128,14 @@ func (m *Member) rewriteFile(ctx context.Context, throttle Throttle) (err error)
 	// commitMutex delays every write to the new file until the rename is durable.
 	if err := m.store.options.FS.SyncDirectory(m.store.options.Directory); err != nil {
 		return m.store.Fail(err)
+	}
+	m.writeFooterIfDue()
+	return nil
+}
+
+func (m *Member) checkCatchUpSize() error {
+	if m.changedBytes.Load() > maxCatchUpBytes {
+		return errRewriteOutpaced
 	}
 	return nil
 }
@@ -137,8 +167,7 @@ func (c *shardCopier) flushBatch() error {
 	return err
 }
 
-// finishCopy applies the changes, checks that the target has exactly the shards of source, and
-// writes its footer.
+// finishCopy applies the changes, and checks that the target has exactly the shards of source.
 func (c *shardCopier) finishCopy(source *memberFile, changedIDs map[ChunkID]struct{}) error {
 	if err := c.flushBatch(); err != nil {
 		return err
@@ -163,9 +192,5 @@ func (c *shardCopier) finishCopy(source *memberFile, changedIDs map[ChunkID]stru
 	if c.target.totals != source.totals {
 		return fmt.Errorf("the copy has totals %+v, expected %+v", c.target.totals, source.totals)
 	}
-	next, err := c.target.appendFooter()
-	if err == nil {
-		c.target.installFooter(next)
-	}
-	return err
+	return nil
 }

@@ -9,6 +9,8 @@ import (
 const (
 	minReadSize = 32 << 10
 	maxReadSize = 1 << 20
+	// More unreadable blocks than this mean that the device has failed, not a few of its sectors.
+	maxUnreadableBlocks = 256
 )
 
 // sequentialReader reads records in ascending order with direct I/O, so that recovery, scrubbing
@@ -18,8 +20,9 @@ type sequentialReader struct {
 	file File
 	seed checksumSeed
 	// window holds the file's content from offset start.
-	window []byte
-	start  int64
+	window          []byte
+	start           int64
+	unreadableCount int
 	// err is the first failure that is not a media error. Results are invalid once it is set.
 	err error
 }
@@ -49,14 +52,16 @@ func (r *sequentialReader) readBytes(offset int64, size int) []byte {
 
 func (r *sequentialReader) fillBlocks(destination []byte, offset int64) {
 	count, err := r.file.ReadDirectAt(destination, offset)
-	isMediaError := errors.Is(err, syscall.EIO)
+	isMediaError := errors.Is(err, syscall.EIO) && r.unreadableCount < maxUnreadableBlocks
 	if isMediaError && len(destination) > BlockSize {
 		half := alignDown(len(destination) / 2)
 		r.fillBlocks(destination[:half], offset)
 		r.fillBlocks(destination[half:], offset+int64(half))
 		return
 	}
-	if !isMediaError && r.err == nil {
+	if isMediaError {
+		r.unreadableCount++
+	} else if r.err == nil {
 		r.err = err
 	}
 	clear(destination[count:])

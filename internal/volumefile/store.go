@@ -38,7 +38,10 @@ type Options struct {
 	// MaxLoadedMembers bounds the members that have file descriptors and an index in memory. Open
 	// and busy members stay loaded. The default is 128.
 	MaxLoadedMembers int
-	Logger           *slog.Logger
+	// IdleDelay is how long a member must stay unchanged before it is rewritten for a small gain, or
+	// while open. The default is 5 seconds.
+	IdleDelay time.Duration
+	Logger    *slog.Logger
 }
 
 // Store holds the members in one directory.
@@ -67,6 +70,7 @@ func Open(options Options) (*Store, error) {
 	options.MaxMemberSize = cmp.Or(options.MaxMemberSize, 8<<30)
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, 512<<20)
 	options.MaxLoadedMembers = cmp.Or(options.MaxLoadedMembers, 128)
+	options.IdleDelay = cmp.Or(options.IdleDelay, 5*time.Second)
 	s := &Store{
 		options: options, openedAt: time.Now(), commitSlots: make(chan int, commitSlotCount),
 		members: map[uint64]*Member{}, loaded: map[*Member]struct{}{},
@@ -97,7 +101,7 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) newMember(volumeID uint64, slot uint32, isSealed bool) *Member {
-	return &Member{store: s, volumeID: volumeID, slot: slot, seed: newChecksumSeed(s.options.DiskID, volumeID, slot), isSealed: isSealed}
+	return &Member{store: s, volumeID: volumeID, slot: slot, seed: newChecksumSeed(s.options.DiskID, volumeID, slot), isSealed: isSealed, hasFullHistory: !isSealed}
 }
 
 // getClientWriteLimit leaves room below MaxMemberSize for the last writes and the footer.

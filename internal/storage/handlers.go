@@ -1,0 +1,232 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/volume"
+	"github.com/rangestore/rangestore/internal/volumefile"
+)
+
+const maxPageSize = 10_000
+
+// ConfirmRepair tells a member that its inventory was compared with the other members' and completed.
+// That ends the report of damage whose chunk IDs are unknown. Damaged shards stay reported.
+var ConfirmRepair = rpc.NewMethod[pb.MemberID, pb.Empty](121, rpc.LaneBackground)
+
+func (s *Service) registerHandlers() {
+	server := s.options.Server
+	rpc.WriteShard.HandleAsync(server, s.writeShard)
+	rpc.ReadShard.HandleAsync(server, s.readShard)
+	volume.ProbeDisk.HandleAsync(server, s.probeDisk)
+	rpc.OpenMember.Handle(server, s.openMember)
+	rpc.SealMember.Handle(server, s.sealMember)
+	rpc.GetMember.Handle(server, s.getMemberInfo)
+	rpc.DropMember.Handle(server, s.dropMember)
+	rpc.ListMembers.Handle(server, s.listMembers)
+	rpc.DeleteShards.Handle(server, s.deleteShards)
+	rpc.ListShards.Handle(server, s.listShards)
+	ConfirmRepair.Handle(server, s.confirmRepair)
+}
+
+func (s *Service) writeShard(request *pb.WriteShardRequest, payload buffer.Slice, reply rpc.Reply[*pb.Empty]) {
+	size := len(payload.Bytes)
+	d, member, err := s.getMember(request.Member)
+	if err == nil {
+		err = d.checkSpace(request.IsRepair)
+	}
+	if err == nil && request.IsRepair {
+		err = d.scheduler.admitRequest(priorityRepair, size)
+	}
+	switch {
+	case err != nil:
+		payload.Release()
+		reply.Send(nil, err)
+	case !request.IsRepair:
+		d.scheduler.recordActivity(priorityClient)
+		member.WriteShard(request.Header, payload, false, func(err error) { reply.Send(nil, err) })
+	default:
+		go func() {
+			// After Close the wait ends early, and the member refuses the write.
+			_ = d.scheduler.waitForTurn(s.ctx, priorityRepair, int64(size))
+			member.WriteShard(request.Header, payload, true, func(err error) {
+				d.scheduler.finishRequest(priorityRepair, size)
+				reply.Send(nil, err)
+			})
+		}()
+	}
+}
+
+func (s *Service) readShard(request *pb.ReadShardRequest, payload buffer.Slice, reply rpc.Reply[*pb.Empty]) {
+	payload.Release()
+	level := selectPriority(request.IsRepair)
+	var id volumefile.ChunkID
+	d, member, err := s.getMember(request.Member)
+	if err == nil {
+		id, err = convertChunkID(request.Chunk)
+	}
+	if err == nil {
+		err = d.scheduler.admitRequest(level, 0)
+	}
+	if err != nil {
+		reply.Send(nil, err)
+		return
+	}
+	go func() {
+		defer d.scheduler.finishRequest(level, 0)
+		var content buffer.Slice
+		// A member under recovery must not occupy the read slots.
+		err := member.Load()
+		if err == nil {
+			err = d.scheduler.runRead(s.ctx, level, int64(request.Length), func() (err error) {
+				content, err = member.ReadShard(id, int(request.Offset), int(request.Length))
+				return err
+			})
+		}
+		if err != nil {
+			reply.Send(nil, err)
+			return
+		}
+		reply.SendWithPayload(nil, content)
+		content.Release()
+		if request.Length == 0 {
+			// The size was unknown, so it is charged to the next request.
+			_ = d.scheduler.waitForTurn(s.ctx, level, int64(len(content.Bytes)))
+		}
+	}()
+}
+
+func convertChunkID(chunk *pb.ChunkID) (volumefile.ChunkID, error) {
+	return volumefile.NewChunkID(chunk.GetWriteId(), chunk.GetIndex())
+}
+
+func (s *Service) probeDisk(request *pb.MemberID, payload buffer.Slice, reply rpc.Reply[*pb.DiskProgress]) {
+	payload.Release()
+	d, err := s.getDisk(request.DiskId)
+	if err != nil {
+		reply.Send(nil, err)
+		return
+	}
+	reply.Send(&pb.DiskProgress{CommitAgeUs: d.store.GetCommitAge().Microseconds()}, nil)
+}
+
+func (s *Service) openMember(_ context.Context, request *pb.OpenMemberRequest) (*pb.Empty, error) {
+	d, err := s.getDisk(request.Member.GetDiskId())
+	if err != nil {
+		return nil, err
+	}
+	if !request.IsSealed && request.BootId != s.options.BootID {
+		return nil, object.NewError(object.MemberSealed, "volume %d was planned for boot %016x, and node %s is in boot %016x",
+			request.Member.VolumeId, request.BootId, s.options.Address, s.options.BootID)
+	}
+	if err := d.checkSpace(request.IsSealed); err != nil {
+		return nil, err
+	}
+	_, err = d.store.CreateMember(request.Member.VolumeId, request.Slot, request.IsSealed)
+	return &pb.Empty{}, err
+}
+
+func (s *Service) sealMember(_ context.Context, request *pb.MemberID) (*pb.MemberInfo, error) {
+	_, member, err := s.getMember(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := member.Seal(); err != nil {
+		return nil, err
+	}
+	return member.GetInfo()
+}
+
+func (s *Service) getMemberInfo(_ context.Context, request *pb.MemberID) (*pb.MemberInfo, error) {
+	_, member, err := s.getMember(request)
+	if err != nil {
+		return nil, err
+	}
+	return member.GetInfo()
+}
+
+func (s *Service) confirmRepair(_ context.Context, request *pb.MemberID) (*pb.Empty, error) {
+	_, member, err := s.getMember(request)
+	if err != nil {
+		return nil, err
+	}
+	member.ConfirmRepair()
+	return &pb.Empty{}, nil
+}
+
+func (s *Service) dropMember(_ context.Context, request *pb.MemberID) (*pb.Empty, error) {
+	d, err := s.getDisk(request.DiskId)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, d.store.RemoveMember(request.VolumeId)
+}
+
+func clampPageSize(limit uint32) int { return int(min(cmp.Or(limit, maxPageSize), maxPageSize)) }
+
+func (s *Service) listMembers(ctx context.Context, request *pb.ListMembersRequest) (*pb.ListMembersResponse, error) {
+	d, err := s.getDisk(request.DiskId)
+	if err != nil {
+		return nil, err
+	}
+	members := slices.DeleteFunc(d.store.ListMembers(), func(member *volumefile.Member) bool { return member.GetVolumeID() < request.FirstVolumeId })
+	response := &pb.ListMembersResponse{}
+	for _, member := range members {
+		if response.HasMore = len(response.Members) == clampPageSize(request.Limit); response.HasMore {
+			break
+		}
+		if info, err := member.GetInfo(); err == nil {
+			response.Members = append(response.Members, info)
+		} else if !errors.Is(err, object.NoSuchMember) {
+			return nil, err
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+func (s *Service) deleteShards(_ context.Context, request *pb.DeleteShardsRequest) (*pb.Empty, error) {
+	_, member, err := s.getMember(request.Member)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]volumefile.ChunkID, len(request.Chunks))
+	for index, chunk := range request.Chunks {
+		if ids[index], err = convertChunkID(chunk); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.Empty{}, member.DeleteShards(ids)
+}
+
+func (s *Service) listShards(ctx context.Context, request *pb.ListShardsRequest) (response *pb.ListShardsResponse, err error) {
+	d, member, err := s.getMember(request.Member)
+	if err != nil {
+		return nil, err
+	}
+	var after *volumefile.ChunkID
+	if len(request.After.GetWriteId()) > 0 {
+		id, err := convertChunkID(request.After)
+		if err != nil {
+			return nil, err
+		}
+		after = &id
+	}
+	if err := member.Load(); err != nil {
+		return nil, err
+	}
+	limit := clampPageSize(request.Limit)
+	err = d.scheduler.runRead(ctx, priorityRepair, int64(limit)*256, func() (err error) {
+		response, err = member.ListShards(after, limit)
+		return err
+	})
+	return response, err
+}

@@ -1,0 +1,107 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/volumefile"
+)
+
+const (
+	reclaimInterval      = time.Second
+	scrubCheckInterval   = 250 * time.Millisecond
+	defaultScrubInterval = 30 * 24 * time.Hour
+	minScrubRate         = 8 << 20
+	// scrubSaveInterval bounds the scrubbing that a restart repeats, apart from the current member.
+	scrubSaveInterval = time.Minute
+)
+
+// scrubState is stored, so that restarts neither skip members nor postpone a pass forever.
+type scrubState struct {
+	PassStart time.Time `json:"pass_start"`
+	IsRunning bool      `json:"is_running"`
+	// NextVolumeID is where the running pass continues.
+	NextVolumeID uint64 `json:"next_volume_id"`
+}
+
+func (d *disk) throttleMaintenance(ctx context.Context, size int64) error {
+	return d.scheduler.waitForTurn(ctx, priorityMaintenance, size)
+}
+
+// reportError fails the disk after a device error, and logs other unexpected errors.
+func (d *disk) reportError(ctx context.Context, action string, member *volumefile.Member, err error) {
+	if isDeviceError(err) {
+		_ = d.store.Fail(err)
+	} else if err != nil && ctx.Err() == nil && !errors.Is(err, object.NoSuchMember) {
+		d.options.Logger.Warn("Member maintenance failed", "action", action, "directory", d.directory, "volume", member.GetVolumeID(), "error", err)
+	}
+}
+
+// runReclaimer first recovers every member, newest first, and then returns the space of deleted shards.
+func (d *disk) runReclaimer(ctx context.Context) {
+	members := d.store.ListMembers()
+	for index := len(members) - 1; index >= 0 && ctx.Err() == nil && d.store.GetFailure() == nil; index-- {
+		d.reportError(ctx, "recover", members[index], members[index].Load())
+	}
+	d.runPeriodically(ctx, reclaimInterval, func() {
+		for _, member := range d.store.ListMembers() {
+			if ctx.Err() == nil {
+				d.reportError(ctx, "reclaim", member, member.Reclaim(ctx, d.throttleMaintenance))
+			}
+		}
+	})
+}
+
+// runScrubber starts a pass over all members once per scrub interval.
+func (d *disk) runScrubber(ctx context.Context) {
+	path := filepath.Join(d.directory, "scrub-state")
+	var state scrubState
+	var savedAt time.Time
+	saveState := func() {
+		savedAt = time.Now()
+		if err := writeStateFile(d.options.FS, path, state); err != nil {
+			d.options.Logger.Warn("Saving the scrub position failed", "error", err)
+		}
+	}
+	if err := readStateFile(d.options.FS, path, &state); err != nil {
+		state = scrubState{PassStart: d.options.Clock.GetWall(), IsRunning: !errors.Is(err, fs.ErrNotExist)}
+		saveState()
+	}
+	d.runPeriodically(ctx, scrubCheckInterval, func() {
+		settings := d.options.GetSettings()
+		if settings == nil {
+			return
+		}
+		interval := cmp.Or(time.Duration(settings.ScrubIntervalUs)*time.Microsecond, defaultScrubInterval)
+		if now := d.options.Clock.GetWall(); !state.IsRunning {
+			if now.Sub(state.PassStart).Abs() < interval {
+				return
+			}
+			state = scrubState{PassStart: now, IsRunning: true}
+		}
+		// The rate lets a pass finish in half of the interval.
+		rate := max(minScrubRate, 2*float64(d.store.GetSummary().StoredBytes)/interval.Seconds())
+		throttle := func(ctx context.Context, size int64) error {
+			return cmp.Or(waitFor(ctx, time.Duration(float64(size)/rate*float64(time.Second))), d.throttleMaintenance(ctx, size))
+		}
+		for _, member := range d.store.ListMembers() {
+			if member.GetVolumeID() < state.NextVolumeID {
+				continue
+			}
+			d.reportError(ctx, "scrub", member, member.Scrub(ctx, throttle))
+			if ctx.Err() != nil || d.store.GetFailure() != nil {
+				return
+			}
+			if state.NextVolumeID = member.GetVolumeID() + 1; time.Since(savedAt) > scrubSaveInterval {
+				saveState()
+			}
+		}
+		state.IsRunning = false
+		saveState()
+	})
+}

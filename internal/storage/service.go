@@ -1,0 +1,208 @@
+// Package storage serves the volume members on a node's disks.
+//
+// Invariants:
+//
+//  1. A disk has a random ID, belongs to one cluster and keeps its node's address for life. An empty
+//     or unidentifiable directory becomes a new disk.
+//  2. A member accepts client writes only in the boot that the controller named when it opened it.
+//  3. object.NoSuchDisk means that the disk is absent or has failed, never that the node is starting
+//     or stopping. A failed disk serves nothing, and does not affect the others.
+//  4. Clients come before repair, and repair before scrubbing and rewriting, but none starves.
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/volumefile"
+)
+
+// Options configures a Service.
+type Options struct {
+	// Directories has one entry per disk.
+	Directories []string
+	// FS is nil for the operating system's file system.
+	FS      volumefile.FS
+	Address string
+	Server  *rpc.Server
+	BootID  uint64
+	Clock   clock.Clock
+	// GetSettings may return nil, which postpones scrubbing.
+	GetSettings func() *pb.Settings
+	// MaxMemberSize is 0 for the default of 8 GiB.
+	MaxMemberSize int64
+	Logger        *slog.Logger
+}
+
+// Service is the storage side of one node. It is safe for concurrent use.
+type Service struct {
+	options Options
+	disks   []*disk
+	// unusableDisks reports the directories that could not be opened.
+	unusableDisks []*pb.DiskReport
+	// ctx ends with Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	clusterID atomic.Uint64
+	// mutex serializes SetClusterID, the start of Run, and Close.
+	mutex   sync.Mutex
+	workers sync.WaitGroup
+}
+
+// Open locks the directories, formats the empty ones and registers the RPC handlers. A directory with
+// I/O errors is reported as a failed disk, unless it is the only kind.
+func Open(options Options) (_ *Service, err error) {
+	if options.FS == nil {
+		options.FS = volumefile.OSFS{}
+	}
+	s := &Service{options: options}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, s.Close())
+		}
+	}()
+	openErr := errors.New("no data directory is configured")
+	for _, directory := range options.Directories {
+		opened, err := openDisk(options, directory)
+		if isDeviceError(err) {
+			options.Logger.Error("A disk has failed", "directory", directory, "error", err)
+			s.unusableDisks = append(s.unusableDisks, &pb.DiskReport{DiskId: object.NewRandomID(), Path: directory, IsFailed: true})
+			openErr = err
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("open data directory %q: %w", directory, err)
+		}
+		duplicate := s.findDisk(opened.id)
+		if s.disks = append(s.disks, opened); duplicate != nil {
+			return nil, fmt.Errorf("data directories %q and %q have the same disk ID %016x", duplicate.directory, directory, opened.id)
+		}
+	}
+	if len(s.disks) == 0 {
+		return nil, openErr
+	}
+	for _, d := range s.disks {
+		if d.identity.ClusterID != 0 {
+			if err := s.SetClusterID(d.identity.ClusterID); err != nil {
+				return nil, err
+			}
+			break
+		}
+	}
+	s.registerHandlers()
+	return s, nil
+}
+
+// GetClusterID returns the cluster that the disks belong to, or 0 before the node has joined one.
+func (s *Service) GetClusterID() uint64 { return s.clusterID.Load() }
+
+// SetClusterID durably assigns the disks to a cluster. It fails if one belongs to another.
+func (s *Service) SetClusterID(clusterID uint64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, d := range s.disks {
+		if current := d.identity.ClusterID; current != 0 && current != clusterID {
+			return fmt.Errorf("data directory %q belongs to cluster %016x, not to cluster %016x", d.directory, current, clusterID)
+		}
+	}
+	for _, d := range s.disks {
+		if d.identity.ClusterID == 0 && d.store.GetFailure() == nil {
+			joined := d.identity
+			joined.ClusterID = clusterID
+			if err := writeStateFile(s.options.FS, d.getIdentityPath(), joined); err != nil {
+				return err
+			}
+			d.identity = joined
+		}
+	}
+	s.clusterID.Store(clusterID)
+	return nil
+}
+
+// ListDisks returns a report for each directory, without waiting for any disk.
+func (s *Service) ListDisks() (reports []*pb.DiskReport) {
+	for _, d := range s.disks {
+		reports = append(reports, d.getReport())
+	}
+	for _, report := range s.unusableDisks {
+		reports = append(reports, report.CloneVT())
+	}
+	return reports
+}
+
+// Run recovers, monitors, scrubs and compacts the disks until ctx ends or the service is closed.
+func (s *Service) Run(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	s.mutex.Lock()
+	if s.ctx.Err() == nil {
+		for _, d := range s.disks {
+			s.workers.Go(func() { d.runMonitor(ctx) })
+			s.workers.Go(func() { d.runReclaimer(ctx) })
+			s.workers.Go(func() { d.runScrubber(ctx) })
+		}
+	}
+	s.mutex.Unlock()
+	s.workers.Wait()
+}
+
+// Close completes the queued writes, seals the open members and unlocks the directories.
+func (s *Service) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return nil
+	}
+	s.cancel()
+	s.workers.Wait()
+	failures := make([]error, len(s.disks))
+	var closing sync.WaitGroup
+	for index, d := range s.disks {
+		closing.Go(func() {
+			d.store.Close()
+			failures[index] = d.lock.Close()
+		})
+	}
+	closing.Wait()
+	return errors.Join(failures...)
+}
+
+func (s *Service) findDisk(diskID uint64) *disk {
+	for _, d := range s.disks {
+		if d.id == diskID {
+			return d
+		}
+	}
+	return nil
+}
+
+// getDisk returns a disk that can serve requests.
+func (s *Service) getDisk(diskID uint64) (*disk, error) {
+	if s.ctx.Err() != nil {
+		return nil, object.NewError(object.ServiceUnavailable, "storage node %s is shutting down", s.options.Address)
+	}
+	d := s.findDisk(diskID)
+	if d == nil {
+		return nil, object.NewError(object.NoSuchDisk, "storage node %s has no disk %016x", s.options.Address, diskID)
+	}
+	return d, d.store.GetFailure()
+}
+
+func (s *Service) getMember(id *pb.MemberID) (*disk, *volumefile.Member, error) {
+	d, err := s.getDisk(id.GetDiskId())
+	if err != nil {
+		return nil, nil, err
+	}
+	member, err := d.store.GetMember(id.GetVolumeId())
+	return d, member, err
+}

@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"path/filepath"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/volumefile"
+)
+
+// A state file holds two copies of one line, each padded to a block: a checksum in hexadecimal, a
+// space and a JSON object.
+const (
+	stateCopyCount = 2
+	stateVersion   = 1
+)
+
+var errStateDamaged = errors.New("no copy in the file is intact")
+
+type stateEnvelope struct {
+	Version int             `json:"version"`
+	State   json.RawMessage `json:"state"`
+}
+
+func formatStateLine(encoded []byte) []byte {
+	return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(encoded), encoded)
+}
+
+// writeStateFile replaces the file at path atomically and durably.
+func writeStateFile(fileSystem volumefile.FS, path string, state any) error {
+	encoded, err := json.Marshal(state)
+	if err == nil {
+		encoded, err = json.Marshal(stateEnvelope{stateVersion, encoded})
+	}
+	if err != nil {
+		return err
+	}
+	block := volumefile.AllocateBlocks(volumefile.BlockSize)
+	copy(block, bytes.Repeat([]byte{' '}, len(block)))
+	if line := formatStateLine(encoded); copy(block[:len(block)-1], line) < len(line) {
+		return fmt.Errorf("write %q: the state has %d bytes, and the limit is %d", path, len(line), len(block)-1)
+	}
+	block[len(block)-1] = '\n'
+	file, err := fileSystem.CreateFile(path + ".new")
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.WriteAt(slices.Repeat([][]byte{block}, stateCopyCount), 0), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.RenameFile(path+".new", path); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// readStateFile decodes the first intact copy into state.
+func readStateFile(fileSystem volumefile.FS, path string, state any) error {
+	file, err := fileSystem.OpenFile(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	failure := fmt.Errorf("read %q: %w", path, errStateDamaged)
+	block := volumefile.AllocateBlocks(volumefile.BlockSize)
+	for index := range int64(stateCopyCount) {
+		count, err := file.ReadDirectAt(block, index*volumefile.BlockSize)
+		if err != nil {
+			failure = err
+			continue
+		}
+		line := bytes.TrimRight(block[:count], " \n")
+		_, encoded, _ := bytes.Cut(line, []byte{' '})
+		var envelope stateEnvelope
+		if !bytes.Equal(line, formatStateLine(encoded)) || json.Unmarshal(encoded, &envelope) != nil {
+			continue
+		}
+		if envelope.Version != stateVersion {
+			return fmt.Errorf("file %q has format version %d, and this program reads version %d", path, envelope.Version, stateVersion)
+		}
+		return json.Unmarshal(envelope.State, state)
+	}
+	return failure
+}

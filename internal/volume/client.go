@@ -1,0 +1,118 @@
+// Package volume writes chunks to volumes and reads them back, as copies or Reed-Solomon shards.
+//
+// Invariants:
+//
+//  1. WriteChunk returns a volume ID only after every member of that volume has synced its shard.
+//     Shards of other attempts are unreferenced, and are left to the sweeper.
+//  2. Reads return only bytes that a storage node has verified, or that are decoded from such
+//     bytes. A missing shard is damage, never a missing object.
+//  3. Cached and coalesced reads are keyed by the whole chunk address. It contains a random write
+//     ID, so it never names other bytes, even if volume IDs repeat after a restore.
+//  4. Volume records and open volumes are hints: a member refuses a request that they misroute.
+package volume
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	// smallChunkLimit is the size below which a chunk is replicated and cached, and a shard travels
+	// on rpc.LaneShard.
+	smallChunkLimit = 128 << 10
+	// maxLargeWriteBytes bounds the large chunks that one client has in flight. More would only
+	// lengthen the disks' queues.
+	maxLargeWriteBytes = 96 << 20
+	maxCachedRecords   = 1 << 16
+)
+
+// ProbeDisk asks whether a disk makes progress. Only the disk ID of the request is used.
+var ProbeDisk = rpc.NewMethod[pb.MemberID, pb.DiskProgress](120, rpc.LaneCommand)
+
+// Metadata is the part of *metadataclient.Client that a Client uses.
+type Metadata interface {
+	Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
+	GetVolume(ctx context.Context, volumeID uint64) (*pb.Volume, error)
+}
+
+// Options configures a Client.
+type Options struct {
+	Client   *rpc.Client
+	Metadata Metadata
+	NodeName string
+	// LocalAddress is the address of the storage node in this process, if any.
+	LocalAddress string
+	// CacheSize bounds the cache of small chunks, in bytes. 0 disables it.
+	CacheSize int64
+	Logger    *slog.Logger
+}
+
+// ChunkAddress locates a stored chunk.
+type ChunkAddress struct {
+	VolumeID uint64
+	WriteID  object.WriteID
+	Index    uint32
+	// Size is the length of the whole chunk.
+	Size int
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	options Options
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	health   *healthMonitor
+	encoders sync.Map // code to reedsolomon.Encoder
+
+	openVolumes     atomic.Pointer[openVolumeSet]
+	refreshRequests chan struct{}
+	// writtenBytes counts the chunks passed to WriteChunk.
+	writtenBytes atomic.Int64
+	largeWrites  *semaphore.Weighted
+
+	records       *cache[uint64, *volumeRecord]
+	recordLookups singleflight.Group
+	chunks        *cache[ChunkAddress, []byte]
+	reads         readCoalescer
+}
+
+// NewClient returns a client and starts its background work.
+func NewClient(options Options) *Client {
+	c := &Client{
+		options: options, health: newHealthMonitor(options.Client, options.Logger),
+		refreshRequests: make(chan struct{}, 1), largeWrites: semaphore.NewWeighted(maxLargeWriteBytes),
+		records: newCache[uint64](maxCachedRecords, func(*volumeRecord) int64 { return 1 }),
+		chunks:  newCache[ChunkAddress](options.CacheSize, func(content []byte) int64 { return int64(cap(content)) + 128 }),
+		reads:   readCoalescer{flights: map[readKey]*readFlight{}},
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.openVolumes.Store(&openVolumeSet{})
+	c.workers.Go(func() { c.health.runMonitor(c.ctx) })
+	c.workers.Go(c.runRefresher)
+	return c
+}
+
+// Close stops the background work, and fails the writes in progress.
+func (c *Client) Close() {
+	c.cancel()
+	c.workers.Wait()
+	c.health.broadcastChange()
+}
+
+func selectLane(size int) rpc.Lane {
+	if size < smallChunkLimit {
+		return rpc.LaneShard
+	}
+	return rpc.LaneBulk
+}

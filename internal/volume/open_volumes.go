@@ -1,0 +1,153 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	activeRefreshInterval = time.Second
+	idleRefreshInterval   = 10 * time.Second
+	minRefreshInterval    = 20 * time.Millisecond
+	refreshTimeout        = 3 * time.Second
+	// rotationSize is how many bytes go to one volume before the next takes its turn, and how many
+	// may be in flight to it before others are preferred. Consecutive small chunks thus share batches.
+	rotationSize = 4 << 20
+)
+
+// openVolume is a volume that the controller offered for writing.
+type openVolume struct {
+	*volumeRecord
+	isLocal bool
+	// isClosed means that a member refused a write for good.
+	isClosed     atomic.Bool
+	pendingBytes atomic.Int64
+}
+
+// openVolumeSet is an immutable answer of the controller.
+type openVolumeSet struct {
+	replicated, coded []*openVolume
+	isFull            bool
+}
+
+func (c *Client) requestRefresh() {
+	select {
+	case c.refreshRequests <- struct{}{}:
+	default:
+	}
+}
+
+// runRefresher keeps the open volumes current. They stay in use while the controller is unavailable.
+func (c *Client) runRefresher() {
+	for lastWrittenBytes := int64(0); c.ctx.Err() == nil; {
+		err := c.refreshOpenVolumes()
+		if err != nil {
+			c.options.Logger.Debug("Requesting open volumes failed", "error", err)
+		}
+		time.Sleep(minRefreshInterval)
+		for waited, isDue := time.Duration(0), false; !isDue; {
+			select {
+			case <-c.ctx.Done():
+				return
+			case <-c.refreshRequests:
+				isDue = true
+			case <-time.After(activeRefreshInterval):
+				waited += activeRefreshInterval
+				isDue = waited >= idleRefreshInterval || c.writtenBytes.Load() != lastWrittenBytes || len(c.openVolumes.Load().replicated) == 0
+			}
+		}
+		lastWrittenBytes = c.writtenBytes.Load()
+	}
+}
+
+func (c *Client) refreshOpenVolumes() error {
+	previous := c.openVolumes.Load()
+	request := &pb.GetOpenVolumes{NodeName: c.options.NodeName, LocalAddress: c.options.LocalAddress, AvoidedAddresses: c.health.listStalledAddresses()}
+	known := map[uint64]*openVolume{}
+	for _, volume := range slices.Concat(previous.replicated, previous.coded) {
+		if known[volume.Id] = volume; volume.isClosed.Load() {
+			request.ClosedVolumeIds = append(request.ClosedVolumeIds, volume.Id)
+		}
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, refreshTimeout)
+	defer cancel()
+	response, err := c.options.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Volume{
+		Volume: &pb.VolumeControlRequest{Operation: &pb.VolumeControlRequest_GetOpenVolumes{GetOpenVolumes: request}},
+	}})
+	if err != nil {
+		return err
+	}
+	offered := response.GetVolume().GetOpenVolumes()
+	next := &openVolumeSet{c.adoptVolumes(offered.GetReplicated(), known), c.adoptVolumes(offered.GetCoded(), known), offered.GetIsFull()}
+	if len(next.replicated)+len(next.coded) == 0 && !next.isFull {
+		// A new controller may have nothing to offer yet.
+		next.replicated, next.coded = previous.replicated, previous.coded
+	}
+	if !slices.Equal(next.replicated, previous.replicated) || !slices.Equal(next.coded, previous.coded) || next.isFull != previous.isFull {
+		c.openVolumes.Store(next)
+		c.health.broadcastChange()
+	}
+	return nil
+}
+
+// adoptVolumes keeps the state of the volumes that are known already.
+func (c *Client) adoptVolumes(offered []*pb.Volume, known map[uint64]*openVolume) (volumes []*openVolume) {
+	for _, volume := range offered {
+		if existing := known[volume.Id]; existing != nil && existing.EqualVT(volume) {
+			volumes = append(volumes, existing)
+			continue
+		}
+		record, err := c.newRecord(volume)
+		if err != nil || !record.hasRedundancy() {
+			c.options.Logger.Error("Ignoring an open volume without redundancy", "volume", volume.Id, "error", err)
+			continue
+		}
+		c.records.putValue(volume.Id, record)
+		isLocal := record.hasMember(func(disk *diskHealth) bool { return disk.address == c.options.LocalAddress })
+		volumes = append(volumes, &openVolume{volumeRecord: record, isLocal: isLocal})
+	}
+	return volumes
+}
+
+// hasRedundancy reports whether a chunk written now would survive the loss of a member.
+func (r *volumeRecord) hasRedundancy() bool {
+	memberCount := 0
+	for _, disk := range r.disks {
+		if disk != nil {
+			memberCount++
+		}
+	}
+	return memberCount > int(r.Code.DataCount)
+}
+
+// chooseVolume returns the best usable volume that is not excluded, or nil. It prefers, in order:
+// no recovering node, a short queue, a local member, and the volume whose turn it is.
+func chooseVolume(volumes []*openVolume, turn int64, isExcluded func(*openVolume) bool) *openVolume {
+	var storage [16]*openVolume
+	best, bestRank := storage[:0], [3]int64{}
+	for _, volume := range volumes {
+		if volume.isClosed.Load() || volume.hasMember((*diskHealth).isNodeStalled) || isExcluded(volume) {
+			continue
+		}
+		rank := [3]int64{1: volume.pendingBytes.Load() / rotationSize}
+		if volume.hasMember((*diskHealth).isNodeRecovering) {
+			rank[0] = 1
+		}
+		if !volume.isLocal {
+			rank[2] = 1
+		}
+		if order := slices.Compare(rank[:], bestRank[:]); order < 0 || len(best) == 0 {
+			best, bestRank = append(best[:0], volume), rank
+		} else if order == 0 {
+			best = append(best, volume)
+		}
+	}
+	if len(best) == 0 {
+		return nil
+	}
+	return best[turn%int64(len(best))]
+}

@@ -1,0 +1,90 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// minRecordAge limits how often a failing member causes a background lookup of its volume.
+const minRecordAge = time.Second
+
+// volumeRecord is an immutable volume record with the health of its members.
+type volumeRecord struct {
+	*pb.Volume
+	// disks is indexed by slot, and is nil for a vacant one.
+	disks     []*diskHealth
+	fetchedAt time.Time
+	// isRefreshing is set while a background lookup runs.
+	isRefreshing atomic.Bool
+}
+
+func (c *Client) newRecord(volume *pb.Volume) (*volumeRecord, error) {
+	code := volume.GetCode()
+	if code.GetDataCount() == 0 || len(volume.Members) != int(code.DataCount+code.ParityCount) {
+		return nil, object.NewError(object.InternalError, "volume %d has %d members for the code %d+%d",
+			volume.GetId(), len(volume.GetMembers()), code.GetDataCount(), code.GetParityCount())
+	}
+	record := &volumeRecord{Volume: volume, disks: make([]*diskHealth, len(volume.Members)), fetchedAt: time.Now()}
+	for slot, member := range volume.Members {
+		if member.GetDiskId() != 0 {
+			record.disks[slot] = c.health.getDisk(member)
+		}
+	}
+	return record, nil
+}
+
+func (r *volumeRecord) hasMember(matches func(*diskHealth) bool) bool {
+	return slices.ContainsFunc(r.disks, func(disk *diskHealth) bool { return disk != nil && matches(disk) })
+}
+
+func (r *volumeRecord) getMemberID(slot int) *pb.MemberID {
+	return &pb.MemberID{DiskId: r.disks[slot].diskID, VolumeId: r.Id}
+}
+
+// getRecord returns the cached record, or looks it up once for all concurrent callers.
+func (c *Client) getRecord(ctx context.Context, volumeID uint64) (*volumeRecord, error) {
+	if record, ok := c.records.getValue(volumeID); ok {
+		return record, nil
+	}
+	lookup := c.recordLookups.DoChan(strconv.FormatUint(volumeID, 10), func() (any, error) { return c.fetchRecord(c.ctx, volumeID) })
+	select {
+	case result := <-lookup:
+		return result.Val.(*volumeRecord), result.Err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// fetchRecord reads the current record and caches it.
+func (c *Client) fetchRecord(ctx context.Context, volumeID uint64) (*volumeRecord, error) {
+	volume, err := c.options.Metadata.GetVolume(ctx, volumeID)
+	if object.GetCode(err) == object.NotFound {
+		return nil, object.NewError(object.InternalError, "volume %d has no record", volumeID)
+	} else if err != nil {
+		return nil, fmt.Errorf("look up volume %d: %w", volumeID, err)
+	}
+	record, err := c.newRecord(volume)
+	if err == nil {
+		c.records.putValue(volumeID, record)
+	}
+	return record, err
+}
+
+// refreshRecordSoon looks a record up in the background, since repair may have replaced a member.
+func (c *Client) refreshRecordSoon(record *volumeRecord) {
+	if time.Since(record.fetchedAt) < minRecordAge || !record.isRefreshing.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		if _, err := c.fetchRecord(c.ctx, record.Id); err != nil {
+			record.isRefreshing.Store(false)
+		}
+	}()
+}
