@@ -1,0 +1,152 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"slices"
+	"time"
+)
+
+const (
+	commandTimeout = time.Minute
+	// ProgressTimeout bounds each wait for the cluster to recover. It detects a stall and is no performance target.
+	ProgressTimeout = 3 * time.Minute
+	pollInterval    = 200 * time.Millisecond
+)
+
+// Status is the output of rangestore status.
+type Status struct {
+	Healthy    bool `json:"healthy"`
+	RangeCount int  `json:"range_count"`
+	Nodes      []struct {
+		Name        string `json:"name"`
+		Live        bool   `json:"live"`
+		StoredBytes int64  `json:"stored_bytes"`
+	} `json:"nodes"`
+	Checks json.RawMessage `json:"checks"`
+}
+
+func (s *Status) isLive(node *Node) bool {
+	for _, status := range s.Nodes {
+		if status.Name == node.Name && status.Live {
+			return true
+		}
+	}
+	return false
+}
+
+// GetStoredBytes returns the stored bytes that the status reports for node.
+func (s *Status) GetStoredBytes(node *Node) (total int64) {
+	for _, status := range s.Nodes {
+		if status.Name == node.Name && status.Live {
+			total += status.StoredBytes
+		}
+	}
+	return total
+}
+
+// RunCommand runs a rangestore admin command on the cluster until it exits or ctx ends, and returns its standard output.
+func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, c.options.Binary, slices.Concat(arguments, c.joinFlags)...)
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("rangestore %v: %w: %s", arguments, err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return output, err
+}
+
+// queryJSON runs a command until it prints JSON. The exit status is ignored, since it may only report bad health.
+func (c *Cluster) queryJSON(result any, arguments ...string) error {
+	return c.WaitUntil(func() error {
+		output, err := c.RunCommand(context.Background(), append(arguments, "--json")...)
+		if parseError := json.Unmarshal(output, result); parseError == nil || err == nil {
+			return parseError
+		}
+		return err
+	})
+}
+
+// WaitUntil calls check until it returns nil. It fails after ProgressTimeout, or when a process has crashed.
+func (c *Cluster) WaitUntil(check func() error) error {
+	for deadline := time.Now().Add(ProgressTimeout); ; time.Sleep(pollInterval) {
+		if err := c.CheckProcesses(); err != nil {
+			return err
+		}
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("timeout after %v: %w", ProgressTimeout, err)
+		}
+	}
+}
+
+// GetStatus returns the cluster's status.
+func (c *Cluster) GetStatus() (*Status, error) {
+	status := &Status{}
+	return status, c.queryJSON(status, "status")
+}
+
+// WaitUntilHealthy waits until the status reports full redundancy and every metadata and storage node as live.
+func (c *Cluster) WaitUntilHealthy() error {
+	return c.WaitUntil(func() error {
+		status, err := c.GetStatus()
+		if err == nil && (!status.Healthy || slices.ContainsFunc(c.ListNodes(Metadata, Storage), func(node *Node) bool { return !status.isLive(node) })) {
+			err = fmt.Errorf("cluster is not healthy: nodes %+v, checks %s", status.Nodes, status.Checks)
+		}
+		return err
+	})
+}
+
+// WaitUntilDead waits until the status reports stopped nodes as not live, so that a later healthy status cannot predate their stop.
+func (c *Cluster) WaitUntilDead(nodes ...*Node) error {
+	return c.WaitUntil(func() error {
+		status, err := c.GetStatus()
+		if err == nil && (status.Healthy || slices.ContainsFunc(nodes, status.isLive)) {
+			err = fmt.Errorf("status has healthy=%t and nodes %+v while %v are stopped", status.Healthy, status.Nodes, nodes)
+		}
+		return err
+	})
+}
+
+// FindLeader returns the node that leads the range of a key.
+func (c *Cluster) FindLeader(bucket, key string) (leader *Node, err error) {
+	err = c.WaitUntil(func() error {
+		var ranges []struct {
+			Leader string `json:"leader"`
+		}
+		if err := c.queryJSON(&ranges, "range", "list", "--bucket", bucket, "--key", key); err != nil {
+			return err
+		}
+		for _, node := range c.nodes {
+			if len(ranges) == 1 && ranges[0].Leader == node.Name {
+				leader = node
+				return nil
+			}
+		}
+		return fmt.Errorf("bucket %q, key %q: expected one range with a leader, got %+v", bucket, key, ranges)
+	})
+	return leader, err
+}
+
+// SplitRange splits the range of a key at that key.
+func (c *Cluster) SplitRange(bucket, key string) error {
+	return c.WaitUntil(func() error {
+		_, err := c.RunCommand(context.Background(), "range", "split", "--bucket", bucket, "--key", key)
+		return err
+	})
+}
+
+// CreateKey creates an access key without grants.
+func (c *Cluster) CreateKey(name string) (credentials Credentials, err error) {
+	err = c.queryJSON(&credentials, "key", "create", name)
+	return credentials, err
+}

@@ -1,0 +1,164 @@
+// Package cluster runs rangestore processes on loopback and injects faults
+// into them. It uses only the command line, signals, files and sockets, needs
+// no privileges, and requires Linux for /proc.
+package cluster
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Ports come from below the ephemeral range, so that no outgoing connection
+// takes the port of a stopped node. A listener on a block's first port reserves the block.
+const (
+	firstPort      = 16000
+	portBlockSize  = 100
+	portBlockCount = 40
+)
+
+// Role is the rangestore subcommand of a node.
+type Role string
+
+// The node roles.
+const (
+	Metadata Role = "metadata"
+	Storage  Role = "storage"
+	Gateway  Role = "gateway"
+)
+
+// Options configures a cluster.
+type Options struct {
+	Binary, Directory                         string
+	MetadataCount, StorageCount, GatewayCount int
+	// InitFlags are passed to rangestore init.
+	InitFlags []string
+}
+
+// Credentials is the output of rangestore init and rangestore key create.
+type Credentials struct {
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
+	Region    string `json:"region"`
+}
+
+// Cluster is a set of node processes whose internal traffic passes through a Network.
+type Cluster struct {
+	Network     *Network
+	Credentials Credentials
+	options     Options
+	nodes       []*Node
+	reservation net.Listener
+	lastPort    int
+	joinFlags   []string
+}
+
+// Start starts and initializes a cluster. The caller must call Close, also after an error.
+func (c *Cluster) Start(options Options) error {
+	c.options = options
+	if err := c.reservePorts(); err != nil {
+		return err
+	}
+	c.addNodes(Metadata, options.MetadataCount)
+	c.addNodes(Storage, options.StorageCount)
+	c.addNodes(Gateway, options.GatewayCount)
+	var addresses []string
+	for _, node := range c.ListNodes(Metadata) {
+		addresses = append(addresses, node.proxyAddress)
+	}
+	secretFile := filepath.Join(options.Directory, "secret")
+	c.joinFlags = []string{"--join", strings.Join(addresses, ","), "--secret-file", secretFile}
+	if err := os.WriteFile(secretFile, []byte(rand.Text()), 0o600); err != nil {
+		return err
+	}
+	c.Network = &Network{nodes: c.nodes}
+	if err := c.Network.listen(); err != nil {
+		return err
+	}
+	for _, node := range c.nodes {
+		node.arguments = append(node.arguments, c.joinFlags...)
+		if err := errors.Join(node.SetClockOffset(0), node.Start()); err != nil {
+			return err
+		}
+	}
+	if err := c.queryJSON(&c.Credentials, append([]string{"init"}, options.InitFlags...)...); err != nil {
+		return err
+	}
+	return c.WaitUntilHealthy()
+}
+
+func (c *Cluster) reservePorts() (err error) {
+	for _, block := range mathrand.Perm(portBlockCount) {
+		c.lastPort = firstPort + block*portBlockSize - 1
+		if c.reservation, err = net.Listen("tcp", c.allocateAddress()); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("reserve one of %d port blocks from port %d: %w", portBlockCount, firstPort, err)
+}
+
+func (c *Cluster) allocateAddress() string {
+	c.lastPort++
+	return net.JoinHostPort("127.0.0.1", strconv.Itoa(c.lastPort))
+}
+
+func (c *Cluster) addNodes(role Role, count int) {
+	for index := range count {
+		name := fmt.Sprintf("%s-%d", role, index)
+		node := &Node{Name: name, Role: role, binary: c.options.Binary, pathPrefix: filepath.Join(c.options.Directory, name),
+			listenAddress: c.allocateAddress(), proxyAddress: c.allocateAddress()}
+		node.arguments = []string{string(role), "--name", name, "--listen", node.listenAddress, "--advertise", node.proxyAddress,
+			"--admin-listen", c.allocateAddress(), "--test-clock-offset-file", node.getClockFile()}
+		if role != Gateway {
+			node.arguments = append(node.arguments, "--data-dir", node.getDataDirectory())
+		}
+		if role != Metadata {
+			node.s3Address = c.allocateAddress()
+			node.arguments = append(node.arguments, "--s3-listen", node.s3Address)
+		}
+		c.nodes = append(c.nodes, node)
+	}
+}
+
+// ListNodes returns the nodes with one of roles, or all nodes if none is given.
+func (c *Cluster) ListNodes(roles ...Role) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *Node) bool { return len(roles) > 0 && !slices.Contains(roles, node.Role) })
+}
+
+// ListEndpoints returns the S3 URLs of the gateway nodes, or of the storage nodes if there are none.
+func (c *Cluster) ListEndpoints() (endpoints []string) {
+	role := Gateway
+	if c.options.GatewayCount == 0 {
+		role = Storage
+	}
+	for _, node := range c.ListNodes(role) {
+		endpoints = append(endpoints, "http://"+node.s3Address)
+	}
+	return endpoints
+}
+
+// CheckProcesses returns an error for each process that exited without being told to.
+func (c *Cluster) CheckProcesses() (err error) {
+	for _, node := range c.nodes {
+		err = errors.Join(err, node.getCrashError())
+	}
+	return err
+}
+
+// Close kills all processes and releases the ports. Logs and data stay on disk.
+func (c *Cluster) Close() {
+	Kill(c.nodes...)
+	if c.Network != nil {
+		c.Network.close()
+	}
+	if c.reservation != nil {
+		c.reservation.Close()
+	}
+}

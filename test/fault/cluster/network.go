@@ -1,0 +1,201 @@
+package cluster
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"sync"
+)
+
+const relayBufferSize = 32 << 10
+
+// link is a direction of traffic. A nil node is a process outside the cluster, such as an admin command.
+type link struct{ sender, receiver *Node }
+
+// Network is a TCP proxy on the advertised address of each node. A blocked link
+// stalls: its connections stay open, and its bytes arrive after Heal.
+type Network struct {
+	nodes     []*Node
+	listeners []net.Listener
+
+	mutex       sync.Mutex
+	blocked     map[link]bool
+	changed     chan struct{} // closed and replaced when links are unblocked
+	connections map[*connection]bool
+
+	// identifyMutex serializes the scans of /proc.
+	identifyMutex sync.Mutex
+}
+
+// connection is one proxied connection. Identifying its dialer is slow, so that is deferred until a link is blocked.
+type connection struct {
+	inbound          net.Conn
+	dialer, acceptor *Node
+	isIdentified     bool
+}
+
+func (n *Network) listen() error {
+	n.blocked, n.changed, n.connections = map[link]bool{}, make(chan struct{}), map[*connection]bool{}
+	for _, node := range n.nodes {
+		listener, err := net.Listen("tcp", node.proxyAddress)
+		if err != nil {
+			return fmt.Errorf("start proxy of %s: %w", node.Name, err)
+		}
+		n.listeners = append(n.listeners, listener)
+		go func() {
+			for {
+				inbound, err := listener.Accept()
+				if err != nil {
+					return
+				}
+				go n.serve(&connection{inbound: inbound, acceptor: node})
+			}
+		}()
+	}
+	return nil
+}
+
+func (n *Network) close() {
+	for _, listener := range n.listeners {
+		listener.Close()
+	}
+	n.Heal()
+}
+
+// Block stalls everything that senders send to receivers, whichever side opened the connection.
+func (n *Network) Block(senders, receivers []*Node) {
+	n.identifyDialers() // before the links change, so that no other traffic waits for the scan
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, sender := range senders {
+		for _, receiver := range receivers {
+			if sender != receiver {
+				n.blocked[link{sender, receiver}] = true
+			}
+		}
+	}
+}
+
+// Partition blocks both directions between two sets of nodes.
+func (n *Network) Partition(left, right []*Node) {
+	n.Block(left, right)
+	n.Block(right, left)
+}
+
+// Heal unblocks all links.
+func (n *Network) Heal() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	clear(n.blocked)
+	close(n.changed)
+	n.changed = make(chan struct{})
+}
+
+func (n *Network) serve(c *connection) {
+	defer c.inbound.Close()
+	outbound, err := net.Dial("tcp", c.acceptor.listenAddress)
+	if err != nil {
+		return
+	}
+	n.mutex.Lock()
+	n.connections[c] = true
+	n.mutex.Unlock()
+	go n.relay(c, outbound, c.inbound, false)
+	n.relay(c, c.inbound, outbound, true)
+	n.mutex.Lock()
+	delete(n.connections, c)
+	n.mutex.Unlock()
+}
+
+func (n *Network) relay(c *connection, source, destination net.Conn, isFromDialer bool) {
+	defer destination.Close()
+	buffer := make([]byte, relayBufferSize)
+	for {
+		count, readError := source.Read(buffer)
+		n.waitUntilOpen(c, isFromDialer)
+		if _, err := destination.Write(buffer[:count]); err != nil || readError != nil {
+			return
+		}
+	}
+}
+
+func (n *Network) waitUntilOpen(c *connection, isFromDialer bool) {
+	for {
+		n.mutex.Lock()
+		direction := link{c.acceptor, c.dialer}
+		if isFromDialer {
+			direction = link{c.dialer, c.acceptor}
+		}
+		needsDialer := len(n.blocked) > 0 && !c.isIdentified && n.connections[c]
+		isBlocked, changed := n.blocked[direction], n.changed
+		n.mutex.Unlock()
+		switch {
+		case needsDialer:
+			n.identifyDialers()
+		case isBlocked:
+			<-changed
+		default:
+			return
+		}
+	}
+}
+
+// identifyDialers finds the node that owns the other end of each new connection.
+func (n *Network) identifyDialers() {
+	n.identifyMutex.Lock()
+	defer n.identifyMutex.Unlock()
+	pending := map[string]*connection{}
+	n.mutex.Lock()
+	for c := range n.connections {
+		if !c.isIdentified {
+			pending[formatSocketPair(c.inbound)] = c
+		}
+	}
+	n.mutex.Unlock()
+	if len(pending) == 0 {
+		return
+	}
+	inodes := findSocketInodes(pending)
+	owners := n.findSocketOwners()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for pair, c := range pending {
+		c.dialer, c.isIdentified = owners["socket:["+inodes[pair]+"]"], true
+	}
+}
+
+// formatSocketPair returns the addresses of the dialing socket as /proc/net/tcp prints them on a little-endian machine.
+func formatSocketPair(inbound net.Conn) string {
+	return fmt.Sprintf("0100007F:%04X 0100007F:%04X", inbound.RemoteAddr().(*net.TCPAddr).Port, inbound.LocalAddr().(*net.TCPAddr).Port)
+}
+
+// findSocketInodes maps socket pairs to inodes. The kernel can skip rows while the table changes, so it is read up to three times.
+func findSocketInodes(pairs map[string]*connection) map[string]string {
+	const pairLength, inodeColumn = 27, 9
+	inodes := map[string]string{}
+	for pass := 0; pass < 3 && len(inodes) < len(pairs); pass++ {
+		table, _ := os.ReadFile("/proc/net/tcp") // the network's unit test fails if the table is unreadable
+		for line := range strings.Lines(string(table)) {
+			if _, row, _ := strings.Cut(line, ": "); len(row) > pairLength && pairs[row[:pairLength]] != nil {
+				inodes[row[:pairLength]] = strings.Fields(line)[inodeColumn]
+			}
+		}
+	}
+	return inodes
+}
+
+// findSocketOwners maps the target of each file descriptor of the running nodes to its node.
+func (n *Network) findSocketOwners() map[string]*Node {
+	owners := map[string]*Node{}
+	for _, node := range n.nodes {
+		directory := fmt.Sprintf("/proc/%d/fd/", node.getProcessID())
+		descriptors, _ := os.ReadDir(directory) // a stopped node has none
+		for _, descriptor := range descriptors {
+			if target, err := os.Readlink(directory + descriptor.Name()); err == nil {
+				owners[target] = node
+			}
+		}
+	}
+	return owners
+}

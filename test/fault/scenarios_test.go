@@ -1,0 +1,217 @@
+//go:build linux
+
+package fault
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/test/fault/cluster"
+	"github.com/rangestore/rangestore/test/fault/workload"
+)
+
+const maxWriteGap = 2 * time.Second
+
+// diskBandwidth keeps the scenarios that saturate the disk apart from the one that measures the write gap.
+var diskBandwidth sync.RWMutex
+
+func startSmallCluster(t *testing.T, initFlags ...string) *scenario {
+	return startScenario(t, cluster.Options{MetadataCount: 3, StorageCount: 4, InitFlags: initFlags})
+}
+
+// Writers compete for one key while the leader of its range fails in every way.
+func TestManifest(t *testing.T) {
+	t.Parallel()
+	if *isLongRun {
+		diskBandwidth.Lock()
+		defer diskBandwidth.Unlock()
+	}
+	s := startSmallCluster(t)
+	manifest := workload.NewManifest(s.getWorkloadConfig(), selectSize(40, 400))
+	s.setUpWorkloads(manifest, workload.NewRegisters(s.getWorkloadConfig()))
+	s.startLoad()
+	faults := listProcessAndNetworkFaults()
+	s.injectFaults(faults, func() *cluster.Node { return s.findLeader(manifest.GetBucket(), workload.ManifestKey) },
+		len(faults), selectSize(0, 4*time.Minute))
+	s.verifyAfterRestart()
+	gap, start := manifest.FindLongestWriteGap()
+	s.Logf("longest write gap: %v from %s", gap, start.Format(time.StampMilli))
+	if *isLongRun {
+		assert.LessOrEqual(t, gap, maxWriteGap, "longest write gap")
+	}
+}
+
+// Completions compete with aborts while reclaiming runs at the shortest delays.
+func TestUploads(t *testing.T) {
+	t.Parallel()
+	s := startSmallCluster(t, "--range-max-size=8MiB")
+	rate, duration := selectSize(3000, 20000), selectSize(20*time.Second, 10*time.Minute)
+	uploads := workload.NewUploads(s.getWorkloadConfig(), workload.UploadOptions{RatePerMinute: rate, PartSize: partSize, LifecycleDay: lifecycleDay})
+	s.setUpWorkloads(uploads)
+	start := time.Now()
+	s.startLoad()
+	s.injectFaults(listAllFaults(), s.selectRandomNode, 4, duration)
+	startedCount, elapsed := uploads.GetStartedCount(), time.Since(start)
+	s.stopLoad()
+	s.logEvent("%d uploads in %v; %s", startedCount, elapsed.Round(time.Second), uploads.DescribeRaces())
+	if *isLongRun {
+		assert.GreaterOrEqual(t, float64(startedCount)/elapsed.Minutes(), 0.995*float64(rate), "uploads per minute")
+	}
+	require.NoError(t, uploads.WaitForLifecycle())
+	var liveBytes int64
+	for _, content := range uploads.ListContents() {
+		liveBytes += int64(content.Size)
+	}
+	// The sweeper examines a chunk only after the commit floor has passed it.
+	time.Sleep(commitFloor)
+	assert.NoError(t, s.waitForReclaiming(3*liveBytes))
+	s.verifyAfterRestart()
+}
+
+// waitForReclaiming waits until the storage nodes use at most 10% more than
+// requiredBytes, both by their own account and by that of the file system.
+func (s *scenario) waitForReclaiming(requiredBytes int64) error {
+	const fixedBytesPerNode = 2 << 20
+	nodes := s.cluster.ListNodes(cluster.Storage)
+	limit := requiredBytes + requiredBytes/10 + selectSize(fixedBytesPerNode*int64(len(nodes)), 0)
+	return s.cluster.WaitUntil(func() error {
+		status, err := s.cluster.GetStatus()
+		require.NoError(s, err)
+		var reportedBytes, allocatedBytes int64
+		for _, node := range nodes {
+			nodeBytes, err := node.GetAllocatedBytes()
+			require.NoError(s, err)
+			allocatedBytes += nodeBytes
+			reportedBytes += status.GetStoredBytes(node)
+		}
+		usage := fmt.Sprintf("live data needs %d bytes; status reports %.3f times that, and files occupy %.3f times", requiredBytes,
+			float64(reportedBytes)/float64(requiredBytes), float64(allocatedBytes)/float64(requiredBytes))
+		if max(reportedBytes, allocatedBytes) > limit || min(reportedBytes, allocatedBytes) < requiredBytes {
+			return fmt.Errorf("expected %d to %d stored bytes: %s", requiredBytes, limit, usage)
+		}
+		s.logEvent("%s", usage)
+		return nil
+	})
+}
+
+// Listers page through a bucket while its ranges split and their leaders move.
+func TestListings(t *testing.T) {
+	t.Parallel()
+	s := startSmallCluster(t, "--range-max-size=1MiB")
+	listings := workload.NewListings(s.getWorkloadConfig(), selectSize(2000, 20000))
+	s.setUpWorkloads(listings)
+	initialStatus, err := s.cluster.GetStatus()
+	require.NoError(t, err)
+	s.startLoad()
+	faults := append(listProcessAndNetworkFaults(), fault{"restart gracefully", (*scenario).restartGracefully})
+	s.injectFaults(faults, func() *cluster.Node {
+		for range 4 {
+			require.NoError(t, s.cluster.SplitRange(listings.GetBucket(), listings.GetRandomKey(s.random)))
+		}
+		return s.findLeader(listings.GetBucket(), listings.GetRandomKey(s.random))
+	}, len(faults), selectSize(0, 6*time.Minute))
+	s.verifyAfterRestart()
+	status, err := s.cluster.GetStatus()
+	require.NoError(t, err)
+	s.Logf("range count grew from %d to %d", initialStatus.RangeCount, status.RangeCount)
+	assert.Greater(t, status.RangeCount, initialStatus.RangeCount)
+}
+
+// Every S3 call and admin command is tried on locked versions, some created
+// under the same wrong clocks, while one, most and all clocks are 10 years off.
+func TestLocks(t *testing.T) {
+	t.Parallel()
+	s := startSmallCluster(t)
+	locks := workload.NewLocks(s.getWorkloadConfig(), true)
+	s.setUpWorkloads(locks)
+	for _, offset := range []time.Duration{0, clockJump, -clockJump} {
+		leader := s.findLeader(locks.GetBucket(), locks.GetLatestKey())
+		groups := [][]*cluster.Node{
+			{leader},
+			append(append(s.selectNodes(cluster.Metadata, 1, leader), leader), s.selectNodes(cluster.Storage, 3)...),
+			s.cluster.ListNodes(),
+		}
+		if offset == 0 {
+			groups = groups[2:]
+		}
+		for index, nodes := range groups {
+			s.logEvent("set clock offset of %v to %v", nodes, offset)
+			s.setClockOffset(0, s.cluster.ListNodes()...)
+			s.setClockOffset(offset, nodes...)
+			s.tryLockedRemovals(locks, *isLongRun || index == len(groups)-1)
+		}
+	}
+	s.setClockOffset(0, s.cluster.ListNodes()...)
+	s.verifyAfterRestart()
+}
+
+// tryLockedRemovals tries the S3 calls and, if isThorough is set, also a crash,
+// the admin commands, the lifecycle rules and the expiry of a short lock.
+func (s *scenario) tryLockedRemovals(locks *workload.Locks, isThorough bool) {
+	s.startLoad()
+	// The cluster samples its clocks once a second.
+	time.Sleep(selectSize(2*time.Second, 10*time.Second))
+	if isThorough {
+		s.killNode(s.findLeader(locks.GetBucket(), locks.GetLatestKey()))
+		s.runAdminCommands(locks.GetBucket(), locks.GetLatestKey())
+	}
+	s.stopLoad()
+	require.NoError(s, locks.CreateLockedVersions())
+	if isThorough {
+		var group sync.WaitGroup
+		group.Go(func() { assert.NoError(s, locks.WaitForLifecycle()) })
+		lifetime, err := locks.WaitForShortLockExpiry()
+		group.Wait()
+		require.NoError(s, err)
+		s.logEvent("a 5-second lock expired after %v", lifetime.Round(time.Millisecond))
+	}
+	locks.TryAllRemovals()
+}
+
+// runAdminCommands runs each command that changes state. A command may be
+// refused; the history shows whether it affected a locked version.
+func (s *scenario) runAdminCommands(bucket, key string) {
+	const timeout = 5 * time.Second
+	require.NoError(s, s.cluster.SplitRange(bucket, key))
+	credentials, err := s.cluster.CreateKey(fmt.Sprintf("key-%d", s.random.Uint32()))
+	require.NoError(s, err)
+	for _, arguments := range [][]string{
+		{"init", "--lifecycle-day=1ms"},
+		{"key", "grant", credentials.AccessKey, "--bucket", bucket, "--actions", "delete"},
+		{"key", "revoke", credentials.AccessKey, "--bucket", bucket},
+		{"key", "delete", credentials.AccessKey},
+		{"node", "confirm-disk", s.findLeader(bucket, key).Name},
+		{"node", "decommission", s.findLeader(bucket, key).Name},
+		{"verify", bucket},
+	} {
+		ctx, cancel := context.WithTimeout(s.Context(), timeout)
+		if _, err := s.cluster.RunCommand(ctx, arguments...); err != nil {
+			s.logEvent("%v", err)
+		}
+		cancel()
+	}
+}
+
+// All workloads run at once on a cluster with 5 replicas per range while random nodes fail in random ways.
+func TestMixedFaults(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, cluster.Options{MetadataCount: selectSize(3, 7), StorageCount: selectSize(4, 8),
+		InitFlags: []string{"--range-max-size=1MiB", "--scrub-interval=1m"}})
+	config := s.getWorkloadConfig()
+	s.setUpWorkloads(workload.NewManifest(config, 10), workload.NewRegisters(config), workload.NewListings(config, 2000),
+		workload.NewLocks(config, true), workload.NewObjects(config, true),
+		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 1000, PartSize: partSize, LifecycleDay: lifecycleDay}))
+	s.startLoad()
+	faults := append(listAllFaults(), fault{"kill all nodes, including", func(s *scenario, _ *cluster.Node) {
+		cluster.Kill(s.cluster.ListNodes()...)
+		s.startNodes(s.cluster.ListNodes()...)
+	}})
+	s.injectFaults(faults, s.selectRandomNode, len(faults), selectSize(0, 8*time.Minute))
+	s.verifyAfterRestart()
+}

@@ -1,0 +1,175 @@
+//go:build linux
+
+package fault
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/test/fault/checker"
+	"github.com/rangestore/rangestore/test/fault/cluster"
+	"github.com/rangestore/rangestore/test/fault/history"
+	"github.com/rangestore/rangestore/test/fault/workload"
+)
+
+const parityCount = 3
+
+// At 4+3, three storage nodes lose their disks at once, repeatedly, and bits flip on three others.
+func TestErasureCoding(t *testing.T) {
+	t.Parallel()
+	diskBandwidth.RLock()
+	defer diskBandwidth.RUnlock()
+	s := startScenario(t, cluster.Options{MetadataCount: 3, StorageCount: 8, GatewayCount: 1,
+		InitFlags: []string{"--erasure-code=4+3", "--scrub-interval=" + scrubInterval.String()}})
+	objects := workload.NewObjects(s.getWorkloadConfig(), false)
+	s.setUpWorkloads(objects)
+	s.startWorkloads()
+	var previousNodes []*cluster.Node
+	for round := range selectSize(2, 6) {
+		objects.WriteObjects(selectSize(30, 150))
+		if round%2 == 1 {
+			previousNodes = s.selectNodes(cluster.Storage, parityCount)
+			s.corruptObjects(objects, previousNodes)
+		}
+		// Reading without other nodes shows that the previous ones were repaired.
+		nodes := s.selectNodes(cluster.Storage, parityCount, previousNodes...)
+		s.logEvent("erase the disks of %v", nodes)
+		s.eraseDisks(func() { s.readWithoutCache(objects) }, nodes...)
+		start := time.Now()
+		require.NoError(t, s.cluster.WaitUntilHealthy())
+		s.logEvent("full redundancy of %d objects after %v", len(objects.ListContents()), time.Since(start).Round(time.Millisecond))
+		previousNodes = nodes
+	}
+	s.verifyAfterRestart()
+}
+
+func (s *scenario) readWithoutCache(objects *workload.Objects) {
+	cluster.Kill(s.cluster.ListNodes(cluster.Gateway)...)
+	s.startNodes(s.cluster.ListNodes(cluster.Gateway)...)
+	objects.ReadAllVersions()
+	require.NoError(s, objects.GetClient().GetError())
+}
+
+// corruptObjects flips bits in known object bytes on nodes, reads all objects,
+// and waits until the original bytes are on disk again. The long run also flips
+// bits at random offsets, which hits parity shards and file metadata.
+func (s *scenario) corruptObjects(objects *workload.Objects, nodes []*cluster.Node) {
+	const sampleCount, patternSize = 40, 24
+	contents := objects.ListContents()
+	var patterns, corrupted [][]byte
+	for range sampleCount {
+		data := contents[s.random.IntN(len(contents))].Generate()
+		offset := s.random.IntN(len(data) - patternSize)
+		patterns = append(patterns, data[offset:offset+patternSize])
+	}
+	for _, node := range nodes {
+		found, err := node.CorruptPatterns(patterns)
+		require.NoError(s, err)
+		require.NoError(s, node.FlipRandomBits(s.random, selectSize(0, flippedBitCount)))
+		corrupted = append(corrupted, found...)
+	}
+	require.NotEmpty(s, corrupted, "no sample of the object bytes is on %v", nodes)
+	s.logEvent("flipped bits in %d known byte sequences on %v", len(corrupted), nodes)
+	start := time.Now()
+	s.readWithoutCache(objects)
+	require.NoError(s, s.cluster.WaitUntil(func() error {
+		for _, node := range s.cluster.ListNodes(cluster.Storage) {
+			repaired, err := node.FindPatterns(corrupted)
+			require.NoError(s, err)
+			corrupted = slices.DeleteFunc(corrupted, func(pattern []byte) bool {
+				return slices.ContainsFunc(repaired, func(other []byte) bool { return bytes.Equal(pattern, other) })
+			})
+		}
+		if len(corrupted) > 0 {
+			return fmt.Errorf("%d corrupted byte sequences are on no disk, among them %x", len(corrupted), corrupted[0])
+		}
+		return nil
+	}))
+	s.logEvent("known byte sequences were repaired after %v", time.Since(start).Round(time.Millisecond))
+	// Only the scrubber finds the flips that no read touched.
+	time.Sleep(selectSize(0, 4*scrubInterval))
+	require.NoError(s, s.cluster.WaitUntilHealthy())
+}
+
+// A gateway receives far more 8 MiB bodies at once than it can buffer, first
+// while it cannot reach any storage node, then at full speed.
+func TestOverload(t *testing.T) {
+	const maxResidentBytes = 2 << 30 // 1 GiB above the default buffers and caches
+	t.Parallel()
+	diskBandwidth.RLock()
+	defer diskBandwidth.RUnlock()
+	s := startScenario(t, cluster.Options{MetadataCount: 3, StorageCount: 4, GatewayCount: 1})
+	config := s.getWorkloadConfig()
+	config.Client.AttemptTimeout = cluster.ProgressTimeout
+	objects := workload.NewObjects(config, false)
+	s.setUpWorkloads(burstWorkload{objects})
+	connectionCount := selectSize(500, 3000)
+
+	s.cluster.Network.Partition(s.cluster.ListNodes(cluster.Gateway), s.cluster.ListNodes(cluster.Storage))
+	counts := s.sendBurst(objects, connectionCount, "SlowDown", connectionCount/2)
+	assert.Positive(t, counts["SlowDown"], "SlowDown responses")
+	assert.Zero(t, counts["OK"], "writes acknowledged without a storage node")
+	s.cluster.Network.Heal()
+	objects.WriteObjects(4)
+	counts = s.sendBurst(objects, connectionCount, "OK", selectSize(16, 300))
+	assert.Positive(t, counts["OK"], "writes acknowledged under overload")
+
+	for _, node := range s.cluster.ListNodes() {
+		residentBytes, err := node.GetPeakMemory()
+		require.NoError(t, err)
+		s.Logf("peak resident memory of %v: %d MiB", node, residentBytes>>20)
+		assert.Less(t, residentBytes, int64(maxResidentBytes), "peak resident bytes of %v", node)
+	}
+	objects.WriteObjects(4)
+	s.verifyAfterRestart()
+}
+
+// sendBurst counts responses by S3 error code, and cancels the remaining requests once stopCode has stopCount.
+func (s *scenario) sendBurst(objects *workload.Objects, connectionCount int, stopCode string, stopCount int) map[string]int {
+	ctx, cancel := context.WithCancel(s.Context())
+	defer cancel()
+	var mutex sync.Mutex
+	counts := map[string]int{}
+	objects.SendBurst(ctx, connectionCount, func(operation *history.Operation) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch response := operation.Response; {
+		case response.IsSuccess():
+			counts["OK"]++
+		case response.Status == http.StatusServiceUnavailable:
+			counts[response.Code]++
+		case response.Status == 0 && ctx.Err() != nil:
+			counts["canceled"]++
+		default:
+			if counts["unexpected"]++; counts["unexpected"] == 1 {
+				s.Errorf("expected status 200 or 503: %v", operation)
+			}
+		}
+		if counts[stopCode] >= stopCount {
+			cancel()
+		}
+	})
+	s.logEvent("responses to %d concurrent 8 MiB writes: %v", connectionCount, counts)
+	return counts
+}
+
+// burstWorkload checks only acknowledged writes, because the others are not retried and may have committed.
+type burstWorkload struct{ *workload.Objects }
+
+func (b burstWorkload) Verify() error {
+	b.ReadAllVersions()
+	return b.GetClient().GetError()
+}
+
+func (b burstWorkload) Check() checker.Violations {
+	return slices.DeleteFunc(b.Objects.Check(), func(violation checker.Violation) bool { return violation.Rule == checker.NoResponse })
+}

@@ -1,0 +1,98 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/test/fault/history"
+)
+
+const (
+	objectWorkerCount = 4
+	// minCodedSize is the smallest chunk that the store erasure-codes; maxChunkSize is its largest chunk.
+	minCodedSize   = 128 << 10
+	maxChunkSize   = 8 << 20
+	maxCommonSize  = 1 << 20
+	maxObjectDelay = 200 * time.Millisecond
+)
+
+// Objects writes objects whose chunks are all large enough to be erasure-coded,
+// and reads them whole and by range.
+type Objects struct {
+	*base
+	writesDuringRun bool
+	mutex           sync.Mutex
+	writes          []*history.Operation
+}
+
+// NewObjects returns the workload. Unless writesDuringRun is set, Run only reads what WriteObjects wrote.
+func NewObjects(config Config, writesDuringRun bool) *Objects {
+	return &Objects{base: newBase("objects", config), writesDuringRun: writesDuringRun}
+}
+
+// WriteObjects writes count objects, of which the first has two chunks.
+func (o *Objects) WriteObjects(count int) {
+	var group sync.WaitGroup
+	for workerIndex := range objectWorkerCount {
+		w := o.newWorker(workerIndex + int(o.client.GetWriteCount()))
+		group.Go(func() {
+			for index := workerIndex; index < count; index += objectWorkerCount {
+				o.writeObject(w, index == 0)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func (o *Objects) writeObject(w *worker, hasTwoChunks bool) {
+	content := o.newContent(minCodedSize + w.random.IntN(maxCommonSize-minCodedSize))
+	if hasTwoChunks {
+		content.Size += maxChunkSize
+	}
+	write := o.client.Send(w.index, history.Request{Kind: history.PutObject, Bucket: o.bucket, Key: fmt.Sprintf("object-%d", content.ID), Content: content})
+	if write.Response.IsSuccess() {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		o.writes = append(o.writes, write)
+	}
+}
+
+// Run implements Workload.
+func (o *Objects) Run(ctx context.Context) {
+	o.runWorkers(ctx, objectWorkerCount, func(w *worker) {
+		time.Sleep(w.getRandomDuration(maxObjectDelay))
+		if o.writesDuringRun && w.random.IntN(8) == 0 {
+			o.writeObject(w, w.random.IntN(50) == 0)
+		}
+		o.mutex.Lock()
+		writes := o.writes
+		o.mutex.Unlock()
+		if len(writes) == 0 {
+			return
+		}
+		write := selectRandom(w.random, writes...)
+		read := newVersionRead(write)
+		if w.random.IntN(2) == 0 {
+			read.Content, read.Offset = write.Request.Content, w.random.IntN(write.Request.Content.Size)
+			read.Length = 1 + w.random.IntN(read.Content.Size-read.Offset)
+		}
+		w.send(read)
+	})
+}
+
+// SendBurst sends one attempt of an 8 MiB PUT on each of connectionCount
+// connections at once, and calls onResponse for each when it ends.
+func (o *Objects) SendBurst(ctx context.Context, connectionCount int, onResponse func(*history.Operation)) {
+	content := o.newContent(maxChunkSize)
+	body := content.Generate()
+	var group sync.WaitGroup
+	for index := range connectionCount {
+		group.Go(func() {
+			onResponse(o.client.SendOnce(ctx, index, history.Request{Kind: history.PutObject, Bucket: o.bucket,
+				Key: fmt.Sprintf("burst-%d-%d", content.ID, index), Content: content}, body))
+		})
+	}
+	group.Wait()
+}
