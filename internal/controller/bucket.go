@@ -1,0 +1,164 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	maxQueuedBucketChanges = 8192
+	// maxParallelRanges is the number of ranges of one bucket that are configured at once.
+	maxParallelRanges = 64
+	bucketRetryDelay  = 200 * time.Millisecond
+)
+
+// bucketQueues runs the changes to one bucket in arrival order. Safety does not depend on it: the
+// system range allows one pending change per bucket.
+type bucketQueues struct {
+	mutex sync.Mutex
+	// A bucket has an entry exactly while a task runs its changes.
+	byName      map[string][]func()
+	changeCount int
+}
+
+func (t *term) enqueueBucketChange(name string, change func()) {
+	queues := &t.buckets
+	queues.mutex.Lock()
+	defer queues.mutex.Unlock()
+	if queues.byName == nil {
+		queues.byName = make(map[string][]func())
+	}
+	queue, isRunning := queues.byName[name]
+	queues.byName[name] = append(queue, change)
+	queues.changeCount++
+	if !isRunning {
+		t.startTask(func() {
+			for next := queues.takeChange(name); next != nil; next = queues.takeChange(name) {
+				next()
+			}
+		})
+	}
+}
+
+func (q *bucketQueues) takeChange(name string) func() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queue := q.byName[name]
+	if len(queue) == 0 {
+		delete(q.byName, name)
+		return nil
+	}
+	q.byName[name] = queue[1:]
+	q.changeCount--
+	return queue[0]
+}
+
+// getDepth returns the number of waiting changes plus the number of running ones.
+func (q *bucketQueues) getDepth() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.changeCount + len(q.byName)
+}
+
+func (t *term) resumeBucketChanges(pendingChanges []*pb.PendingBucketChange) {
+	for _, pending := range pendingChanges {
+		t.enqueueBucketChange(pending.Target.Name, func() { t.finishPendingChange(pending) })
+	}
+}
+
+// changeBucket returns once the change is published. A change that has begun is finished even if
+// ctx ends; one that is still queued is dropped.
+func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange) (*pb.Bucket, error) {
+	if t.buckets.getDepth() >= maxQueuedBucketChanges {
+		return nil, object.NewError(object.SlowDown, "%d bucket changes are queued", maxQueuedBucketChanges)
+	}
+	var result *pb.SystemResult
+	var rejection error
+	done := make(chan struct{})
+	t.enqueueBucketChange(change.GetName(), func() {
+		defer close(done)
+		for rejection = ctx.Err(); rejection == nil; rejection = ctx.Err() {
+			now := t.getTime(t.confirmed.Load().sample)
+			now.SignedAtUs = change.GetSignedAtUs()
+			result, rejection = t.propose(&pb.SystemCommand{Operation: &pb.SystemCommand_BeginBucketChange{
+				BeginBucketChange: &pb.BeginBucketChange{Change: change, NewBucketId: object.NewRandomID(), Time: now},
+			}})
+			if rejection != nil || result.PendingChange == nil {
+				return
+			}
+			t.finishPendingChange(result.PendingChange)
+		}
+	})
+	if err := t.waitFor(ctx, done); err != nil {
+		return nil, err
+	}
+	if rejection != nil {
+		return nil, rejection
+	}
+	return result.Buckets[0], nil
+}
+
+// finishPendingChange returns when the change is published or the term has ended.
+func (t *term) finishPendingChange(pending *pb.PendingBucketChange) {
+	for pending != nil && t.ctx.Err() == nil {
+		target := pending.Target
+		err := t.configureRanges(target)
+		if err != nil && !errors.Is(err, object.BucketNotEmpty) {
+			return
+		}
+		result, _ := t.propose(&pb.SystemCommand{Operation: &pb.SystemCommand_AdvanceBucketChange{
+			AdvanceBucketChange: &pb.AdvanceBucketChange{
+				Name: target.Name, BucketId: target.Id, Generation: target.Config.Generation, IsNotEmpty: err != nil,
+			},
+		}})
+		if result == nil {
+			t.sleep(bucketRetryDelay)
+			continue
+		}
+		pending = result.PendingChange
+	}
+}
+
+// configureRanges writes the configuration to every range of the bucket. It fails only with
+// BucketNotEmpty, or because the term has ended.
+func (t *term) configureRanges(bucket *pb.Bucket) error {
+	group, ctx := errgroup.WithContext(t.ctx)
+	group.SetLimit(maxParallelRanges)
+	for _, span := range t.directory.splitSpan(keys.GetBucketSpan(bucket.Id)) {
+		group.Go(func() error { return t.configureSpan(ctx, bucket, span) })
+	}
+	return group.Wait()
+}
+
+// configureSpan continues at the end key that each range had when it applied the command, so no
+// range is skipped during splits.
+func (t *term) configureSpan(ctx context.Context, bucket *pb.Bucket, span keys.Span) error {
+	for key := span.Start; bytes.Compare(key, span.End) < 0; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		outcome, err := t.proposeObject(ctx, key, &pb.Command{
+			Time:      t.getTime(t.confirmed.Load().sample),
+			Operation: &pb.Command_ConfigureBucket{ConfigureBucket: bucket.Config},
+		})
+		switch {
+		case err == nil && bytes.Compare(outcome.RangeEndKey, key) > 0:
+			key = outcome.RangeEndKey
+		case errors.Is(err, object.BucketNotEmpty) && bucket.Config.State == pb.BucketState_BUCKET_STATE_FROZEN:
+			return err
+		case ctx.Err() == nil:
+			t.logger.Warn("bucket change will be retried", "bucket", bucket.Name, "key", key, "error", err)
+			t.sleep(bucketRetryDelay)
+		}
+	}
+	return nil
+}

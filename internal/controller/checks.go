@@ -1,0 +1,198 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	maxClockSkew       = 5 * time.Second
+	diskFillingPercent = 85
+	// diskFullPercent is the fill at which a disk refuses writes.
+	diskFullPercent   = 95
+	maxReclaimBacklog = 1_000_000
+	maxDetailCount    = 8
+)
+
+// The codes of the health checks. Operators' scripts depend on them.
+const (
+	checkRangesUnavailable     = "ranges_unavailable"
+	checkRangesUnreported      = "ranges_unreported"
+	checkRangesUnderReplicated = "ranges_under_replicated"
+	checkReplicasRecovering    = "replicas_recovering"
+	checkDataUnavailable       = "data_unavailable"
+	checkDataUnderReplicated   = "data_under_replicated"
+	checkControllerStarting    = "controller_starting"
+	checkNodesDead             = "nodes_dead"
+	checkDisksFailed           = "disks_failed"
+	checkDisksFull             = "disks_full"
+	checkDisksFilling          = "disks_filling"
+	checkClockSkew             = "clock_skew"
+	checkReclaimBacklog        = "reclaim_backlog"
+	checkNodeRemovalBlocked    = "node_removal_blocked"
+)
+
+type checkDefinition struct {
+	severity pb.Severity
+	// isDegrading means that full redundancy is absent or unknown while the check fails.
+	isDegrading     bool
+	summary, remedy string
+}
+
+func getCheckDefinition(code string) checkDefinition {
+	const warning, critical = pb.Severity_SEVERITY_WARNING, pb.Severity_SEVERITY_CRITICAL
+	return map[string]checkDefinition{
+		checkRangesUnavailable: {critical, true, "Ranges without a leader or a quorum",
+			"Restart or reconnect the named metadata nodes with their data directories."},
+		checkRangesUnreported: {warning, true, "Key spans that no metadata node has reported",
+			"This ends within seconds after a split or a controller failover. Otherwise restart the dead metadata nodes."},
+		checkRangesUnderReplicated: {warning, true, "Ranges with too few current replicas",
+			"Restart the named nodes, or add metadata nodes. Replicas are replaced automatically when a node is available."},
+		checkReplicasRecovering: {warning, true, "Replicas in restart recovery",
+			"Restart the nodes that they wait for. If one cannot return and the recovering node's disk was not restored from an image, run `rangestore node confirm-disk NAME`."},
+		checkDataUnavailable: {critical, true, "Volumes with too few members to be read",
+			"Restart or reconnect the dead storage nodes with their disks."},
+		checkDataUnderReplicated: {warning, true, "Volumes with too few usable members",
+			"Restart the dead storage nodes, or add storage nodes, and wait for the automatic repair."},
+		checkControllerStarting: {warning, true, "Reports that a new controller is waiting for",
+			"This ends within seconds."},
+		checkNodesDead: {warning, false, "Nodes that send no heartbeats",
+			"Restart the node, or run `rangestore node decommission NAME` if it will not return."},
+		checkDisksFailed: {warning, false, "Failed disks",
+			"Replace the disk and restart the node with an empty directory in its place."},
+		checkDisksFull: {critical, false, "Disks that refuse writes because they are full",
+			"Add disks or storage nodes."},
+		checkDisksFilling: {warning, false, "Disks that are nearly full",
+			"Add disks or storage nodes."},
+		checkClockSkew: {warning, false, "Nodes whose clock differs from the cluster time",
+			"Check time synchronization on these nodes and on the metadata nodes. Locks do not expire early meanwhile."},
+		checkReclaimBacklog: {warning, false, "Garbage records that await reclaiming",
+			"Reclaiming needs every member of a volume: restart or decommission dead storage nodes."},
+		checkNodeRemovalBlocked: {warning, false, "Drains or decommissions that make no progress",
+			"Remove the cause, or cancel with `rangestore node activate NAME`."},
+	}[code]
+}
+
+// checkList collects the findings of the health checks.
+type checkList struct {
+	byCode     map[string]*pb.HealthCheck
+	isDegraded bool
+}
+
+func (l *checkList) addFinding(code string, count uint64, detailFormat string, arguments ...any) {
+	check := l.byCode[code]
+	if check == nil {
+		definition := getCheckDefinition(code)
+		check = &pb.HealthCheck{Code: code, Severity: definition.severity, Summary: definition.summary, Remedy: definition.remedy}
+		if l.byCode == nil {
+			l.byCode = make(map[string]*pb.HealthCheck)
+		}
+		l.byCode[code], l.isDegraded = check, l.isDegraded || definition.isDegrading
+	}
+	check.Count += count
+	if len(check.Details) < maxDetailCount {
+		check.Details = append(check.Details, fmt.Sprintf(detailFormat, arguments...))
+	}
+}
+
+// getResults returns the failed checks, most severe first.
+func (l *checkList) getResults() []*pb.HealthCheck {
+	return slices.SortedFunc(maps.Values(l.byCode), func(left, right *pb.HealthCheck) int {
+		return cmp.Or(cmp.Compare(right.Severity, left.Severity), cmp.Compare(left.Code, right.Code))
+	})
+}
+
+func (l *checkList) addRange(code string, report *pb.RangeReport, health rangeplanner.RangeHealth) {
+	descriptor := report.Location.Range
+	l.addFinding(code, 1, "range %016x at %v: %s", descriptor.RangeId, keys.RangeKey(descriptor.StartKey), strings.Join(health.Causes, ", "))
+}
+
+func (l *checkList) checkGaps(topology *rangeplanner.Topology) {
+	for _, gap := range findGaps(topology.Ranges) {
+		l.addFinding(checkRangesUnreported, 1, "keys from %v to %v", gap.Start, gap.End)
+	}
+}
+
+func (l *checkList) checkRanges(topology *rangeplanner.Topology) {
+	l.checkGaps(topology)
+	for _, report := range topology.Ranges {
+		if health := topology.AssessRange(report, 0); !health.HasQuorum || !health.HasLeader {
+			l.addRange(checkRangesUnavailable, report, health)
+		} else if !health.IsFullyReplicated {
+			l.addRange(checkRangesUnderReplicated, report, health)
+		}
+	}
+}
+
+func (l *checkList) checkVolumes(volumes *pb.VolumeStatus) {
+	if !volumes.GetIsLoaded() {
+		l.addFinding(checkControllerStarting, 1, "the volume records are not loaded")
+		return
+	}
+	if volumes.UnavailableCount > 0 {
+		l.addFinding(checkDataUnavailable, volumes.UnavailableCount, "%d of %d volumes", volumes.UnavailableCount, volumes.VolumeCount)
+	}
+	if volumes.DegradedCount > 0 {
+		l.addFinding(checkDataUnderReplicated, volumes.DegradedCount, "%d of %d volumes, with %d repairs running",
+			volumes.DegradedCount, volumes.VolumeCount, volumes.RunningRepairCount)
+		if volumes.BlockingCause != "" {
+			l.addFinding(checkDataUnderReplicated, 0, "%s", volumes.BlockingCause)
+		}
+	}
+}
+
+func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topology) {
+	report := node.Report
+	switch {
+	case node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED:
+		return
+	case !node.IsLive:
+		silence := time.Duration(node.SilenceUs) * time.Microsecond
+		l.addFinding(checkNodesDead, 1, "%s at %s: silent for at least %v", report.Name, report.Address, silence.Truncate(time.Second))
+		return
+	case !node.HasReported:
+		l.addFinding(checkControllerStarting, 1, "%s has not reported", report.Name)
+		return
+	}
+	if skew := time.Duration(node.ClockSkewUs) * time.Microsecond; skew.Abs() > maxClockSkew {
+		l.addFinding(checkClockSkew, 1, "%s: %v", report.Name, skew.Round(time.Second))
+	}
+	if report.RecoveringCount > 0 {
+		cause := "waiting for the other voters to answer"
+		if names := topology.ListSilentPeers(report.StoreId); len(names) > 0 {
+			cause = "waiting for " + strings.Join(names, ", ")
+		}
+		l.addFinding(checkReplicasRecovering, uint64(report.RecoveringCount), "%s: %d replicas, %s", report.Name, report.RecoveringCount, cause)
+	}
+	if report.ReclaimBacklog > maxReclaimBacklog {
+		l.addFinding(checkReclaimBacklog, report.ReclaimBacklog, "%s: %d records", report.Name, report.ReclaimBacklog)
+	}
+	for _, disk := range report.Disks {
+		l.checkDisk(report.Name, disk)
+	}
+}
+
+func (l *checkList) checkDisk(nodeName string, disk *pb.DiskReport) {
+	switch fillPercent := 100 * (disk.CapacityBytes - disk.AvailableBytes) / max(1, disk.CapacityBytes); {
+	case disk.IsFailed:
+		l.addFinding(checkDisksFailed, 1, "%s: %s", nodeName, disk.Path)
+	case fillPercent >= diskFullPercent:
+		l.addFinding(checkDisksFull, 1, "%s: %s is %d%% full", nodeName, disk.Path, fillPercent)
+	case fillPercent >= diskFillingPercent:
+		l.addFinding(checkDisksFilling, 1, "%s: %s is %d%% full", nodeName, disk.Path, fillPercent)
+	}
+}
+
+func (l *checkList) checkProgress(progress *pb.NodeProgress) {
+	if progress.BlockingCause != "" {
+		l.addFinding(checkNodeRemovalBlocked, 1, "%s: %s", progress.Name, progress.BlockingCause)
+	}
+}

@@ -1,0 +1,209 @@
+// Package controller runs on the leader of the system range, off the request path. It tracks nodes
+// and ranges, commits the cluster time, carries out bucket changes, runs the range and volume
+// planners, and answers the operator.
+//
+// Invariants:
+//
+//  1. A controller acts within a term. The term begins with a committed begin_term, and the system
+//     range refuses its commands after the next one.
+//  2. All state that a successor needs is replicated or arrives in heartbeats.
+//  3. Uptime advances only by the monotonic time that has passed since begin_term was applied.
+//  4. A heartbeat is answered from a linearizable read that began after the heartbeat arrived.
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// leadershipPollInterval is also the delay before a term that failed is begun again.
+const leadershipPollInterval = 250 * time.Millisecond
+
+// Store is the part of *replica.Store that the controller uses.
+type Store interface {
+	GetIdentity() *pb.StoreIdentity
+	Locate(key keys.RangeKey) (location *pb.RangeLocation, isLeader bool)
+	Propose(key keys.RangeKey, command []byte, done func(result []byte, err error))
+	Read(key keys.RangeKey, done func(statemachine.View, error))
+}
+
+// Options configures a Controller.
+type Options struct {
+	Store    Store
+	Metadata *metadataclient.Client
+	Client   *rpc.Client
+	Clock    clock.Clock
+	Logger   *slog.Logger
+}
+
+// volumePlanner is *volumeplanner.Planner.
+type volumePlanner interface {
+	Run(ctx context.Context)
+	HandleRequest(ctx context.Context, request *pb.VolumeControlRequest) (*pb.VolumeControlResponse, error)
+	GetStatus() *pb.VolumeStatus
+	CheckDecommission(address string) error
+	CheckRemoval(address string) error
+	CheckStop(address string) error
+}
+
+// Controller exists in every metadata node, and is active while its store leads the system range.
+type Controller struct {
+	store  Store
+	clock  clock.Clock
+	logger *slog.Logger
+
+	proposeObject    func(context.Context, keys.RangeKey, *pb.Command) (*pb.Outcome, error)
+	changeRange      func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error
+	newVolumePlanner func(volumeplanner.Cluster) volumePlanner
+
+	leadershipChanged chan struct{}
+	current           atomic.Pointer[term]
+}
+
+// New returns a Controller that is inactive until Run is called.
+func New(options Options) *Controller {
+	return &Controller{
+		store: options.Store, clock: options.Clock, logger: options.Logger,
+		proposeObject: options.Metadata.Propose,
+		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
+			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)
+			return err
+		},
+		newVolumePlanner: func(cluster volumeplanner.Cluster) volumePlanner {
+			return volumeplanner.New(volumeplanner.Options{
+				Cluster: cluster, Metadata: options.Metadata, Client: options.Client, Clock: options.Clock, Logger: options.Logger,
+			})
+		},
+		leadershipChanged: make(chan struct{}, 1),
+	}
+}
+
+// NotifyLeadershipChange makes Run check who leads the system range. It never blocks.
+func (c *Controller) NotifyLeadershipChange() { sendSignal(c.leadershipChanged) }
+
+// Run begins a term whenever the store leads the system range, until ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	ticker := time.NewTicker(leadershipPollInterval)
+	defer ticker.Stop()
+	for {
+		_, isLeader := c.store.Locate(keys.MakeSystemKey())
+		if current := c.current.Load(); current != nil && (!isLeader || current.ctx.Err() != nil) {
+			c.current.Store(nil)
+			current.stop()
+		}
+		if ctx.Err() != nil && c.current.Load() == nil {
+			return
+		}
+		if isLeader && c.current.Load() == nil {
+			c.current.Store(startTerm(ctx, c))
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-c.leadershipChanged:
+		}
+	}
+}
+
+// HandleRequest may block. It returns a *replica.RedirectError if the controller is not active or
+// its term ends before the request does.
+func (c *Controller) HandleRequest(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+	current := c.current.Load()
+	if current == nil {
+		return nil, c.makeRedirect()
+	}
+	var response *pb.ControlResponse
+	err := current.waitFor(ctx, current.loaded)
+	if err == nil {
+		response, err = current.handleRequest(ctx, request)
+	}
+	switch {
+	case err == nil:
+		return response, nil
+	case current.ctx.Err() != nil:
+		return nil, c.makeRedirect()
+	case ctx.Err() != nil:
+		return nil, object.NewError(object.ServiceUnavailable, "the controller did not finish %T: %v", request.Operation, ctx.Err())
+	default:
+		return nil, err
+	}
+}
+
+func (c *Controller) makeRedirect() error {
+	redirect := &replica.RedirectError{}
+	if location, _ := c.store.Locate(keys.MakeSystemKey()); location != nil {
+		redirect.Hints = append(redirect.Hints, location)
+	}
+	return redirect
+}
+
+func (t *term) handleRequest(ctx context.Context, request *pb.ControlRequest) (response *pb.ControlResponse, err error) {
+	response = &pb.ControlResponse{}
+	switch operation := request.Operation.(type) {
+	case *pb.ControlRequest_Heartbeat:
+		response.Heartbeat, err = t.handleHeartbeat(ctx, operation.Heartbeat)
+	case *pb.ControlRequest_LookupRanges:
+		reports, _ := t.directory.listPage(operation.LookupRanges.GetKey(), operation.LookupRanges.GetLimit())
+		for _, report := range reports {
+			response.Ranges = append(response.Ranges, report.Location)
+		}
+	case *pb.ControlRequest_ListRanges:
+		response.RangeReports, response.NextKey = t.directory.listPage(operation.ListRanges.GetKey(), operation.ListRanges.GetLimit())
+	case *pb.ControlRequest_Initialize:
+		return t.initializeCluster(ctx, operation.Initialize)
+	default:
+		confirmed, err := t.confirmState(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return t.handleConfirmedRequest(ctx, request, confirmed.config)
+	}
+	return response, err
+}
+
+// handleConfirmedRequest serves the operations that need an initialized cluster.
+func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRequest, config *pb.ClusterConfig) (response *pb.ControlResponse, err error) {
+	response = &pb.ControlResponse{}
+	switch operation := request.Operation.(type) {
+	case *pb.ControlRequest_ChangeBucket:
+		response.Bucket, err = t.changeBucket(ctx, operation.ChangeBucket)
+	case *pb.ControlRequest_Volume:
+		response.Volume, err = t.volumes.HandleRequest(ctx, operation.Volume)
+	case *pb.ControlRequest_GetSettings:
+		response.Settings = config.Settings
+	case *pb.ControlRequest_UpdateSettings:
+		response.Settings, err = t.updateSettings(ctx, operation.UpdateSettings, request.RequestId)
+	case *pb.ControlRequest_ChangeAccessKey:
+		response.AccessKeys, err = t.changeAccessKey(ctx, operation.ChangeAccessKey, request.RequestId)
+	case *pb.ControlRequest_ListAccessKeys:
+		response.AccessKeys = removeSecrets(config.AccessKeys)
+	case *pb.ControlRequest_GetStatus:
+		response.Status = t.getStatus()
+	case *pb.ControlRequest_SetNodeState:
+		err = t.setNodeState(operation.SetNodeState, request.RequestId)
+	case *pb.ControlRequest_CheckSafeToStop:
+		response.StopSafety, err = t.checkSafeToStop(operation.CheckSafeToStop)
+	default:
+		err = object.NewError(object.NotImplemented, "the controller does not know operation %T", operation)
+	}
+	return response, err
+}
+
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

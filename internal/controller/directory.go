@@ -1,0 +1,131 @@
+package controller
+
+import (
+	"bytes"
+	"cmp"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	defaultPageSize = 1000
+	maxPageSize     = 10_000
+)
+
+// directory holds the newest report of each range. Its entries never overlap, but they leave gaps
+// until every range has been reported. Reports are immutable.
+type directory struct {
+	mutex   sync.RWMutex
+	entries btree.Map[string, *pb.RangeReport]
+}
+
+func (d *directory) mergeReports(reports []*pb.RangeReport, reporterStoreID uint64) {
+	if len(reports) == 0 {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, report := range reports {
+		if descriptor := report.GetLocation().GetRange(); bytes.Compare(descriptor.GetStartKey(), descriptor.GetEndKey()) < 0 {
+			d.mergeReport(report, reporterStoreID)
+		}
+	}
+}
+
+func (d *directory) mergeReport(report *pb.RangeReport, reporterStoreID uint64) {
+	descriptor := report.Location.Range
+	var replacedKeys []string
+	isNewest := true
+	d.visitSpan(keys.Span{Start: descriptor.StartKey, End: descriptor.EndKey}, func(known *pb.RangeReport) bool {
+		replacedKeys = append(replacedKeys, string(known.Location.Range.StartKey))
+		isNewest = isNewerReport(report.Location, known.Location, reporterStoreID)
+		return isNewest
+	})
+	if !isNewest {
+		return
+	}
+	for _, key := range replacedKeys {
+		d.entries.Delete(key)
+	}
+	d.entries.Set(string(descriptor.StartKey), report)
+}
+
+// isNewerReport orders by generation and term. Within one term only the leader's own reports
+// replace one that names it, because a follower has neither its measurements nor its progress.
+func isNewerReport(reported, known *pb.RangeLocation, reporterStoreID uint64) bool {
+	if order := cmp.Or(cmp.Compare(reported.Range.Generation, known.Range.Generation), cmp.Compare(reported.Term, known.Term)); order != 0 {
+		return order > 0
+	}
+	return reporterStoreID == known.LeaderStoreId || reporterStoreID == reported.LeaderStoreId
+}
+
+// visitSpan visits the entries that overlap span in key order, while visit returns true. A nil
+// span.End is unbounded. The caller holds the mutex.
+func (d *directory) visitSpan(span keys.Span, visit func(*pb.RangeReport) bool) {
+	firstKey := string(span.Start)
+	d.entries.Descend(firstKey, func(key string, report *pb.RangeReport) bool {
+		if bytes.Compare(span.Start, report.Location.Range.EndKey) < 0 {
+			firstKey = key
+		}
+		return false
+	})
+	d.entries.Ascend(firstKey, func(key string, report *pb.RangeReport) bool {
+		return (span.End == nil || key < string(span.End)) && visit(report)
+	})
+}
+
+// listPage returns the ranges that contain or follow key, and the key of the next page if there is one.
+func (d *directory) listPage(key keys.RangeKey, limit uint32) (reports []*pb.RangeReport, nextKey []byte) {
+	pageSize := int(min(cmp.Or(limit, defaultPageSize), maxPageSize))
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	d.visitSpan(keys.Span{Start: key}, func(report *pb.RangeReport) bool {
+		if len(reports) == pageSize {
+			nextKey = reports[pageSize-1].Location.Range.EndKey
+			return false
+		}
+		reports = append(reports, report)
+		return true
+	})
+	return reports, nextKey
+}
+
+func (d *directory) listAll() []*pb.RangeReport {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.entries.Values()
+}
+
+// splitSpan cuts span at the known range starts. The pieces cover span even if the directory is stale.
+func (d *directory) splitSpan(span keys.Span) (pieces []keys.Span) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	remainder := span
+	d.visitSpan(span, func(report *pb.RangeReport) bool {
+		if start := report.Location.Range.StartKey; bytes.Compare(start, remainder.Start) > 0 {
+			pieces = append(pieces, keys.Span{Start: remainder.Start, End: start})
+			remainder.Start = start
+		}
+		return true
+	})
+	return append(pieces, remainder)
+}
+
+// findGaps returns the parts of the key space that reports, which are in key order, do not cover.
+func findGaps(reports []*pb.RangeReport) (gaps []keys.Span) {
+	position, end := keys.SpaceSystem.GetSpan().Start, keys.SpaceObject.GetSpan().End
+	for _, report := range reports {
+		if start := report.Location.Range.StartKey; bytes.Compare(position, start) < 0 {
+			gaps = append(gaps, keys.Span{Start: position, End: start})
+		}
+		position = report.Location.Range.EndKey
+	}
+	if bytes.Compare(position, end) < 0 {
+		gaps = append(gaps, keys.Span{Start: position, End: end})
+	}
+	return gaps
+}

@@ -1,0 +1,148 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+// minReadInterval caps the linearizable reads of the system range at 200 a second, however many
+// nodes send heartbeats.
+const minReadInterval = 5 * time.Millisecond
+
+// confirmedState is an immutable result of a linearizable read.
+type confirmedState struct {
+	sample *pb.TimeSample
+	// config is nil until the cluster is initialized.
+	config *pb.ClusterConfig
+}
+
+// readRounds lets all requests that arrive before a read begins share it.
+type readRounds struct {
+	mutex     sync.Mutex
+	next      *readRound
+	requested chan struct{}
+}
+
+type readRound struct {
+	done chan struct{}
+	err  error
+}
+
+// confirmState returns the state of an initialized cluster, as of a moment during the call at
+// which this term was the current one.
+func (t *term) confirmState(ctx context.Context) (*confirmedState, error) {
+	if err := t.waitFor(ctx, t.sampled); err != nil {
+		return nil, err
+	}
+	t.reads.mutex.Lock()
+	if t.reads.next == nil {
+		t.reads.next = &readRound{done: make(chan struct{})}
+		sendSignal(t.reads.requested)
+	}
+	round := t.reads.next
+	t.reads.mutex.Unlock()
+	if err := t.waitFor(ctx, round.done); err != nil {
+		return nil, err
+	}
+	confirmed := t.confirmed.Load()
+	if round.err == nil && confirmed.config == nil {
+		return nil, object.NewError(object.ServiceUnavailable, "the cluster is not initialized: run `rangestore init`")
+	}
+	return confirmed, round.err
+}
+
+func (t *term) runReadRounds() {
+	for t.waitFor(t.ctx, t.reads.requested) == nil {
+		startedAt := time.Now()
+		t.reads.mutex.Lock()
+		round := t.reads.next
+		t.reads.next = nil
+		t.reads.mutex.Unlock()
+		round.err = t.readView(t.loadConfirmedState)
+		close(round.done)
+		time.Sleep(minReadInterval - time.Since(startedAt))
+	}
+}
+
+func (t *term) loadConfirmedState(view statemachine.View) error {
+	state, err := systemstate.ReadState(view)
+	if err != nil {
+		return err
+	}
+	if state.ControllerId != t.id {
+		return fmt.Errorf("controller %s has begun a later term", formatID(state.ControllerId))
+	}
+	next := &confirmedState{sample: state.Sample}
+	if previous := t.confirmed.Load(); previous != nil {
+		next.config = previous.config
+	}
+	if state.ConfigVersion != next.config.GetVersion() {
+		next.config = &pb.ClusterConfig{Version: state.ConfigVersion, Settings: state.Settings}
+		if next.config.AccessKeys, err = systemstate.ReadAccessKeys(view); err != nil {
+			return err
+		}
+	}
+	t.confirmed.Store(next)
+	return nil
+}
+
+func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*pb.HeartbeatResponse, error) {
+	switch report := heartbeat.GetNode(); {
+	case heartbeat.GetClusterId() == 0:
+		return &pb.HeartbeatResponse{ClusterId: t.clusterID}, nil
+	case heartbeat.ClusterId != t.clusterID:
+		return nil, object.NewError(object.InvalidRequest, "node %q belongs to cluster %s, but the controller to cluster %s",
+			report.GetName(), formatID(heartbeat.ClusterId), formatID(t.clusterID))
+	case report.GetName() == "":
+		return nil, object.NewError(object.InvalidArgument, "the node at address %q has no name", report.GetAddress())
+	}
+	admission, err := t.nodes.admitHeartbeat(heartbeat)
+	if err != nil {
+		return nil, err
+	}
+	if admission.isLatest {
+		t.directory.mergeReports(heartbeat.ChangedRanges, heartbeat.Node.StoreId)
+		sendSignal(t.readingArrived)
+	}
+	if err := t.storeRegistration(admission); err != nil {
+		return nil, err
+	}
+	confirmed, err := t.confirmState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.HeartbeatResponse{
+		ClusterId: t.clusterID, ControllerId: t.id, State: admission.state,
+		Sample: confirmed.sample, SampleAgeUs: t.getTime(confirmed.sample).ElapsedUs,
+	}
+	if heartbeat.ConfigVersion != confirmed.config.Version {
+		response.Config = confirmed.config
+	}
+	return response, nil
+}
+
+func (t *term) storeRegistration(admission admission) error {
+	if admission.displacedName != "" {
+		if err := t.removeNode(admission.displacedName); err != nil {
+			return err
+		}
+	}
+	identity := admission.changedIdentity
+	if identity == nil {
+		return nil
+	}
+	if _, err := t.propose(&pb.SystemCommand{Operation: &pb.SystemCommand_RegisterNode{RegisterNode: identity}}); err != nil {
+		return err
+	}
+	t.nodes.setRegistration(identity)
+	t.logger.Info("node registered", "name", identity.Name, "address", identity.Address,
+		"boot_id", formatID(identity.BootId), "store_id", formatID(identity.StoreId), "disk_count", len(identity.Disks))
+	return nil
+}

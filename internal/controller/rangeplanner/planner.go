@@ -1,0 +1,189 @@
+// Package rangeplanner decides which range replicas and leaderships move where. It does no I/O and
+// keeps nothing that a new Planner cannot do without.
+//
+// Invariants:
+//
+//  1. A change never leaves a range with fewer voters than it had or than it requires, whichever is
+//     less. A replica that cannot be replaced stays.
+//  2. A range has at most one running change, which names the generation that it was planned for.
+//  3. Repairs come before balancing, and only ranges whose replicas are all current are balanced.
+//  4. Balancing moves only from a store to one that has less, by less than the difference, and never
+//     spreads a range over fewer failure domains. With constant load it therefore ends.
+package rangeplanner
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// reportDelay is how long the reports may take to show the result of a change.
+	reportDelay   = 1500 * time.Millisecond
+	minRetryDelay = 500 * time.Millisecond
+	maxRetryDelay = 16 * time.Second
+	// loadTimeConstant smooths request rates. After a change of leader the rate is held for
+	// loadHoldDuration, because the new leader's own measurement starts at zero.
+	loadTimeConstant = 3 * time.Second
+	loadHoldDuration = 5 * time.Second
+
+	transferTimeout = 10 * time.Second
+	// A move times out after minMoveTimeout plus its size at minMoveRate bytes per second.
+	minMoveTimeout = 2 * time.Minute
+	minMoveRate    = 1 << 20
+)
+
+// Change is a request for the caller to send, and then to pass to FinishChange.
+type Change struct {
+	LeaderAddress       string
+	Request             *pb.ChangeRangeRequest
+	Reason, Description string
+	Timeout             time.Duration
+	// Abandoned is closed when a store that the change needs has become silent.
+	Abandoned chan struct{}
+
+	leaderStoreID uint64
+	// addedStoreIDs receive a snapshot, which occupies weight units of their concurrency limit.
+	addedStoreIDs          []uint64
+	weight                 int
+	isRunning, isAbandoned bool
+}
+
+// history is what the Planner remembers about one range.
+type history struct {
+	// change is running, or has succeeded and is not reported yet.
+	change *Change
+	// idleAt is the earliest time of the next change.
+	idleAt       time.Duration
+	failureCount int
+	lastFailure  error
+	// loadMovedAt is the time of the last change for load; 0 if there was none.
+	loadMovedAt time.Duration
+
+	load          float64
+	leaderStoreID uint64
+	loadHeldUntil time.Duration
+	seenAt        time.Duration
+}
+
+// Planner is safe for concurrent use. Times are readings of one monotonic clock.
+type Planner struct {
+	mutex     sync.Mutex
+	histories map[uint64]*history
+	// responsiveSince holds, by boot ID, since when a store has sent heartbeats without a gap.
+	responsiveSince map[uint64]time.Duration
+	startedAt       time.Duration
+	hasStarted      bool
+	runningCount    int
+}
+
+// New returns a Planner without history.
+func New() *Planner { return &Planner{histories: make(map[uint64]*history)} }
+
+// PlanChanges returns the changes to start now. It balances only if isComplete says that the
+// topology has every range.
+func (p *Planner) PlanChanges(topology *Topology, now time.Duration, isComplete bool) []*Change {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.hasStarted {
+		p.hasStarted, p.startedAt = true, now
+	}
+	pass := newPass(p, topology, now)
+	pass.planRepairs()
+	if isComplete {
+		pass.planBalancing()
+		maps.DeleteFunc(p.histories, func(_ uint64, known *history) bool { return known.seenAt != now && known.change == nil })
+	}
+	return pass.changes
+}
+
+// FinishChange records the result of a change.
+func (p *Planner) FinishChange(change *Change, err error, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	known := p.histories[change.Request.RangeId]
+	change.isRunning = false
+	p.runningCount--
+	if known.lastFailure = err; err == nil {
+		known.failureCount, known.idleAt = 0, now+reportDelay
+		return
+	}
+	known.change, known.idleAt = nil, now+min(maxRetryDelay, minRetryDelay<<min(known.failureCount, 8))
+	known.failureCount++
+}
+
+// GetRunningCount returns the number of changes that have not been finished.
+func (p *Planner) GetRunningCount() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.runningCount
+}
+
+// FillProgress sets the remaining counts and the blocking cause of a node's drain or decommission.
+// Replicas of the node's earlier stores, and those that a change is adding, count too.
+func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress *pb.NodeProgress) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isLeaving := IsLeaving(node)
+	hasAddress := func(replica *pb.ReplicaDescriptor) bool { return replica.Address == node.Report.Address }
+	for _, report := range topology.Ranges {
+		descriptor, known := report.Location.Range, p.histories[report.Location.Range.RangeId]
+		isLeader := report.Location.LeaderStoreId == node.Report.StoreId
+		hasReplica := slices.ContainsFunc(descriptor.Replicas, hasAddress) ||
+			known != nil && known.change != nil && slices.ContainsFunc(known.change.Request.Voters, hasAddress)
+		if isLeader {
+			progress.RemainingLeaderCount++
+		}
+		if isLeaving && hasReplica {
+			progress.RemainingReplicaCount++
+		}
+		if progress.BlockingCause != "" || !isLeader && (!isLeaving || !hasReplica) {
+			continue
+		}
+		switch health := topology.AssessRange(report, 0); {
+		case !health.HasLeader || !health.HasQuorum:
+			progress.BlockingCause = fmt.Sprintf("range %016x is unavailable: %s", descriptor.RangeId, strings.Join(health.Causes, ", "))
+		case known != nil && known.failureCount > 1:
+			progress.BlockingCause = fmt.Sprintf("range %016x: %d changes failed: %v", descriptor.RangeId, known.failureCount, known.lastFailure)
+		case !isLeaving && !slices.ContainsFunc(descriptor.Replicas, func(replica *pb.ReplicaDescriptor) bool { return topology.canLead(report, replica) }):
+			progress.BlockingCause = fmt.Sprintf("range %016x has no current replica on a live, active node", descriptor.RangeId)
+		}
+	}
+	if progress.RemainingReplicaCount > 0 {
+		if err := topology.CheckDecommission(node.Report.Name); err != nil {
+			progress.BlockingCause = err.Error()
+		}
+	}
+}
+
+func (t *Topology) canLead(report *pb.RangeReport, replica *pb.ReplicaDescriptor) bool {
+	return replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER && isEligible(t.byStoreID[replica.StoreId]) &&
+		!slices.Contains(report.LaggingStoreIds, replica.StoreId)
+}
+
+// observeRange returns the history of a range, updated with its report.
+func (p *Planner) observeRange(report *pb.RangeReport, now time.Duration) *history {
+	rate, leaderStoreID := float64(report.RequestsPerSecond), report.Location.LeaderStoreId
+	known := p.histories[report.Location.Range.RangeId]
+	if known == nil {
+		known = &history{load: rate, leaderStoreID: leaderStoreID, seenAt: now}
+		p.histories[report.Location.Range.RangeId] = known
+	}
+	if known.leaderStoreID != leaderStoreID {
+		known.leaderStoreID, known.loadHeldUntil = leaderStoreID, now+loadHoldDuration
+	}
+	if rate != known.load && (now >= known.loadHeldUntil || rate > known.load) {
+		known.load = rate + (known.load-rate)*math.Exp(-float64(now-known.seenAt)/float64(loadTimeConstant))
+	}
+	if known.change != nil && !known.change.isRunning && now >= known.idleAt {
+		known.change = nil
+	}
+	known.seenAt = now
+	return known
+}

@@ -1,0 +1,226 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/membership"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// livenessTimeout is the silence after which a node is not live.
+	livenessTimeout = 6 * membership.HeartbeatInterval
+	// restartSilence is the silence after which another process may take over a node's address.
+	restartSilence = 2 * membership.HeartbeatInterval
+	// renameSilence is the silence after which a process at another address may take over the name
+	// of a node with data. It is long because that abandons the data of a node that is only paused.
+	renameSilence = time.Minute
+)
+
+// registry holds the registered nodes and their last heartbeats. No two have one name or address.
+type registry struct {
+	clock     clock.Clock
+	mutex     sync.Mutex
+	byName    map[string]*node
+	byAddress map[string]*node
+}
+
+type node struct {
+	// report is immutable. It is the registration until hasReported.
+	report *pb.NodeReport
+	// registration is what the system range holds; nil if it holds nothing yet.
+	registration *pb.NodeReport
+	state        pb.NodeState
+	hasReported  bool
+	// receivedAt is the monotonic time of the last heartbeat, or of the start of the term.
+	receivedAt              time.Duration
+	sequence, configVersion uint64
+}
+
+// admission is what remains to be done for an accepted heartbeat.
+type admission struct {
+	state pb.NodeState
+	// isLatest is false for a heartbeat that a later one has overtaken.
+	isLatest bool
+	// changedIdentity is the registration to store, if it differs from the stored one.
+	changedIdentity *pb.NodeReport
+	// displacedName is the node that had the address before.
+	displacedName string
+}
+
+func newRegistry(local clock.Clock, records []*pb.NodeRecord) *registry {
+	r := &registry{clock: local, byName: make(map[string]*node), byAddress: make(map[string]*node)}
+	for _, record := range records {
+		loaded := &node{report: record.Report, registration: record.Report, state: record.State, receivedAt: local.GetMonotonic()}
+		r.byName[record.Report.Name], r.byAddress[record.Report.Address] = loaded, loaded
+	}
+	return r
+}
+
+// getIdentity returns report without its measurements.
+func getIdentity(report *pb.NodeReport) *pb.NodeReport {
+	identity := &pb.NodeReport{
+		Name: report.Name, Role: report.Role, Address: report.Address, AdminUrl: report.AdminUrl,
+		FailureDomain: report.FailureDomain, BootId: report.BootId, Version: report.Version, StoreId: report.StoreId,
+	}
+	for _, disk := range report.Disks {
+		identity.Disks = append(identity.Disks, &pb.DiskReport{DiskId: disk.DiskId, Path: disk.Path})
+	}
+	return identity
+}
+
+// admitHeartbeat refuses a process whose name or address belongs to another that may be alive.
+func (r *registry) admitHeartbeat(heartbeat *pb.Heartbeat) (admission, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	report, now := heartbeat.Node, r.clock.GetMonotonic()
+	current, displaced := r.byName[report.Name], r.byAddress[report.Address]
+	for _, holder := range []*node{current, displaced} {
+		if holder != nil && holder.report.BootId != report.BootId && now-holder.receivedAt < holder.getTakeoverSilence(report) {
+			return admission{}, object.NewError(object.Conflict,
+				"node %q at %s cannot register: node %q at %s has been silent for only %v; names and addresses must be unique",
+				report.Name, report.Address, holder.report.Name, holder.report.Address, (now - holder.receivedAt).Round(time.Millisecond))
+		}
+	}
+	var result admission
+	if displaced != nil && displaced != current {
+		result.displacedName = displaced.report.Name
+		delete(r.byName, result.displacedName)
+	}
+	if current == nil {
+		current = &node{report: report}
+		r.byName[report.Name] = current
+	}
+	result.isLatest = current.report.BootId != report.BootId || heartbeat.Sequence >= current.sequence
+	if result.isLatest {
+		delete(r.byAddress, current.report.Address)
+		r.byAddress[report.Address] = current
+		current.report, current.hasReported, current.receivedAt = report, true, now
+		current.sequence, current.configVersion = heartbeat.Sequence, heartbeat.ConfigVersion
+		if identity := getIdentity(report); !identity.EqualVT(current.registration) {
+			result.changedIdentity = identity
+		}
+	}
+	result.state = current.state
+	return result, nil
+}
+
+func (n *node) getTakeoverSilence(successor *pb.NodeReport) time.Duration {
+	isSameAddress := n.report.Address == successor.Address
+	switch {
+	case isSameAddress && !n.hasReported && n.report.Name == successor.Name:
+		return 0
+	case isSameAddress:
+		return restartSilence
+	case n.isDisposable():
+		return livenessTimeout
+	default:
+		return renameSilence
+	}
+}
+
+// isDisposable reports whether the node holds no data.
+func (n *node) isDisposable() bool {
+	return n.report.Role == pb.NodeRole_NODE_ROLE_GATEWAY || n.state == pb.NodeState_NODE_STATE_DECOMMISSIONED
+}
+
+func (r *registry) setRegistration(identity *pb.NodeReport) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if current := r.byName[identity.Name]; current != nil {
+		current.registration = identity
+	}
+}
+
+func (r *registry) setStates(records []*pb.NodeRecord) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, record := range records {
+		if current := r.byName[record.Report.Name]; current != nil {
+			current.state = record.State
+		}
+	}
+}
+
+// removeNode lets a node that still sends heartbeats register anew.
+func (r *registry) removeNode(name string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if current := r.byName[name]; current != nil {
+		delete(r.byName, name)
+		delete(r.byAddress, current.report.Address)
+	}
+}
+
+// listExpiredNames returns the nodes without data that have been silent for longer than silence.
+func (r *registry) listExpiredNames(silence time.Duration) (names []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := r.clock.GetMonotonic()
+	for name, current := range r.byName {
+		if current.isDisposable() && now-current.receivedAt > silence {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// listNodes returns new statuses, in name order, of the nodes with the given roles or of all nodes.
+func (r *registry) listNodes(roles ...pb.NodeRole) (statuses []*pb.NodeStatus) {
+	r.mutex.Lock()
+	now := r.clock.GetMonotonic()
+	for _, current := range r.byName {
+		if len(roles) == 0 || slices.Contains(roles, current.report.Role) {
+			statuses = append(statuses, current.getStatus(now))
+		}
+	}
+	r.mutex.Unlock()
+	slices.SortFunc(statuses, func(left, right *pb.NodeStatus) int { return cmp.Compare(left.Report.Name, right.Report.Name) })
+	return statuses
+}
+
+func (r *registry) getNode(name string) (*pb.NodeStatus, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if current := r.byName[name]; current != nil {
+		return current.getStatus(r.clock.GetMonotonic()), nil
+	}
+	return nil, object.NewError(object.NotFound, "no node is named %q", name)
+}
+
+func (n *node) getStatus(now time.Duration) *pb.NodeStatus {
+	silence := now - n.receivedAt
+	return &pb.NodeStatus{
+		Report: n.report, State: n.state, HasReported: n.hasReported,
+		IsLive: silence < livenessTimeout, SilenceUs: silence.Microseconds(),
+	}
+}
+
+func (r *registry) getWallReading(voter *pb.ReplicaDescriptor, now time.Duration) (wall int64, isFresh bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current := r.byAddress[voter.Address]
+	if current == nil || !current.hasReported || current.report.StoreId != voter.StoreId {
+		return 0, false
+	}
+	age := now - current.receivedAt
+	return current.report.WallUs + age.Microseconds(), age < maxReadingAge
+}
+
+// isConfigDistributed reports whether every node that sends heartbeats has at least this version.
+func (r *registry) isConfigDistributed(version uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := r.clock.GetMonotonic()
+	for _, current := range r.byName {
+		if current.configVersion < version && now-current.receivedAt < livenessTimeout {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,199 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+// term is one period in which a Controller is active, with all its in-memory state.
+type term struct {
+	*Controller
+	id     uint64
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// loaded is closed once begin_term is applied and clusterID, uptime and nodes are set.
+	loaded chan struct{}
+	// sampled is closed once the term has committed a time sample.
+	sampled chan struct{}
+
+	clusterID uint64
+	uptime    uptimeSource
+	nodes     *registry
+	directory directory
+	ranges    *rangeplanner.Planner
+	volumes   volumePlanner
+	buckets   bucketQueues
+	reads     readRounds
+	// confirmed is the result of the last linearizable read. It is set before loaded is closed.
+	confirmed atomic.Pointer[confirmedState]
+	// readingArrived wakes the sampler while it waits for the voters' clocks.
+	readingArrived chan struct{}
+	// nodeStateMutex makes a feasibility check atomic with the state change that it permits.
+	nodeStateMutex sync.Mutex
+	removalStarts  map[string]removalStart
+
+	taskMutex sync.Mutex
+	tasks     sync.WaitGroup
+}
+
+func startTerm(ctx context.Context, controller *Controller) *term {
+	t := &term{
+		Controller: controller, id: object.NewRandomID(), ranges: rangeplanner.New(),
+		loaded: make(chan struct{}), sampled: make(chan struct{}), readingArrived: make(chan struct{}, 1),
+		reads: readRounds{requested: make(chan struct{}, 1)}, removalStarts: make(map[string]removalStart),
+	}
+	t.ctx, t.cancel = context.WithCancelCause(ctx)
+	t.startTask(func() {
+		if err := t.loadState(); err != nil {
+			t.cancel(err)
+		}
+	})
+	return t
+}
+
+func (t *term) loadState() error {
+	result, err := t.propose(&pb.SystemCommand{Operation: &pb.SystemCommand_BeginTerm{BeginTerm: &pb.Empty{}}})
+	if err != nil {
+		return err
+	}
+	t.uptime = uptimeSource{base: result.State.GetSample().GetUptimeUs(), origin: t.clock.GetMonotonic()}
+	t.clusterID = t.store.GetIdentity().GetClusterId()
+
+	var pendingChanges []*pb.PendingBucketChange
+	err = t.readView(func(view statemachine.View) error {
+		records, nodesErr := systemstate.ReadNodes(view)
+		t.nodes = newRegistry(t.clock, records)
+		var changesErr error
+		pendingChanges, changesErr = systemstate.ReadPendingChanges(view)
+		return errors.Join(nodesErr, changesErr, t.loadConfirmedState(view))
+	})
+	if err != nil {
+		return err
+	}
+	t.volumes = t.newVolumePlanner(t)
+	t.resumeBucketChanges(pendingChanges)
+	close(t.loaded)
+	t.logger.Info("controller term began", "controller_id", formatID(t.id), "pending_bucket_changes", len(pendingChanges))
+	t.startTask(t.runReadRounds)
+	t.startTask(t.runSampler)
+	t.startTask(t.runPlanners)
+	return nil
+}
+
+func (t *term) runPlanners() {
+	for t.GetSettings() == nil {
+		if !t.sleep(10 * time.Millisecond) {
+			return
+		}
+	}
+	t.startTask(func() { t.volumes.Run(t.ctx) })
+	t.startTask(t.runNodeMaintenance)
+	t.runRangePlanner()
+}
+
+// startTask runs task on a goroutine that stop waits for, unless the term has ended.
+func (t *term) startTask(task func()) {
+	t.taskMutex.Lock()
+	defer t.taskMutex.Unlock()
+	if t.ctx.Err() == nil {
+		t.tasks.Go(task)
+	}
+}
+
+func (t *term) stop() {
+	t.taskMutex.Lock()
+	t.cancel(errors.New("the store does not lead the system range"))
+	t.taskMutex.Unlock()
+	t.tasks.Wait()
+	t.logger.Info("controller term ended", "controller_id", formatID(t.id), "cause", context.Cause(t.ctx))
+}
+
+// sleep returns false if the term has ended.
+func (t *term) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-t.ctx.Done():
+	}
+	return t.ctx.Err() == nil
+}
+
+func (t *term) waitFor(ctx context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-t.ctx.Done():
+		return t.ctx.Err()
+	}
+}
+
+// waitForStore waits for a proposal or read. Any failure but overload ends the term: the outcome
+// may be unknown, and a new term reloads the replicated state.
+func (t *term) waitForStore(done <-chan error) error {
+	select {
+	case err := <-done:
+		if err != nil && !errors.Is(err, object.SlowDown) {
+			t.cancel(err)
+		}
+		return err
+	case <-t.ctx.Done():
+		return t.ctx.Err()
+	}
+}
+
+// propose commits a command of this term to the system range. A rejection is an error.
+func (t *term) propose(command *pb.SystemCommand) (*pb.SystemResult, error) {
+	command.ControllerId = t.id
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	result, done := &pb.SystemResult{}, make(chan error, 1)
+	t.store.Propose(keys.MakeSystemKey(), encoded, func(encodedResult []byte, err error) {
+		if err == nil {
+			err = result.UnmarshalVT(encodedResult)
+		}
+		if err == nil && result.IsDeposed {
+			err = object.DecodeError(result.Error)
+		}
+		done <- err
+	})
+	if err := t.waitForStore(done); err != nil {
+		return nil, err
+	}
+	return result, object.DecodeError(result.Error)
+}
+
+// readView calls read with a linearizable view. After an error, read may still be running.
+func (t *term) readView(read func(statemachine.View) error) error {
+	done := make(chan error, 1)
+	t.store.Read(keys.MakeSystemKey(), func(view statemachine.View, err error) {
+		if err == nil {
+			err = errors.Join(read(view), view.Iterator.Close())
+		}
+		done <- err
+	})
+	return t.waitForStore(done)
+}
+
+// GetSettings implements volumeplanner.Cluster. It returns nil until the cluster is initialized.
+func (t *term) GetSettings() *pb.Settings { return t.confirmed.Load().config.GetSettings() }
+
+// ListStorageNodes implements volumeplanner.Cluster.
+func (t *term) ListStorageNodes() []*pb.NodeStatus {
+	return t.nodes.listNodes(pb.NodeRole_NODE_ROLE_STORAGE)
+}
+
+func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
