@@ -182,8 +182,8 @@ func (ListKind) EnumDescriptor() ([]byte, []int) {
 type ChunkState int32
 
 const (
-	// Unreferenced, but the commit floor has not passed its write ID, or a garbage record owns it
-	// and has not reclaimed it yet.
+	// Unreferenced, but its write ID can still be committed, or a garbage record owns it and has not
+	// reclaimed it yet. The floor of an idle range moves only when the caller proposes AdvanceFloor.
 	ChunkState_CHUNK_STATE_UNDECIDED  ChunkState = 0
 	ChunkState_CHUNK_STATE_REFERENCED ChunkState = 1
 	// Unreferenced, and can never be committed.
@@ -477,7 +477,7 @@ type Part struct {
 	Checksum *Checksum              `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// One per chunk; none for an empty part.
 	VolumeIds []uint64 `protobuf:"varint,6,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
-	// Set by apply.
+	// When the write began. Set only by GetParts with require_upload.
 	LastModifiedUs int64 `protobuf:"varint,7,opt,name=last_modified_us,json=lastModifiedUs,proto3" json:"last_modified_us,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -879,6 +879,9 @@ type Command struct {
 	//	*Command_CheckPrecondition
 	//	*Command_ConfigureBucket
 	//	*Command_AdvanceFloor
+	//	*Command_RemoveGarbage
+	//	*Command_ExpireRecords
+	//	*Command_ApplyLifecycle
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1050,6 +1053,33 @@ func (x *Command) GetAdvanceFloor() *AdvanceFloor {
 	return nil
 }
 
+func (x *Command) GetRemoveGarbage() *RemoveGarbage {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RemoveGarbage); ok {
+			return x.RemoveGarbage
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetExpireRecords() *ExpireRecords {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ExpireRecords); ok {
+			return x.ExpireRecords
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetApplyLifecycle() *ApplyLifecycle {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ApplyLifecycle); ok {
+			return x.ApplyLifecycle
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -1099,12 +1129,24 @@ type Command_CheckPrecondition struct {
 type Command_ConfigureBucket struct {
 	// Sets this range's copy of the configuration. The range key is the first key of the bucket
 	// that the caller has not covered yet. Freezing a range with a version or an upload of the
-	// bucket fails with BucketNotEmpty.
+	// bucket fails with BucketNotEmpty. A superseded generation changes nothing and gets Conflict.
 	ConfigureBucket *BucketConfig `protobuf:"bytes,14,opt,name=configure_bucket,json=configureBucket,proto3,oneof"`
 }
 
 type Command_AdvanceFloor struct {
 	AdvanceFloor *AdvanceFloor `protobuf:"bytes,15,opt,name=advance_floor,json=advanceFloor,proto3,oneof"`
+}
+
+type Command_RemoveGarbage struct {
+	RemoveGarbage *RemoveGarbage `protobuf:"bytes,16,opt,name=remove_garbage,json=removeGarbage,proto3,oneof"`
+}
+
+type Command_ExpireRecords struct {
+	ExpireRecords *ExpireRecords `protobuf:"bytes,17,opt,name=expire_records,json=expireRecords,proto3,oneof"`
+}
+
+type Command_ApplyLifecycle struct {
+	ApplyLifecycle *ApplyLifecycle `protobuf:"bytes,18,opt,name=apply_lifecycle,json=applyLifecycle,proto3,oneof"`
 }
 
 func (*Command_PutObject) isCommand_Operation() {}
@@ -1130,6 +1172,12 @@ func (*Command_CheckPrecondition) isCommand_Operation() {}
 func (*Command_ConfigureBucket) isCommand_Operation() {}
 
 func (*Command_AdvanceFloor) isCommand_Operation() {}
+
+func (*Command_RemoveGarbage) isCommand_Operation() {}
+
+func (*Command_ExpireRecords) isCommand_Operation() {}
+
+func (*Command_ApplyLifecycle) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
 type PutObject struct {
@@ -1761,6 +1809,214 @@ func (x *AdvanceFloor) GetLagUs() int64 {
 	return 0
 }
 
+// GarbageID names a garbage record.
+type GarbageID struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RangeKey []byte                 `protobuf:"bytes,1,opt,name=range_key,json=rangeKey,proto3" json:"range_key,omitempty"`
+	// A content ID or a write ID.
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GarbageID) Reset() {
+	*x = GarbageID{}
+	mi := &file_object_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GarbageID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GarbageID) ProtoMessage() {}
+
+func (x *GarbageID) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GarbageID.ProtoReflect.Descriptor instead.
+func (*GarbageID) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GarbageID) GetRangeKey() []byte {
+	if x != nil {
+		return x.RangeKey
+	}
+	return nil
+}
+
+func (x *GarbageID) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+// RemoveGarbage drops garbage records whose chunks every volume member has deleted. Records outside
+// the range are skipped.
+type RemoveGarbage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*GarbageID           `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveGarbage) Reset() {
+	*x = RemoveGarbage{}
+	mi := &file_object_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveGarbage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveGarbage) ProtoMessage() {}
+
+func (x *RemoveGarbage) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveGarbage.ProtoReflect.Descriptor instead.
+func (*RemoveGarbage) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RemoveGarbage) GetRecords() []*GarbageID {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// ExpireRecords advances the commit floor like AdvanceFloor, and drops the expired tokens and fences
+// among a bounded number of records from cursor.
+type ExpireRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	FloorLagUs    int64                  `protobuf:"varint,2,opt,name=floor_lag_us,json=floorLagUs,proto3" json:"floor_lag_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireRecords) Reset() {
+	*x = ExpireRecords{}
+	mi := &file_object_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireRecords) ProtoMessage() {}
+
+func (x *ExpireRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireRecords.ProtoReflect.Descriptor instead.
+func (*ExpireRecords) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ExpireRecords) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ExpireRecords) GetFloorLagUs() int64 {
+	if x != nil {
+		return x.FloorLagUs
+	}
+	return 0
+}
+
+// ApplyLifecycle evaluates the bucket's rules for a bounded number of uploads or versions from
+// cursor, and executes the actions that are due.
+type ApplyLifecycle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	DayUs         int64                  `protobuf:"varint,2,opt,name=day_us,json=dayUs,proto3" json:"day_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyLifecycle) Reset() {
+	*x = ApplyLifecycle{}
+	mi := &file_object_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyLifecycle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyLifecycle) ProtoMessage() {}
+
+func (x *ApplyLifecycle) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyLifecycle.ProtoReflect.Descriptor instead.
+func (*ApplyLifecycle) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ApplyLifecycle) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ApplyLifecycle) GetDayUs() int64 {
+	if x != nil {
+		return x.DayUs
+	}
+	return 0
+}
+
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -1776,7 +2032,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +2044,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +2057,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{21}
+	return file_object_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcome) GetError() *Error {
@@ -1854,7 +2110,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2122,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2135,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{22}
+	return file_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Query) GetOperation() isQuery_Operation {
@@ -1964,7 +2220,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2232,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2245,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{23}
+	return file_object_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ByteRange) GetFirst() int64 {
@@ -2022,7 +2278,7 @@ type GetObject struct {
 
 func (x *GetObject) Reset() {
 	*x = GetObject{}
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2290,7 @@ func (x *GetObject) String() string {
 func (*GetObject) ProtoMessage() {}
 
 func (x *GetObject) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2303,7 @@ func (x *GetObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObject.ProtoReflect.Descriptor instead.
 func (*GetObject) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{24}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetObject) GetVersion() *VersionID {
@@ -2092,7 +2348,7 @@ type GetParts struct {
 
 func (x *GetParts) Reset() {
 	*x = GetParts{}
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2360,7 @@ func (x *GetParts) String() string {
 func (*GetParts) ProtoMessage() {}
 
 func (x *GetParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2373,7 @@ func (x *GetParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetParts.ProtoReflect.Descriptor instead.
 func (*GetParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{25}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetParts) GetContentId() []byte {
@@ -2159,7 +2415,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2427,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2440,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Upload) GetUploadId() []byte {
@@ -2224,7 +2480,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2492,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2505,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *List) GetKind() ListKind {
@@ -2315,7 +2571,7 @@ type ListEntry struct {
 
 func (x *ListEntry) Reset() {
 	*x = ListEntry{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2583,7 @@ func (x *ListEntry) String() string {
 func (*ListEntry) ProtoMessage() {}
 
 func (x *ListEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2596,7 @@ func (x *ListEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntry.ProtoReflect.Descriptor instead.
 func (*ListEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListEntry) GetKey() []byte {
@@ -2432,7 +2688,7 @@ type ListResult struct {
 
 func (x *ListResult) Reset() {
 	*x = ListResult{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2700,7 @@ func (x *ListResult) String() string {
 func (*ListResult) ProtoMessage() {}
 
 func (x *ListResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2713,7 @@ func (x *ListResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResult.ProtoReflect.Descriptor instead.
 func (*ListResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListResult) GetEntries() []*ListEntry {
@@ -2486,7 +2742,7 @@ type ChunkOwner struct {
 
 func (x *ChunkOwner) Reset() {
 	*x = ChunkOwner{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2754,7 @@ func (x *ChunkOwner) String() string {
 func (*ChunkOwner) ProtoMessage() {}
 
 func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2767,7 @@ func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkOwner.ProtoReflect.Descriptor instead.
 func (*ChunkOwner) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChunkOwner) GetRangeKey() []byte {
@@ -2546,7 +2802,7 @@ type ChunkReference struct {
 
 func (x *ChunkReference) Reset() {
 	*x = ChunkReference{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2814,7 @@ func (x *ChunkReference) String() string {
 func (*ChunkReference) ProtoMessage() {}
 
 func (x *ChunkReference) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2827,7 @@ func (x *ChunkReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReference.ProtoReflect.Descriptor instead.
 func (*ChunkReference) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChunkReference) GetOwner() *ChunkOwner {
@@ -2607,7 +2863,7 @@ type CheckChunks struct {
 
 func (x *CheckChunks) Reset() {
 	*x = CheckChunks{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2875,7 @@ func (x *CheckChunks) String() string {
 func (*CheckChunks) ProtoMessage() {}
 
 func (x *CheckChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2888,7 @@ func (x *CheckChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunks.ProtoReflect.Descriptor instead.
 func (*CheckChunks) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CheckChunks) GetVolumeId() uint64 {
@@ -2670,7 +2926,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2938,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2951,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *QueryResult) GetError() *Error {
@@ -2839,7 +3095,7 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xac\a\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xfb\b\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -2858,7 +3114,10 @@ const file_object_proto_rawDesc = "" +
 	"\bput_tags\x18\f \x01(\v2\x13.rangestore.PutTagsH\x00R\aputTags\x12B\n" +
 	"\x12check_precondition\x18\r \x01(\v2\x11.rangestore.EmptyH\x00R\x11checkPrecondition\x12E\n" +
 	"\x10configure_bucket\x18\x0e \x01(\v2\x18.rangestore.BucketConfigH\x00R\x0fconfigureBucket\x12?\n" +
-	"\radvance_floor\x18\x0f \x01(\v2\x18.rangestore.AdvanceFloorH\x00R\fadvanceFloorB\v\n" +
+	"\radvance_floor\x18\x0f \x01(\v2\x18.rangestore.AdvanceFloorH\x00R\fadvanceFloor\x12B\n" +
+	"\x0eremove_garbage\x18\x10 \x01(\v2\x19.rangestore.RemoveGarbageH\x00R\rremoveGarbage\x12B\n" +
+	"\x0eexpire_records\x18\x11 \x01(\v2\x19.rangestore.ExpireRecordsH\x00R\rexpireRecords\x12E\n" +
+	"\x0fapply_lifecycle\x18\x12 \x01(\v2\x1a.rangestore.ApplyLifecycleH\x00R\x0eapplyLifecycleB\v\n" +
 	"\toperation\"o\n" +
 	"\tPutObject\x12<\n" +
 	"\n" +
@@ -2906,7 +3165,19 @@ const file_object_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x15.rangestore.VersionIDR\aversion\x12)\n" +
 	"\x04tags\x18\x02 \x03(\v2\x15.rangestore.AttributeR\x04tags\"%\n" +
 	"\fAdvanceFloor\x12\x15\n" +
-	"\x06lag_us\x18\x01 \x01(\x03R\x05lagUs\"\xda\x01\n" +
+	"\x06lag_us\x18\x01 \x01(\x03R\x05lagUs\"8\n" +
+	"\tGarbageID\x12\x1b\n" +
+	"\trange_key\x18\x01 \x01(\fR\brangeKey\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"@\n" +
+	"\rRemoveGarbage\x12/\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"I\n" +
+	"\rExpireRecords\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12 \n" +
+	"\ffloor_lag_us\x18\x02 \x01(\x03R\n" +
+	"floorLagUs\"?\n" +
+	"\x0eApplyLifecycle\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
+	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\"\xda\x01\n" +
 	"\aOutcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -3033,7 +3304,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
 	(LegalHold)(0),           // 1: rangestore.LegalHold
@@ -3060,32 +3331,36 @@ var file_object_proto_goTypes = []any{
 	(*PutLegalHold)(nil),     // 22: rangestore.PutLegalHold
 	(*PutTags)(nil),          // 23: rangestore.PutTags
 	(*AdvanceFloor)(nil),     // 24: rangestore.AdvanceFloor
-	(*Outcome)(nil),          // 25: rangestore.Outcome
-	(*Query)(nil),            // 26: rangestore.Query
-	(*ByteRange)(nil),        // 27: rangestore.ByteRange
-	(*GetObject)(nil),        // 28: rangestore.GetObject
-	(*GetParts)(nil),         // 29: rangestore.GetParts
-	(*Upload)(nil),           // 30: rangestore.Upload
-	(*List)(nil),             // 31: rangestore.List
-	(*ListEntry)(nil),        // 32: rangestore.ListEntry
-	(*ListResult)(nil),       // 33: rangestore.ListResult
-	(*ChunkOwner)(nil),       // 34: rangestore.ChunkOwner
-	(*ChunkReference)(nil),   // 35: rangestore.ChunkReference
-	(*CheckChunks)(nil),      // 36: rangestore.CheckChunks
-	(*QueryResult)(nil),      // 37: rangestore.QueryResult
-	(RetentionMode)(0),       // 38: rangestore.RetentionMode
-	(*Attribute)(nil),        // 39: rangestore.Attribute
-	(*CommandTime)(nil),      // 40: rangestore.CommandTime
-	(*Empty)(nil),            // 41: rangestore.Empty
-	(*BucketConfig)(nil),     // 42: rangestore.BucketConfig
-	(*Error)(nil),            // 43: rangestore.Error
-	(Versioning)(0),          // 44: rangestore.Versioning
+	(*GarbageID)(nil),        // 25: rangestore.GarbageID
+	(*RemoveGarbage)(nil),    // 26: rangestore.RemoveGarbage
+	(*ExpireRecords)(nil),    // 27: rangestore.ExpireRecords
+	(*ApplyLifecycle)(nil),   // 28: rangestore.ApplyLifecycle
+	(*Outcome)(nil),          // 29: rangestore.Outcome
+	(*Query)(nil),            // 30: rangestore.Query
+	(*ByteRange)(nil),        // 31: rangestore.ByteRange
+	(*GetObject)(nil),        // 32: rangestore.GetObject
+	(*GetParts)(nil),         // 33: rangestore.GetParts
+	(*Upload)(nil),           // 34: rangestore.Upload
+	(*List)(nil),             // 35: rangestore.List
+	(*ListEntry)(nil),        // 36: rangestore.ListEntry
+	(*ListResult)(nil),       // 37: rangestore.ListResult
+	(*ChunkOwner)(nil),       // 38: rangestore.ChunkOwner
+	(*ChunkReference)(nil),   // 39: rangestore.ChunkReference
+	(*CheckChunks)(nil),      // 40: rangestore.CheckChunks
+	(*QueryResult)(nil),      // 41: rangestore.QueryResult
+	(RetentionMode)(0),       // 42: rangestore.RetentionMode
+	(*Attribute)(nil),        // 43: rangestore.Attribute
+	(*CommandTime)(nil),      // 44: rangestore.CommandTime
+	(*Empty)(nil),            // 45: rangestore.Empty
+	(*BucketConfig)(nil),     // 46: rangestore.BucketConfig
+	(*Error)(nil),            // 47: rangestore.Error
+	(Versioning)(0),          // 48: rangestore.Versioning
 }
 var file_object_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	38, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	39, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	39, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	42, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	43, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	43, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
 	6,  // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
 	1,  // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
 	4,  // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
@@ -3093,7 +3368,7 @@ var file_object_proto_depIdxs = []int32{
 	5,  // 8: rangestore.Version.etag:type_name -> rangestore.ETag
 	7,  // 9: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
 	4,  // 10: rangestore.Version.checksum:type_name -> rangestore.Checksum
-	40, // 11: rangestore.Command.time:type_name -> rangestore.CommandTime
+	44, // 11: rangestore.Command.time:type_name -> rangestore.CommandTime
 	11, // 12: rangestore.Command.token:type_name -> rangestore.RequestToken
 	12, // 13: rangestore.Command.precondition:type_name -> rangestore.Precondition
 	14, // 14: rangestore.Command.put_object:type_name -> rangestore.PutObject
@@ -3105,51 +3380,55 @@ var file_object_proto_depIdxs = []int32{
 	21, // 20: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
 	22, // 21: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
 	23, // 22: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	41, // 23: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	42, // 24: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	45, // 23: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	46, // 24: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
 	24, // 25: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
-	7,  // 26: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	8,  // 27: rangestore.PutObject.part:type_name -> rangestore.Part
-	7,  // 28: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	4,  // 29: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	8,  // 30: rangestore.CommitPart.part:type_name -> rangestore.Part
-	17, // 31: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	17, // 32: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	4,  // 33: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	9,  // 34: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	9,  // 35: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	6,  // 36: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	9,  // 37: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,  // 38: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	9,  // 39: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	39, // 40: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	43, // 41: rangestore.Outcome.error:type_name -> rangestore.Error
-	10, // 42: rangestore.Outcome.version:type_name -> rangestore.Version
-	44, // 43: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	28, // 44: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	29, // 45: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	31, // 46: rangestore.Query.list:type_name -> rangestore.List
-	36, // 47: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	9,  // 48: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	27, // 49: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	4,  // 50: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	2,  // 51: rangestore.List.kind:type_name -> rangestore.ListKind
-	9,  // 52: rangestore.List.after_version:type_name -> rangestore.VersionID
-	32, // 53: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	34, // 54: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	35, // 55: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	43, // 56: rangestore.QueryResult.error:type_name -> rangestore.Error
-	10, // 57: rangestore.QueryResult.version:type_name -> rangestore.Version
-	44, // 58: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	8,  // 59: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	30, // 60: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	33, // 61: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	3,  // 62: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	26, // 26: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
+	27, // 27: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
+	28, // 28: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
+	7,  // 29: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	8,  // 30: rangestore.PutObject.part:type_name -> rangestore.Part
+	7,  // 31: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	4,  // 32: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	8,  // 33: rangestore.CommitPart.part:type_name -> rangestore.Part
+	17, // 34: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	17, // 35: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	4,  // 36: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	9,  // 37: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	9,  // 38: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	6,  // 39: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	9,  // 40: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,  // 41: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	9,  // 42: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	43, // 43: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	25, // 44: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	47, // 45: rangestore.Outcome.error:type_name -> rangestore.Error
+	10, // 46: rangestore.Outcome.version:type_name -> rangestore.Version
+	48, // 47: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	32, // 48: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	33, // 49: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	35, // 50: rangestore.Query.list:type_name -> rangestore.List
+	40, // 51: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	9,  // 52: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	31, // 53: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	4,  // 54: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	2,  // 55: rangestore.List.kind:type_name -> rangestore.ListKind
+	9,  // 56: rangestore.List.after_version:type_name -> rangestore.VersionID
+	36, // 57: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	38, // 58: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	39, // 59: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	47, // 60: rangestore.QueryResult.error:type_name -> rangestore.Error
+	10, // 61: rangestore.QueryResult.version:type_name -> rangestore.Version
+	48, // 62: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	8,  // 63: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	34, // 64: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	37, // 65: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	3,  // 66: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3172,22 +3451,25 @@ func file_object_proto_init() {
 		(*Command_CheckPrecondition)(nil),
 		(*Command_ConfigureBucket)(nil),
 		(*Command_AdvanceFloor)(nil),
+		(*Command_RemoveGarbage)(nil),
+		(*Command_ExpireRecords)(nil),
+		(*Command_ApplyLifecycle)(nil),
 	}
 	file_object_proto_msgTypes[14].OneofWrappers = []any{}
-	file_object_proto_msgTypes[22].OneofWrappers = []any{
+	file_object_proto_msgTypes[26].OneofWrappers = []any{
 		(*Query_GetObject)(nil),
 		(*Query_GetParts)(nil),
 		(*Query_List)(nil),
 		(*Query_CheckChunks)(nil),
 	}
-	file_object_proto_msgTypes[23].OneofWrappers = []any{}
+	file_object_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,226 @@
+package objectstate
+
+import (
+	"bytes"
+	"crypto/md5"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// partSelector walks ascending part runs.
+type partSelector struct{ runs []*pb.PartRun }
+
+// selectsPart must be called with ascending numbers.
+func (s *partSelector) selectsPart(number uint32) bool {
+	for len(s.runs) > 0 && s.runs[0].First+s.runs[0].Count <= number {
+		s.runs = s.runs[1:]
+	}
+	return len(s.runs) > 0 && s.runs[0].First <= number
+}
+
+func countParts(runs []*pb.PartRun) (partCount uint32, err error) {
+	nextNumber := uint32(1)
+	for _, run := range runs {
+		if run.First < 1 || run.Count < 1 || uint64(run.First)+uint64(run.Count) > object.MaxPartCount+1 {
+			return 0, object.NewError(object.InvalidPart, "%d part numbers from %d are not between 1 and %d", run.Count, run.First, object.MaxPartCount)
+		}
+		if run.First < nextNumber {
+			return 0, object.NewError(object.InvalidPartOrder, "part %d is listed after part %d", run.First, nextNumber-1)
+		}
+		nextNumber, partCount = run.First+run.Count, partCount+run.Count
+	}
+	return partCount, nil
+}
+
+// assembly is the result of one pass over the part records of an upload.
+type assembly struct {
+	size  int64
+	index indexBuilder
+	// checksum is nil if the upload has no algorithm, or a part has no checksum of it.
+	checksum *pb.Checksum
+	unlisted []partRecord
+}
+
+// assembleParts compares the listed parts with the part records.
+func (t *transaction) assembleParts(request *pb.CompleteUpload, partCount uint32, checksumType *pb.Checksum) (*assembly, error) {
+	result := &assembly{}
+	listed, listedWithChecksum := partSelector{request.Parts}, partSelector{request.ChecksumParts}
+	md5s := make([]byte, 0, partCount*md5.Size)
+	var listedChecksums []byte
+	combiner := checksumCombiner{algorithm: checksumType.GetAlgorithm(), isComposite: isComposite(checksumType)}
+	var tooSmall error
+	t.scanParts(t.key, identifier(request.UploadId), 1, func(part *partRecord) bool {
+		if !listed.selectsPart(part.number) {
+			result.unlisted = append(result.unlisted, partRecord{number: part.number, writeID: part.writeID, encoded: bytes.Clone(part.encoded)})
+			return true
+		}
+		md5s = append(md5s, part.md5...)
+		if listedWithChecksum.selectsPart(part.number) {
+			listedChecksums = append(listedChecksums, part.checksum...)
+		}
+		if isLast := len(md5s) == cap(md5s); tooSmall == nil && !isLast && part.size < request.MinPartSize {
+			tooSmall = object.NewError(object.EntityTooSmall, "part %d has %d bytes, but every part except the last needs %d", part.number, part.size, request.MinPartSize)
+		}
+		combiner.addPart(part)
+		result.index.addPart(part.number, part.size)
+		result.size += part.size
+		return true
+	})
+	switch {
+	case len(md5s) != cap(md5s):
+		return nil, object.NewError(object.InvalidPart, "%d parts are listed, but only %d of them were uploaded", partCount, len(md5s)/md5.Size)
+	case !hasMD5(md5s, request.EtagDigest):
+		return nil, object.NewError(object.InvalidPart, "the ETag of a listed part differs from that of the uploaded part")
+	case len(request.ChecksumParts) > 0 && !hasMD5(listedChecksums, request.ChecksumDigest):
+		return nil, object.NewError(object.InvalidPart, "the checksum of a listed part differs from that of the uploaded part")
+	case tooSmall != nil:
+		return nil, tooSmall
+	case request.ExpectedSize != nil && *request.ExpectedSize != result.size:
+		return nil, object.NewError(object.InvalidRequest, "expected object size %d, but the parts have %d bytes", *request.ExpectedSize, result.size)
+	}
+	result.checksum = combiner.getChecksum()
+	return result, compareChecksums(request.ExpectedChecksum, result.checksum)
+}
+
+func hasMD5(data, expected []byte) bool {
+	actual := md5.Sum(data)
+	return bytes.Equal(actual[:], expected)
+}
+
+func (t *transaction) completeUpload(bucket *pb.BucketConfig, request *pb.CompleteUpload) (*pb.Outcome, error) {
+	upload := t.getUpload(t.key, request.UploadId)
+	if upload == nil {
+		return t.repeatComplete(request)
+	}
+	partCount, err := countParts(request.Parts)
+	if err != nil {
+		return nil, err
+	}
+	if partCount == 0 {
+		return nil, object.NewError(object.InvalidRequest, "CompleteMultipartUpload lists no part")
+	}
+	h := t.getHead(t.key)
+	consumesETag, err := evaluatePrecondition(t.command.Precondition, &h.current)
+	if err != nil {
+		return nil, err
+	}
+	checksumType := upload.Details.Checksum
+	if checksumType == nil {
+		checksumType = request.ExpectedChecksum
+	}
+	parts, err := t.assembleParts(request, partCount, checksumType)
+	if err != nil {
+		return nil, err
+	}
+	v := &version{
+		summary:   summary{size: parts.size, etag: etag{digest: [md5.Size]byte(request.EtagDigest), partCount: partCount}},
+		contentID: identifier(request.UploadId),
+		partCount: partCount,
+		details:   upload.Details,
+	}
+	v.details.Checksum = parts.checksum
+	applyDefaultRetention(bucket, v.details, t.now)
+	if err := t.addVersion(bucket, &h, v, consumesETag); err != nil {
+		return nil, err
+	}
+	t.closeUpload(t.key, v.contentID)
+	suffix := makePartSuffix(v.contentID, indexPartNumber)
+	t.setRecord(keys.ColumnPart, t.key, suffix[:], parts.index.encodeIndex(v.sequence))
+	for _, part := range parts.unlisted {
+		suffix = makePartSuffix(v.contentID, part.number)
+		t.deleteRecord(keys.ColumnPart, t.key, suffix[:])
+		t.discardWrite(part.writeID, part.encoded, nil)
+	}
+	return &pb.Outcome{Version: v.describeOutcome()}, nil
+}
+
+// repeatComplete returns the version that the upload became, if it exists and has the listed parts.
+func (t *transaction) repeatComplete(request *pb.CompleteUpload) (*pb.Outcome, error) {
+	if len(request.UploadId) != object.IDSize {
+		return nil, makeNoSuchUpload()
+	}
+	sequence, _ := t.getIndex(t.key, identifier(request.UploadId))
+	v := t.getVersion(t.key, sequence)
+	if v == nil {
+		return nil, makeNoSuchUpload()
+	}
+	hasListedParts := bytes.Equal(v.etag.digest[:], request.EtagDigest)
+	if v.hasUniqueETag {
+		var md5s []byte
+		t.scanParts(t.key, v.contentID, 1, func(part *partRecord) bool {
+			md5s = append(md5s, part.md5...)
+			return true
+		})
+		hasListedParts = hasMD5(md5s, request.EtagDigest)
+	}
+	if !hasListedParts {
+		return nil, makeNoSuchUpload()
+	}
+	return &pb.Outcome{Version: v.describeOutcome()}, nil
+}
+
+func getAlgorithmName(algorithm pb.ChecksumAlgorithm) string {
+	return strings.TrimPrefix(algorithm.String(), "CHECKSUM_ALGORITHM_")
+}
+
+// isComposite accounts for the algorithms that have only one checksum type.
+func isComposite(checksumType *pb.Checksum) bool {
+	switch checksumType.GetAlgorithm() {
+	case pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_CRC32, pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_CRC32C:
+		return checksumType.IsComposite
+	case pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_CRC64NVME:
+		return false
+	default:
+		return true
+	}
+}
+
+// checksumCombiner derives the checksum of an object from those of its parts.
+type checksumCombiner struct {
+	// algorithm becomes NONE at a part without a checksum of it.
+	algorithm   pb.ChecksumAlgorithm
+	isComposite bool
+	// value is the concatenated part checksums, or the CRC of the parts so far.
+	value []byte
+}
+
+func (c *checksumCombiner) addPart(part *partRecord) {
+	switch {
+	case part.algorithm != c.algorithm:
+		c.algorithm = pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE
+	case c.algorithm == pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE:
+	case c.isComposite || c.value == nil:
+		c.value = append(c.value, part.checksum...)
+	default:
+		c.value = checksum.CombineCRC(c.algorithm, c.value, part.checksum, part.size)
+	}
+}
+
+func (c *checksumCombiner) getChecksum() *pb.Checksum {
+	if c.algorithm == pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE {
+		return nil
+	}
+	combined := &pb.Checksum{Algorithm: c.algorithm, IsComposite: c.isComposite, Value: c.value}
+	if c.isComposite {
+		hasher := checksum.New(c.algorithm)
+		hasher.Write(c.value)
+		combined.Value = hasher.Sum(nil)
+	}
+	return combined
+}
+
+func compareChecksums(expected, actual *pb.Checksum) error {
+	switch {
+	case len(expected.GetValue()) == 0:
+		return nil
+	case expected.Algorithm != actual.GetAlgorithm():
+		return object.NewError(object.InvalidRequest, "the request has a %[1]s checksum, but the upload or one of its parts has no %[1]s checksum", getAlgorithmName(expected.Algorithm))
+	case !bytes.Equal(expected.Value, actual.GetValue()):
+		return object.NewError(object.BadDigest, "the %s checksum of the request differs from that of the parts", getAlgorithmName(expected.Algorithm))
+	}
+	return nil
+}

@@ -1,0 +1,20 @@
+// Package objectstate applies committed commands to the object records of one range, and answers
+// queries from them. It has no knowledge of Raft or the network.
+//
+// Invariants:
+//
+//  1. The records, the range state and the outcome depend only on the previous records, the previous
+//     range state and the command. Caches and tombstone rewrites never change them.
+//  2. A command is checked in this order: write ID (parts, fences, commit floor), request token,
+//     bucket state, precondition, retention. A rejected command changes no version and no upload.
+//  3. A write ID commits at most once. Once it loses its reference, a fence or the commit floor
+//     refuses it forever, and a garbage record owns its chunks until they are deleted.
+//  4. A request token has one outcome, which is stored in the batch of its mutation.
+//  5. The current version of a key never has an ETag that an If-Match write has consumed.
+//  6. removeVersion is the only function that deletes a version record, and it checks retention and
+//     legal hold. A retention ends only when both the wall time and the uptime have passed it.
+//  7. A bucket with a version or an open upload in the range is neither frozen nor deleted there.
+//  8. An upload ID is never reused, so an upload that is not open never accepts a part again.
+//
+// docs/metadata-format.md describes the records.
+package objectstate

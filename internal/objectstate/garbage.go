@@ -1,0 +1,217 @@
+package objectstate
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// Limits of one GarbagePage. They also bound the apply time of the RemoveGarbage that follows.
+const (
+	maxGarbageScanCount  = 4096
+	maxGarbageDueCount   = 512
+	maxGarbageChunkCount = 16384
+)
+
+func (r *reader) isBehindFloor(writeID object.WriteID) bool {
+	return writeID.GetStartUptime() < r.state.FloorUptimeUs
+}
+
+// checkFloor reports an unknown outcome, because the fence of a committed write may have expired.
+func (r *reader) checkFloor(writeID object.WriteID) error {
+	if r.isBehindFloor(writeID) {
+		return object.NewError(object.ServiceUnavailable, "the write began at uptime %d µs, before the commit floor at %d µs", writeID.GetStartUptime(), r.state.FloorUptimeUs)
+	}
+	return nil
+}
+
+func (t *transaction) advanceFloor(lag int64) error {
+	if lag <= 0 {
+		return object.NewError(object.InvalidArgument, "commit floor lag %d µs is not positive", lag)
+	}
+	t.state.FloorUptimeUs = max(t.state.FloorUptimeUs, t.now.uptime-lag)
+	return nil
+}
+
+// addFence makes every later command with writeID return outcome, until the floor passes it.
+func (t *transaction) addFence(key keys.RangeKey, writeID object.WriteID, outcome *pb.Outcome) {
+	if !t.isBehindFloor(writeID) {
+		t.setOutcomeRecord(key, kindFence, writeID[:], &pb.OutcomeRecord{Outcome: outcome})
+	}
+}
+
+func (t *transaction) addGarbage(key keys.RangeKey, id identifier, encodedPart []byte) {
+	t.setMessage(keys.ColumnGarbage, key, id[:], &pb.GarbageRecord{CreatedUptimeUs: t.now.latestUptime, Part: encodedPart})
+	t.state.GarbageWriteCount++
+}
+
+// discardWrite fences a write that no part record references, and turns its chunks into garbage.
+func (t *transaction) discardWrite(writeID object.WriteID, encodedPart []byte, outcome *pb.Outcome) {
+	t.addFence(t.key, writeID, outcome)
+	t.addGarbage(t.key, writeID, encodedPart)
+}
+
+// discardVersionContent leaves the part records in place, for GETs in progress and for the reclaimer.
+// The parts of an upload need no fences, because the upload never reopens.
+func (t *transaction) discardVersionContent(key keys.RangeKey, v *version) {
+	if v.partCount == 0 {
+		t.addFence(key, v.contentID, &pb.Outcome{Version: v.describeOutcome(), Versioning: t.getBucket().GetVersioning()})
+		if v.size == 0 {
+			suffix := makePartSuffix(v.contentID, 1)
+			t.deleteRecord(keys.ColumnPart, key, suffix[:])
+			return
+		}
+	}
+	t.addGarbage(key, v.contentID, nil)
+}
+
+func (r *reader) getGarbage(key keys.RangeKey, id []byte) *pb.GarbageRecord {
+	value, found := r.getRecord(keys.ColumnGarbage, key, id)
+	if !found {
+		return nil
+	}
+	record := &pb.GarbageRecord{}
+	r.decodeMessage(record, value)
+	return record
+}
+
+func (t *transaction) removeGarbage(request *pb.RemoveGarbage) {
+	for _, target := range request.Records {
+		if !t.span.Contains(target.RangeKey) {
+			continue
+		}
+		record := t.getGarbage(target.RangeKey, target.Id)
+		if record == nil {
+			continue
+		}
+		t.deleteRecord(keys.ColumnGarbage, target.RangeKey, target.Id)
+		if len(record.Part) == 0 {
+			t.deleteRecords(getPartBounds(target.RangeKey, identifier(target.Id), indexPartNumber))
+		}
+	}
+}
+
+// ChunkAddress locates the bytes of one chunk.
+type ChunkAddress struct {
+	VolumeID uint64
+	WriteID  object.WriteID
+	Index    uint32
+}
+
+// Garbage is a garbage record and its chunks. Once they are deleted, pb.RemoveGarbage drops the record.
+type Garbage struct {
+	ID     *pb.GarbageID
+	Chunks []ChunkAddress
+}
+
+// GarbagePage is a bounded part of the garbage column.
+type GarbagePage struct {
+	Due []Garbage
+	// WaitingCount counts the scanned records that are not due, and OldestWaitingUptime is their
+	// earliest creation uptime, or math.MaxInt64.
+	WaitingCount        int
+	OldestWaitingUptime int64
+	// NextCursor continues the scan; nil at the end of the range.
+	NextCursor []byte
+}
+
+// ScanGarbage reads one page of garbage records from cursor, which is nil at first. A record is due
+// if it was created at or before dueUptime. view may be stale, because garbage never becomes live.
+func ScanGarbage(view statemachine.View, cursor []byte, dueUptime int64) (GarbagePage, error) {
+	page := GarbagePage{OldestWaitingUptime: math.MaxInt64}
+	r, err := newViewReader(view)
+	if err != nil {
+		return page, err
+	}
+	var records recordList
+	lower, upper := r.span.GetBounds(keys.ColumnGarbage)
+	for recordKey, value := range r.scanRecords(selectGreater(lower, cursor), upper) {
+		if records.getCount() == maxGarbageScanCount {
+			page.NextCursor = bytes.Clone(recordKey)
+			break
+		}
+		records.addRecord(recordKey, value)
+	}
+	chunkCount := 0
+	for recordKey, value := range records.iterateRecords {
+		if len(page.Due) == maxGarbageDueCount || chunkCount >= maxGarbageChunkCount {
+			page.NextCursor = recordKey
+			break
+		}
+		var record pb.GarbageRecord
+		if r.decodeMessage(&record, value); record.CreatedUptimeUs > dueUptime {
+			page.WaitingCount++
+			page.OldestWaitingUptime = min(page.OldestWaitingUptime, record.CreatedUptimeUs)
+			continue
+		}
+		garbage := r.collectChunks(recordKey, &record)
+		page.Due, chunkCount = append(page.Due, garbage), chunkCount+len(garbage.Chunks)
+	}
+	return page, r.releaseView()
+}
+
+func (r *reader) collectChunks(recordKey []byte, record *pb.GarbageRecord) Garbage {
+	key, id := r.parseRecordKey(nil, recordKey)
+	garbage := Garbage{ID: &pb.GarbageID{RangeKey: key, Id: id}}
+	addChunks := func(part *partRecord) bool {
+		for index, volumeID := range part.getVolumeIDs() {
+			garbage.Chunks = append(garbage.Chunks, ChunkAddress{VolumeID: volumeID, WriteID: part.writeID, Index: uint32(index)})
+		}
+		return true
+	}
+	if r.checkDecoded(len(id) == object.IDSize, "garbage", recordKey); r.err != nil {
+		return garbage
+	}
+	if len(record.Part) == 0 {
+		r.scanParts(key, identifier(id), 1, addChunks)
+	} else {
+		var part partRecord
+		r.decodePart(&part, 0, record.Part)
+		addChunks(&part)
+	}
+	return garbage
+}
+
+func (r *reader) checkChunks(request *pb.CheckChunks) *pb.QueryResult {
+	result := &pb.QueryResult{}
+	for _, chunk := range request.Chunks {
+		if !r.span.Contains(chunk.Owner.GetRangeKey()) {
+			break
+		}
+		result.ChunkStates = append(result.ChunkStates, r.getChunkState(request.VolumeId, chunk))
+	}
+	return result
+}
+
+// getChunkState relies on the floor being no newer than the records: a write that the floor refuses
+// cannot have committed after they were read.
+func (r *reader) getChunkState(volumeID uint64, chunk *pb.ChunkReference) pb.ChunkState {
+	owner := chunk.Owner
+	if len(chunk.WriteId) != object.IDSize || len(owner.ContentId) != object.IDSize || owner.PartNumber < 1 || owner.PartNumber > object.MaxPartCount {
+		return pb.ChunkState_CHUNK_STATE_UNDECIDED
+	}
+	writeID := object.WriteID(chunk.WriteId)
+	if part, found := r.getPart(owner.RangeKey, identifier(owner.ContentId), owner.PartNumber); found && part.writeID == writeID {
+		volumeIDs := part.getVolumeIDs()
+		switch {
+		case uint64(chunk.ChunkIndex) >= uint64(len(volumeIDs)) || volumeIDs[chunk.ChunkIndex] != volumeID:
+			// The write has committed with another address, and commits only once.
+			return pb.ChunkState_CHUNK_STATE_RECLAIMABLE
+		case r.hasRecord(keys.ColumnGarbage, owner.RangeKey, owner.ContentId):
+			return pb.ChunkState_CHUNK_STATE_UNDECIDED
+		default:
+			return pb.ChunkState_CHUNK_STATE_REFERENCED
+		}
+	}
+	if r.hasRecord(keys.ColumnGarbage, owner.RangeKey, chunk.WriteId) {
+		return pb.ChunkState_CHUNK_STATE_UNDECIDED
+	}
+	if r.isBehindFloor(writeID) || r.hasRecord(keys.ColumnToken, owner.RangeKey, makeTokenSuffix(kindFence, chunk.WriteId)) {
+		return pb.ChunkState_CHUNK_STATE_RECLAIMABLE
+	}
+	return pb.ChunkState_CHUNK_STATE_UNDECIDED
+}

@@ -1,0 +1,258 @@
+package objectstate
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// maxLifecycleScanCount bounds the records of one step, and so the apply time of its command.
+const maxLifecycleScanCount = 512
+
+type lifecycleActionKind int
+
+const (
+	actionNone lifecycleActionKind = iota
+	actionAbortUpload
+	actionExpireCurrent
+	actionDeleteVersion
+)
+
+type lifecycleAction struct {
+	kind     lifecycleActionKind
+	key      keys.RangeKey
+	uploadID []byte
+	sequence uint64
+}
+
+// lifecycleScan finds the due actions among the uploads or the versions of one bucket. The leader
+// runs it to find work, and apply runs it again to decide.
+type lifecycleScan struct {
+	*reader
+	rules   []*pb.LifecycleRule
+	now     commandTime
+	day     int64
+	actions []lifecycleAction
+}
+
+// versionPosition is what lifecycle rules need to know of the other versions of a key.
+type versionPosition struct {
+	// newerCount counts the newer versions, including the current one.
+	newerCount uint32
+	// noncurrentSince is the creation uptime of the next newer version.
+	noncurrentSince int64
+}
+
+func affectsColumn(rule *pb.LifecycleRule, column keys.Column) bool {
+	if column == keys.ColumnUpload {
+		return rule.AbortUploadDays > 0
+	}
+	return rule.ExpirationDays > 0 || rule.ExpirationDateUs != 0 || rule.GetExpiredObjectDeleteMarker() || rule.NoncurrentDays > 0
+}
+
+// findLifecycleActions scans from cursor, a record key of key in the upload or version column, to at
+// most the end of the bucket. It returns the cursor of the first record that it has not examined.
+func (r *reader) findLifecycleActions(bucket *pb.BucketConfig, key keys.RangeKey, cursor []byte, now commandTime, day int64) (actions []lifecycleAction, nextCursor []byte) {
+	column := keys.Column(cursor[0])
+	bucketID, _, _ := key.ParseObjectKey()
+	_, upper := r.getBucketSpan(bucketID).GetBounds(column)
+	scan := &lifecycleScan{reader: r, now: now, day: day}
+	for _, rule := range bucket.GetLifecycle().GetRules() {
+		if rule.IsEnabled && affectsColumn(rule, column) {
+			scan.rules = append(scan.rules, rule)
+		}
+	}
+	switch {
+	case len(scan.rules) == 0:
+	case column == keys.ColumnUpload:
+		nextCursor = scan.scanUploads(cursor, upper)
+	default:
+		nextCursor = scan.scanVersions(key, cursor, upper)
+	}
+	if nextCursor == nil {
+		nextCursor = upper
+	}
+	return scan.actions, nextCursor
+}
+
+func (s *lifecycleScan) hasAge(startUptime int64, dayCount uint32) bool {
+	return dayCount > 0 && (s.now.uptime-startUptime)/s.day >= int64(dayCount)
+}
+
+func matchesPrefix(rule *pb.LifecycleRule, key keys.RangeKey) bool {
+	_, objectKey, _ := key.ParseObjectKey()
+	prefix := rule.GetPrefix()
+	return len(objectKey) >= len(prefix) && string(objectKey[:len(prefix)]) == prefix
+}
+
+func matchesSize(rule *pb.LifecycleRule, size int64) bool {
+	return (rule.SizeGreaterThan == nil || size > *rule.SizeGreaterThan) && (rule.SizeLessThan == nil || size < *rule.SizeLessThan)
+}
+
+func matchesTags(rule *pb.LifecycleRule, details *pb.VersionDetails) bool {
+	for _, required := range rule.Tags {
+		if !slices.ContainsFunc(details.GetAttributes().GetTags(), required.EqualVT) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *lifecycleScan) scanUploads(cursor, upper []byte) (nextCursor []byte) {
+	scannedCount := 0
+	for recordKey, value := range s.scanRecords(cursor, upper) {
+		if scannedCount++; scannedCount > maxLifecycleScanCount {
+			return bytes.Clone(recordKey)
+		}
+		key, uploadID := s.parseRecordKey(nil, recordKey)
+		var upload pb.UploadRecord
+		s.decodeMessage(&upload, value)
+		if slices.ContainsFunc(s.rules, func(rule *pb.LifecycleRule) bool {
+			return s.hasAge(upload.InitiatedUptimeUs, rule.AbortUploadDays) && matchesPrefix(rule, key) && matchesTags(rule, upload.Details)
+		}) {
+			s.actions = append(s.actions, lifecycleAction{kind: actionAbortUpload, key: key, uploadID: bytes.Clone(uploadID)})
+		}
+	}
+	return nil
+}
+
+// findVersionPosition counts the versions of key before cursor, as far as a rule can tell the difference.
+func (s *lifecycleScan) findVersionPosition(key keys.RangeKey, cursor []byte) (position versionPosition) {
+	var maxRetainedCount uint32
+	for _, rule := range s.rules {
+		maxRetainedCount = max(maxRetainedCount, rule.NewerNoncurrentVersions)
+	}
+	prefix, _ := getKeyBounds(keys.ColumnVersion, key)
+	for recordKey, value := range s.scanRecordsBackward(prefix, cursor) {
+		if position.newerCount == 0 {
+			var successor version
+			s.decodeVersionFields(&successor, recordKey[len(prefix):], value)
+			position.noncurrentSince = successor.createdUptime
+		}
+		if position.newerCount++; position.newerCount > maxRetainedCount {
+			break
+		}
+	}
+	return position
+}
+
+func (s *lifecycleScan) scanVersions(firstKey keys.RangeKey, cursor, upper []byte) (nextCursor []byte) {
+	position := s.findVersionPosition(firstKey, cursor)
+	previousKey := bytes.Clone(firstKey)
+	var key keys.RangeKey
+	var suffix []byte
+	var v version
+	// A due current delete marker is removed only if the next record shows that it is the only version.
+	isMarkerPending := false
+	scannedCount := 0
+	for recordKey, value := range s.scanRecords(cursor, upper) {
+		if key, suffix = s.parseRecordKey(key, recordKey); !bytes.Equal(key, previousKey) {
+			position, previousKey = versionPosition{}, append(previousKey[:0], key...)
+		} else if isMarkerPending {
+			s.actions = s.actions[:len(s.actions)-1]
+		}
+		if scannedCount++; scannedCount > maxLifecycleScanCount {
+			return bytes.Clone(recordKey)
+		}
+		kind := s.selectVersionAction(key, &v, s.decodeVersionFields(&v, suffix, value), position)
+		if kind != actionNone {
+			s.actions = append(s.actions, lifecycleAction{kind: kind, key: bytes.Clone(key), sequence: v.sequence})
+		}
+		isMarkerPending = kind == actionDeleteVersion && position.newerCount == 0
+		position = versionPosition{newerCount: position.newerCount + 1, noncurrentSince: v.createdUptime}
+	}
+	return nil
+}
+
+func (s *lifecycleScan) isVersionDue(rule *pb.LifecycleRule, v *version, position versionPosition) bool {
+	if position.newerCount > 0 {
+		return position.newerCount > rule.NewerNoncurrentVersions && s.hasAge(position.noncurrentSince, rule.NoncurrentDays)
+	}
+	if v.isDeleteMarker && rule.GetExpiredObjectDeleteMarker() {
+		return true
+	}
+	hasPassedDate := rule.ExpirationDateUs != 0 && s.now.wall >= rule.ExpirationDateUs && s.now.uptime >= rule.ExpirationUptimeUs
+	return hasPassedDate || s.hasAge(v.createdUptime, rule.ExpirationDays)
+}
+
+// selectVersionAction decodes the details only of a version that is otherwise due.
+func (s *lifecycleScan) selectVersionAction(key keys.RangeKey, v *version, encodedDetails []byte, position versionPosition) lifecycleActionKind {
+	var details *pb.VersionDetails
+	for _, rule := range s.rules {
+		if !s.isVersionDue(rule, v, position) || !matchesPrefix(rule, key) || !matchesSize(rule, v.size) {
+			continue
+		}
+		if details == nil {
+			details = &pb.VersionDetails{}
+			s.decodeMessage(details, encodedDetails)
+		}
+		switch {
+		case !matchesTags(rule, details):
+		case position.newerCount == 0 && !v.isDeleteMarker:
+			return actionExpireCurrent
+		case checkUnlocked(details, s.now, false) == nil:
+			return actionDeleteVersion
+		}
+	}
+	return actionNone
+}
+
+func (t *transaction) applyLifecycle(request *pb.ApplyLifecycle) error {
+	key, _, err := keys.ParseRecordKey(nil, request.Cursor)
+	if err != nil || !bytes.Equal(key, t.key) || request.DayUs <= 0 ||
+		keys.Column(request.Cursor[0]) != keys.ColumnUpload && keys.Column(request.Cursor[0]) != keys.ColumnVersion {
+		return object.NewError(object.InvalidArgument, "lifecycle cursor %x or day length %d µs is invalid for key %s", request.Cursor, request.DayUs, t.key)
+	}
+	bucket := t.getBucket()
+	actions, _ := t.findLifecycleActions(bucket, t.key, request.Cursor, t.now, request.DayUs)
+	for _, action := range actions {
+		// A refused action changes nothing and does not affect the others.
+		_ = t.executeLifecycleAction(bucket, action)
+	}
+	return nil
+}
+
+func (t *transaction) executeLifecycleAction(bucket *pb.BucketConfig, action lifecycleAction) error {
+	if action.kind == actionAbortUpload {
+		return t.abortUpload(action.key, action.uploadID)
+	}
+	h := t.getHead(action.key)
+	if action.kind == actionExpireCurrent {
+		_, err := t.deleteCurrent(bucket, &h, false)
+		return err
+	}
+	// The null version is gone if an earlier action has replaced it with a marker.
+	if v := t.getVersion(action.key, action.sequence); v != nil {
+		return t.deleteVersion(&h, v, false, false)
+	}
+	return nil
+}
+
+// ScanLifecycle examines a bounded number of uploads or versions from cursor, which is nil at first.
+// day is the length of a lifecycle day in microseconds.
+func ScanLifecycle(view statemachine.View, cursor []byte, now *pb.CommandTime, day int64) (Step, error) {
+	r, err := newViewReader(view)
+	if err != nil {
+		return Step{}, err
+	}
+	var step Step
+	for _, column := range []keys.Column{keys.ColumnVersion, keys.ColumnUpload} {
+		lower, upper := r.span.GetBounds(column)
+		start := r.findFirstRecordKey(selectGreater(lower, cursor), upper)
+		if start == nil || day <= 0 {
+			continue
+		}
+		var actions []lifecycleAction
+		step.Key, _ = r.parseRecordKey(nil, start)
+		actions, step.NextCursor = r.findLifecycleActions(r.readBucket(step.Key), step.Key, start, observeTime(r.state, now), day)
+		if len(actions) > 0 {
+			step.Command = &pb.Command{Time: now, Operation: &pb.Command_ApplyLifecycle{ApplyLifecycle: &pb.ApplyLifecycle{Cursor: start, DayUs: day}}}
+		}
+		break
+	}
+	return step, r.releaseView()
+}

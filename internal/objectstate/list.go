@@ -1,0 +1,179 @@
+package objectstate
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const maxListLimit = 10_000
+
+// Field numbers of QueryResult.list, ListResult.entries and ListResult.next_key.
+const (
+	resultListField  = 11
+	listEntriesField = 1
+	listNextKeyField = 2
+)
+
+// listHeaderSize is the space reserved for the tag and the length of QueryResult.list.
+const listHeaderSize = 8
+
+// lister encodes one page. It reuses one ListEntry, so a page needs a constant number of allocations.
+type lister struct {
+	*reader
+	request *pb.List
+	encoded []byte
+	count   uint32
+	entry   pb.ListEntry
+	head    head
+	version version
+	// previousKey is the key of the last version that precedes the iterator.
+	previousKey keys.RangeKey
+}
+
+func getListColumn(kind pb.ListKind) (column keys.Column, isKnown bool) {
+	switch kind {
+	case pb.ListKind_LIST_KIND_OBJECTS:
+		return keys.ColumnLive, true
+	case pb.ListKind_LIST_KIND_VERSIONS:
+		return keys.ColumnVersion, true
+	case pb.ListKind_LIST_KIND_UPLOADS:
+		return keys.ColumnUpload, true
+	default:
+		return 0, false
+	}
+}
+
+// listEntries returns an encoded QueryResult that has only the list field.
+func (r *reader) listEntries(startKey keys.RangeKey, request *pb.List) ([]byte, error) {
+	column, isKnown := getListColumn(request.Kind)
+	if !isKnown || request.Limit > maxListLimit {
+		return nil, object.NewError(object.InvalidArgument, "list kind %d is unknown, or limit %d is above %d", request.Kind, request.Limit, maxListLimit)
+	}
+	bucketID, _, _ := startKey.ParseObjectKey()
+	prefix := keys.MakeObjectKey(bucketID, request.Prefix)
+	listingEnd := keys.RangeKey(keys.GetPrefixEnd(prefix))
+	l := &lister{reader: r, request: request, encoded: make([]byte, listHeaderSize, 256)}
+
+	var startSuffix []byte
+	if bytes.Compare(startKey, prefix) >= 0 {
+		startSuffix = l.findStartSuffix(startKey)
+	} else {
+		startKey = prefix
+	}
+	nextKey := selectGreater(startKey, r.span.End)
+	lower, upper := makeRecordKey(column, startKey, startSuffix), makeRecordKey(column, selectLesser(listingEnd, r.span.End), nil)
+	if request.Limit > 0 && r.setBounds(lower, upper) {
+		nextKey = selectGreater(nextKey, l.scanEntries(column, len(prefix)))
+	}
+	if l.count < request.Limit && bytes.Compare(nextKey, listingEnd) < 0 {
+		l.encoded = protowire.AppendBytes(protowire.AppendTag(l.encoded, listNextKeyField, protowire.BytesType), nextKey)
+	}
+	header := protowire.AppendVarint(protowire.AppendTag(nil, resultListField, protowire.BytesType), uint64(len(l.encoded)-listHeaderSize))
+	encoded := l.encoded[listHeaderSize-len(header):]
+	copy(encoded, header)
+	return encoded, nil
+}
+
+// findStartSuffix returns the lowest record suffix of key that follows the request's marker.
+func (l *lister) findStartSuffix(key keys.RangeKey) []byte {
+	request := l.request
+	if request.Kind == pb.ListKind_LIST_KIND_UPLOADS && len(request.AfterUploadId) > 0 {
+		return append(bytes.Clone(request.AfterUploadId), 0)
+	}
+	if request.Kind != pb.ListKind_LIST_KIND_VERSIONS || selectsCurrent(request.AfterVersion) {
+		return nil
+	}
+	h := l.getHead(key)
+	sequence := request.AfterVersion.Sequence
+	if sequence == 0 {
+		sequence = h.nullSequence
+	}
+	if sequence == 0 {
+		// The position of a deleted null version is unknown. Starting over skips nothing.
+		return nil
+	}
+	if h.current.sequence >= sequence {
+		l.previousKey = bytes.Clone(key)
+	}
+	suffix := makeVersionSuffix(sequence - 1)
+	return suffix[:]
+}
+
+// scanEntries adds entries up to the limit, and returns the end of the last common prefix, if any.
+func (l *lister) scanEntries(column keys.Column, prefixSize int) (commonPrefixEnd keys.RangeKey) {
+	delimiter := l.request.Delimiter
+	var key keys.RangeKey
+	var suffix []byte
+	for isValid := l.iterator.First(); isValid; {
+		if key, suffix = l.parseRecordKey(key, l.iterator.Key()); l.err != nil {
+			return nil
+		}
+		_, objectKey, _ := key.ParseObjectKey()
+		index := -1
+		if len(delimiter) > 0 {
+			index = bytes.Index(key[prefixSize:], delimiter)
+		}
+		if index < 0 {
+			l.decodeEntry(key, suffix, l.getValue())
+			l.entry.Key = objectKey
+		} else {
+			l.entry = pb.ListEntry{Key: objectKey[:len(l.request.Prefix)+index+len(delimiter)], IsCommonPrefix: true}
+		}
+		if l.appendEntry(); l.count == l.request.Limit {
+			return nil
+		}
+		if index < 0 {
+			isValid = l.iterator.Next()
+		} else {
+			commonPrefixEnd = keys.GetPrefixEnd(key[:prefixSize+index+len(delimiter)])
+			isValid = l.iterator.SeekGE(l.bufferRecordKey(column, commonPrefixEnd, nil))
+		}
+	}
+	l.recordFailure(l.iterator.Error())
+	return commonPrefixEnd
+}
+
+func (l *lister) decodeEntry(key keys.RangeKey, suffix, value []byte) {
+	switch l.request.Kind {
+	case pb.ListKind_LIST_KIND_OBJECTS:
+		d := decoder{data: value}
+		d.readHead(&l.head)
+		l.checkDecoded(!d.isCorrupt, "head", value)
+		l.setSummaryEntry(&l.head.current, true)
+	case pb.ListKind_LIST_KIND_VERSIONS:
+		l.decodeVersionFields(&l.version, suffix, value)
+		l.setSummaryEntry(&l.version.summary, !bytes.Equal(key, l.previousKey))
+		l.previousKey = append(l.previousKey[:0], key...)
+	default:
+		var upload pb.UploadRecord
+		l.decodeMessage(&upload, value)
+		l.entry = pb.ListEntry{UploadId: suffix, LastModifiedUs: upload.InitiatedAtUs}
+	}
+}
+
+func (l *lister) setSummaryEntry(s *summary, isLatest bool) {
+	l.entry = pb.ListEntry{
+		Size: s.size, EtagPartCount: s.etag.partCount, LastModifiedUs: s.lastModified,
+		Sequence: s.sequence, IsNull: s.isNull, IsLatest: isLatest, IsDeleteMarker: s.isDeleteMarker,
+	}
+	if !s.isDeleteMarker {
+		l.entry.EtagDigest = s.etag.digest[:]
+	}
+}
+
+func (l *lister) appendEntry() {
+	const sampleCount = 2
+	if l.count++; l.count == sampleCount+1 {
+		// The first entries predict the size of the page, which saves regrowing the buffer.
+		l.encoded = slices.Grow(l.encoded, len(l.encoded)/sampleCount*int(l.request.Limit))
+	}
+	l.encoded = protowire.AppendTag(l.encoded, listEntriesField, protowire.BytesType)
+	size := l.entry.SizeVT()
+	l.encoded = l.appendMessage(protowire.AppendVarint(l.encoded, uint64(size)), &l.entry, size)
+}

@@ -1,0 +1,88 @@
+package objectstate
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// FormatVersion is the version of the range state and of every record in an object range.
+const FormatVersion = 1
+
+type machine struct {
+	span       keys.Span
+	state      *pb.ObjectRangeState
+	cache      idleCache
+	tombstones tombstoneTracker
+}
+
+// NewMachine is the statemachine.Factory of object ranges. Commands are marshaled pb.Command
+// messages, and results are marshaled pb.Outcome messages.
+func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
+	decoded, err := DecodeState(state)
+	if err != nil {
+		return nil, err
+	}
+	return &machine{span: span, state: decoded}, nil
+}
+
+// DecodeState decodes the range state of an object range, and refuses a newer format.
+func DecodeState(encoded []byte) (*pb.ObjectRangeState, error) {
+	state := &pb.ObjectRangeState{FormatVersion: FormatVersion}
+	if err := state.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("decode object range state: %w", err)
+	}
+	if state.FormatVersion > FormatVersion {
+		return nil, fmt.Errorf("object range has format version %d, but this build reads only up to version %d: upgrade rangestore", state.FormatVersion, FormatVersion)
+	}
+	return state, nil
+}
+
+// EncodeState implements statemachine.Machine.
+func (m *machine) EncodeState() []byte {
+	// Marshaling into a buffer of the computed size cannot fail.
+	encoded, _ := m.state.MarshalVT()
+	return encoded
+}
+
+// Apply implements statemachine.Machine.
+func (m *machine) Apply(batch *pebble.Batch, key keys.RangeKey, command []byte, needsResult bool) ([]byte, error) {
+	t := m.beginTransaction(batch, key)
+	var outcome *pb.Outcome
+	if decoded, err := t.cache.decodeCommand(command); err != nil {
+		outcome = makeRejection(object.NewError(object.InvalidArgument, "decode command: %v", err))
+	} else {
+		outcome = t.applyCommand(decoded)
+	}
+	if err := t.endTransaction(); err != nil {
+		return nil, fmt.Errorf("apply command for key %s: %w", key, err)
+	}
+	if !needsResult {
+		return nil, nil
+	}
+	if outcome == nil {
+		return []byte{}, nil
+	}
+	return outcome.MarshalVT()
+}
+
+// Split implements statemachine.Machine. It copies the configuration of the bucket that splitKey divides.
+func (m *machine) Split(batch *pebble.Batch, splitKey keys.RangeKey) error {
+	bucketID, objectKey, ok := splitKey.ParseObjectKey()
+	if !ok || len(objectKey) == 0 {
+		return nil
+	}
+	t := m.beginTransaction(batch, splitKey)
+	if value, found := t.getRecord(keys.ColumnBucket, t.getBucketSpan(bucketID).Start, nil); found {
+		t.setRecord(keys.ColumnBucket, splitKey, nil, value)
+	}
+	return t.endTransaction()
+}
+
+// Optimize implements statemachine.Machine.
+func (m *machine) Optimize(db *pebble.DB) error { return m.tombstones.rewriteDenseSpans(db) }

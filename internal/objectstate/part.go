@@ -1,0 +1,149 @@
+package objectstate
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/binary"
+
+	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// indexPartNumber is the record that precedes the parts of a completed upload: its offset index.
+const indexPartNumber = 0
+
+const partSuffixSize = object.IDSize + 2
+
+// partRecord is a decoded part record. Its slices alias the encoded value.
+type partRecord struct {
+	number    uint32
+	size      int64
+	algorithm pb.ChecksumAlgorithm
+	writeID   object.WriteID
+	md5       []byte
+	checksum  []byte
+	// volumeIDs is one varint per chunk.
+	volumeIDs []byte
+	// sequence is the version that a PutObject created; 0 for a part of an upload.
+	sequence uint64
+	encoded  []byte
+}
+
+func makePartSuffix(contentID identifier, number uint32) (suffix [partSuffixSize]byte) {
+	copy(suffix[:], contentID[:])
+	binary.BigEndian.PutUint16(suffix[object.IDSize:], uint16(number))
+	return suffix
+}
+
+func getChunkCount(size int64) int { return int((size + object.ChunkSize - 1) / object.ChunkSize) }
+
+func getChecksumSize(algorithm pb.ChecksumAlgorithm) (size int, isKnown bool) {
+	switch {
+	case algorithm == pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE:
+		return 0, true
+	case algorithm < 0 || algorithm > pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_SHA256:
+		return 0, false
+	}
+	return checksum.GetSize(algorithm), true
+}
+
+// validatePart checks what the packed encoding relies on.
+func validatePart(part *pb.Part) error {
+	checksumSize, isKnown := getChecksumSize(part.GetChecksum().GetAlgorithm())
+	switch {
+	case part.GetNumber() < 1 || part.GetNumber() > object.MaxPartCount:
+		return object.NewError(object.InvalidArgument, "part number %d is not between 1 and %d", part.GetNumber(), object.MaxPartCount)
+	case len(part.WriteId) != object.IDSize || len(part.Md5) != md5.Size:
+		return object.NewError(object.InvalidArgument, "part has a write ID of %d bytes and an MD5 of %d bytes, expected 16 each", len(part.WriteId), len(part.Md5))
+	case part.Size < 0 || part.Size > object.MaxPartSize || len(part.VolumeIds) != getChunkCount(part.Size):
+		return object.NewError(object.InvalidArgument, "part size %d does not fit %d volume IDs", part.Size, len(part.VolumeIds))
+	case !isKnown || len(part.Checksum.GetValue()) != checksumSize:
+		return object.NewError(object.InvalidArgument, "part checksum of %d bytes does not fit algorithm %s", len(part.Checksum.GetValue()), part.Checksum.GetAlgorithm())
+	}
+	return nil
+}
+
+// appendPart packs a validated part. Fields that repeat between parts are adjacent to the timestamp
+// of the write ID, so that block compression finds one match for all of them.
+func appendPart(destination []byte, part *pb.Part, sequence uint64) []byte {
+	destination = append(destination, byte(part.Checksum.GetAlgorithm()))
+	destination = binary.AppendUvarint(destination, uint64(part.Size))
+	destination = append(destination, part.WriteId...)
+	destination = append(destination, part.Md5...)
+	destination = append(destination, part.Checksum.GetValue()...)
+	for _, volumeID := range part.VolumeIds {
+		destination = binary.AppendUvarint(destination, volumeID)
+	}
+	if sequence != 0 {
+		destination = binary.AppendUvarint(destination, sequence)
+	}
+	return destination
+}
+
+func (r *reader) decodePart(part *partRecord, number uint32, value []byte) {
+	d := decoder{data: value}
+	part.number, part.encoded, part.sequence = number, value, 0
+	part.algorithm = pb.ChecksumAlgorithm(d.readBytes(1)[0])
+	part.size = int64(d.readVarint())
+	part.writeID = object.WriteID(d.readBytes(object.IDSize))
+	part.md5 = d.readBytes(md5.Size)
+	checksumSize, isKnown := getChecksumSize(part.algorithm)
+	part.checksum = d.readBytes(checksumSize)
+	volumeIDs := d.data
+	for index := getChunkCount(part.size); index > 0 && !d.isCorrupt; index-- {
+		d.readVarint()
+	}
+	part.volumeIDs = volumeIDs[:len(volumeIDs)-len(d.data)]
+	if len(d.data) > 0 {
+		part.sequence = d.readVarint()
+	}
+	r.checkDecoded(isKnown && !d.isCorrupt, "part", value)
+}
+
+// getPart returns a record whose slices are valid until the next read.
+func (r *reader) getPart(key keys.RangeKey, contentID identifier, number uint32) (part partRecord, found bool) {
+	suffix := makePartSuffix(contentID, number)
+	value, found := r.getRecord(keys.ColumnPart, key, suffix[:])
+	if found {
+		r.decodePart(&part, number, value)
+	}
+	return part, found
+}
+
+func getPartBounds(key keys.RangeKey, contentID identifier, firstNumber uint32) (lower, upper []byte) {
+	first, end := makePartSuffix(contentID, firstNumber), makePartSuffix(contentID, object.MaxPartCount+1)
+	return makeRecordKey(keys.ColumnPart, key, first[:]), makeRecordKey(keys.ColumnPart, key, end[:])
+}
+
+func parsePartNumber(recordKey []byte) uint32 {
+	return uint32(binary.BigEndian.Uint16(recordKey[len(recordKey)-2:]))
+}
+
+// scanParts visits the parts from firstNumber until visit returns false. visit must not read records.
+func (r *reader) scanParts(key keys.RangeKey, contentID identifier, firstNumber uint32, visit func(*partRecord) bool) {
+	var part partRecord
+	lower, upper := getPartBounds(key, contentID, min(max(firstNumber, 1), object.MaxPartCount+1))
+	for recordKey, value := range r.scanRecords(lower, upper) {
+		if r.decodePart(&part, parsePartNumber(recordKey), value); r.err != nil || !visit(&part) {
+			return
+		}
+	}
+}
+
+func (p *partRecord) getVolumeIDs() []uint64 {
+	var volumeIDs []uint64
+	for d := (decoder{data: p.volumeIDs}); len(d.data) > 0 && !d.isCorrupt; {
+		volumeIDs = append(volumeIDs, d.readVarint())
+	}
+	return volumeIDs
+}
+
+func (p *partRecord) describe() *pb.Part {
+	described := &pb.Part{Number: p.number, WriteId: bytes.Clone(p.writeID[:]), Size: p.size, Md5: bytes.Clone(p.md5), VolumeIds: p.getVolumeIDs()}
+	if p.algorithm != pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE {
+		described.Checksum = &pb.Checksum{Algorithm: p.algorithm, Value: bytes.Clone(p.checksum)}
+	}
+	return described
+}

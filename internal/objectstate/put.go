@@ -1,0 +1,84 @@
+package objectstate
+
+import (
+	"crypto/md5"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func (t *transaction) putObject(request *pb.PutObject) *pb.Outcome {
+	part := request.Part
+	if err := validatePart(part); err != nil {
+		return makeRejection(err)
+	}
+	if part.Number != 1 {
+		return makeRejection(object.NewError(object.InvalidArgument, "PutObject has part number %d, expected 1", part.Number))
+	}
+	writeID, token := object.WriteID(part.WriteId), getPutToken(t.command)
+	if outcome, found := t.findPutOutcome(writeID); found {
+		// The record of a token is exact even if the version has changed since.
+		if record, err := t.findToken(t.key, token, part.Md5, t.now.uptime); record != nil && err == nil {
+			return record.Outcome
+		}
+		return outcome
+	}
+	if err := t.checkFloor(writeID); err != nil {
+		return makeRejection(err)
+	}
+	isCommitted := false
+	outcome, isFinal := t.executeOnce(token, part.Md5, func(bucket *pb.BucketConfig) (*pb.Outcome, error) {
+		v, err := t.addPutVersion(bucket, request)
+		if err != nil {
+			return nil, err
+		}
+		isCommitted = true
+		return &pb.Outcome{Version: v.describeOutcome()}, nil
+	})
+	if isFinal && !isCommitted {
+		t.discardWrite(writeID, appendPart(nil, part, 0), outcome)
+	}
+	return outcome
+}
+
+// findPutOutcome looks for the write ID of a PutObject among the parts, then among the fences.
+func (t *transaction) findPutOutcome(writeID object.WriteID) (outcome *pb.Outcome, found bool) {
+	if part, found := t.getPart(t.key, writeID, 1); found {
+		if v := t.getVersion(t.key, part.sequence); v != nil {
+			return &pb.Outcome{Version: v.describeOutcome(), Versioning: t.getBucket().GetVersioning()}, true
+		}
+	}
+	fence := t.getOutcomeRecord(t.key, kindFence, writeID[:])
+	return fence.GetOutcome(), fence != nil
+}
+
+func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObject) (*version, error) {
+	part := request.Part
+	details, err := makeDetails(bucket, request.Attributes, part.Checksum, t.now)
+	if err != nil {
+		return nil, err
+	}
+	h := t.getHead(t.key)
+	consumesETag, err := evaluatePrecondition(t.command.Precondition, &h.current)
+	if err != nil {
+		return nil, err
+	}
+	applyDefaultRetention(bucket, details, t.now)
+	v := &version{
+		summary:   summary{size: part.Size, etag: etag{digest: [md5.Size]byte(part.Md5)}},
+		contentID: identifier(part.WriteId),
+		details:   details,
+	}
+	if err := t.addVersion(bucket, &h, v, consumesETag); err != nil {
+		return nil, err
+	}
+	t.savePart(v.contentID, part, v.sequence)
+	return v, nil
+}
+
+func (t *transaction) savePart(contentID identifier, part *pb.Part, sequence uint64) {
+	suffix := makePartSuffix(contentID, part.Number)
+	t.writeBuffer = appendPart(t.writeBuffer[:0], part, sequence)
+	t.setRecord(keys.ColumnPart, t.key, suffix[:], t.writeBuffer)
+}

@@ -1,0 +1,141 @@
+package objectstate
+
+import (
+	"fmt"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// RunQuery answers a marshaled pb.Query for key, which is inside the span of view, with a marshaled
+// pb.QueryResult. An error is a storage failure. It does not close the view.
+func RunQuery(view statemachine.View, key keys.RangeKey, query []byte) ([]byte, error) {
+	r, err := newViewReader(view)
+	if err != nil {
+		return nil, err
+	}
+	result, encodedList := r.answerQuery(key, query)
+	if err := r.releaseView(); err != nil {
+		return nil, fmt.Errorf("run query for key %s: %w", key, err)
+	}
+	encoded, err := result.MarshalVT()
+	if encodedList != nil {
+		encoded = append(encodedList, encoded...)
+	}
+	return encoded, err
+}
+
+// answerQuery returns the list field of the result separately, already encoded.
+func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb.QueryResult, encodedList []byte) {
+	var query pb.Query
+	if err := query.UnmarshalVT(encodedQuery); err != nil {
+		return &pb.QueryResult{Error: object.EncodeError(object.NewError(object.InvalidArgument, "decode query: %v", err))}, nil
+	}
+	if request := query.GetCheckChunks(); request != nil {
+		return r.checkChunks(request), nil
+	}
+	bucket := r.readBucket(key)
+	err := checkBucketExists(bucket)
+	if err != nil {
+		return &pb.QueryResult{Error: object.EncodeError(err)}, nil
+	}
+	result = &pb.QueryResult{Versioning: bucket.Versioning, IsLockEnabled: bucket.IsLockEnabled}
+	switch operation := query.Operation.(type) {
+	case *pb.Query_GetObject:
+		err = r.getObject(result, key, operation.GetObject)
+	case *pb.Query_GetParts:
+		err = r.getParts(result, key, operation.GetParts)
+	case *pb.Query_List:
+		encodedList, err = r.listEntries(key, operation.List)
+	default:
+		err = object.NewError(object.NotImplemented, "query has no operation that this build knows")
+	}
+	result.Error = object.EncodeError(err)
+	return result, encodedList
+}
+
+func resolveByteRange(byteRange *pb.ByteRange, size int64) (offset, length int64, err error) {
+	if byteRange == nil || byteRange.First == nil && byteRange.Last == nil {
+		return 0, size, nil
+	}
+	first, last := byteRange.GetFirst(), size-1
+	if byteRange.First == nil {
+		first = size - min(size, max(0, *byteRange.Last))
+	} else if byteRange.Last != nil {
+		last = min(last, *byteRange.Last)
+	}
+	if first < 0 || first > last {
+		return 0, 0, object.NewError(object.InvalidRange, "the requested range selects none of the object's %d bytes", size)
+	}
+	return first, last - first + 1, nil
+}
+
+func (r *reader) getObject(result *pb.QueryResult, key keys.RangeKey, request *pb.GetObject) error {
+	v, err := r.findVersion(key, request.Version)
+	if err != nil {
+		return err
+	}
+	if result.Version = v.describe(); v.isDeleteMarker {
+		return nil
+	}
+	var first partExtent
+	if request.PartNumber != 0 {
+		if request.PartNumber > max(v.partCount, 1) {
+			return object.NewError(object.InvalidPartNumber, "part number %d is above the object's part count %d", request.PartNumber, max(v.partCount, 1))
+		}
+		first = r.locatePart(key, v, request.PartNumber, 0)
+		result.Offset, result.Length = first.offset, first.size
+	} else if result.Offset, result.Length, err = resolveByteRange(request.Range, v.size); err != nil || result.Length == 0 {
+		return err
+	}
+	if request.MaxParts == 0 {
+		result.HasMoreParts = result.Length > 0
+		return nil
+	}
+	if request.PartNumber == 0 {
+		first = r.locatePart(key, v, 0, result.Offset)
+	}
+	result.FirstPartOffset = first.offset
+	coveredEnd, end := first.offset, result.Offset+result.Length
+	addPart := func(part *partRecord) bool {
+		result.Parts, coveredEnd = append(result.Parts, part.describe()), coveredEnd+part.size
+		return coveredEnd < end && uint32(len(result.Parts)) < request.MaxParts
+	}
+	if first.offset+first.size < end {
+		r.scanParts(key, v.contentID, first.number, addPart)
+	} else if part, found := r.getPart(key, v.contentID, first.number); found {
+		addPart(&part)
+	}
+	if result.HasMoreParts = coveredEnd < end; result.HasMoreParts && uint32(len(result.Parts)) < request.MaxParts {
+		r.recordFailure(fmt.Errorf("version %d has no part record for offset %d", v.sequence, coveredEnd))
+	}
+	return nil
+}
+
+func (r *reader) getParts(result *pb.QueryResult, key keys.RangeKey, request *pb.GetParts) error {
+	var upload *pb.UploadRecord
+	if request.RequireUpload {
+		if upload = r.getUpload(key, request.ContentId); upload == nil {
+			return makeNoSuchUpload()
+		}
+		result.Upload = &pb.Upload{UploadId: request.ContentId, InitiatedAtUs: upload.InitiatedAtUs, Checksum: upload.Details.Checksum}
+	}
+	if len(request.ContentId) != object.IDSize {
+		return object.NewError(object.InvalidArgument, "content ID has %d bytes, expected %d", len(request.ContentId), object.IDSize)
+	}
+	r.scanParts(key, identifier(request.ContentId), min(request.AfterNumber, object.MaxPartCount)+1, func(part *partRecord) bool {
+		if result.HasMoreParts = uint32(len(result.Parts)) == request.MaxParts; result.HasMoreParts {
+			return false
+		}
+		described := part.describe()
+		if upload != nil {
+			// The write ID holds the start time, so the part record needs no timestamp.
+			described.LastModifiedUs = upload.InitiatedAtUs + max(0, part.writeID.GetStartUptime()-upload.InitiatedUptimeUs)
+		}
+		result.Parts = append(result.Parts, described)
+		return true
+	})
+	return nil
+}

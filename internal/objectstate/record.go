@@ -1,0 +1,215 @@
+package objectstate
+
+import (
+	"crypto/md5"
+	"encoding/binary"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// Packed records store times in milliseconds, the resolution of S3 responses.
+const microsecondsPerMillisecond = 1000
+
+// Bits of the first byte of a head or version record.
+const (
+	flagNull = 1 << iota
+	flagDeleteMarker
+	flagUniqueETag
+	flagConsumedETags // Head records only.
+)
+
+// identifier is a write ID, a content ID or an upload ID.
+type identifier = [object.IDSize]byte
+
+type etag struct {
+	digest    [md5.Size]byte
+	partCount uint32
+}
+
+// summary is what a listing shows of a version. Head and version records both begin with it.
+type summary struct {
+	sequence       uint64
+	isNull         bool
+	isDeleteMarker bool
+	// hasUniqueETag means that etag replaces a consumed one and is not a digest of the content.
+	hasUniqueETag bool
+	lastModified  int64
+	size          int64
+	etag          etag
+}
+
+// head is the state of one key that does not belong to a single version. It is stored in the live
+// column while the current version is an object, and otherwise in the ETag column.
+type head struct {
+	key keys.RangeKey
+	// current has sequence 0 if the key has no version.
+	current summary
+	// nullSequence locates the null version; 0 if there is none.
+	nullSequence     uint64
+	hasConsumedETags bool
+	// column is where the record was read from; 0 if there was none.
+	column keys.Column
+}
+
+type version struct {
+	summary
+	createdUptime int64
+	contentID     identifier
+	// partCount is 0 for the content of a PutObject.
+	partCount uint32
+	details   *pb.VersionDetails
+}
+
+func (h *head) hasObject() bool { return h.current.sequence != 0 && !h.current.isDeleteMarker }
+
+// decoder consumes a packed record. After a read past the end it returns zeros and sets isCorrupt.
+type decoder struct {
+	data      []byte
+	isCorrupt bool
+}
+
+func (d *decoder) readVarint() uint64 {
+	value, size := binary.Uvarint(d.data)
+	if size <= 0 {
+		d.isCorrupt = true
+		return 0
+	}
+	d.data = d.data[size:]
+	return value
+}
+
+func (d *decoder) readBytes(size int) []byte {
+	if len(d.data) < size {
+		d.isCorrupt = true
+		return make([]byte, size)
+	}
+	value := d.data[:size:size]
+	d.data = d.data[size:]
+	return value
+}
+
+func (d *decoder) readTime() int64 { return int64(d.readVarint()) * microsecondsPerMillisecond }
+
+func appendTime(destination []byte, microseconds int64) []byte {
+	return binary.AppendUvarint(destination, uint64(microseconds/microsecondsPerMillisecond))
+}
+
+func roundUpToMillisecond(microseconds int64) int64 {
+	return (microseconds + microsecondsPerMillisecond - 1) / microsecondsPerMillisecond * microsecondsPerMillisecond
+}
+
+func selectFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+// appendSummary leaves out the sequence, which a version has in its record key.
+func appendSummary(destination []byte, s *summary, flags byte) []byte {
+	flags |= selectFlag(s.isNull, flagNull) | selectFlag(s.isDeleteMarker, flagDeleteMarker) | selectFlag(s.hasUniqueETag, flagUniqueETag)
+	destination = appendTime(append(destination, flags), s.lastModified)
+	if s.isDeleteMarker {
+		return destination
+	}
+	destination = binary.AppendUvarint(destination, uint64(s.size))
+	destination = binary.AppendUvarint(destination, uint64(s.etag.partCount))
+	return append(destination, s.etag.digest[:]...)
+}
+
+func (d *decoder) readSummary(s *summary) (flags byte) {
+	flags = d.readBytes(1)[0]
+	*s = summary{
+		isNull:         flags&flagNull != 0,
+		isDeleteMarker: flags&flagDeleteMarker != 0,
+		hasUniqueETag:  flags&flagUniqueETag != 0,
+		lastModified:   d.readTime(),
+	}
+	if !s.isDeleteMarker {
+		s.size = int64(d.readVarint())
+		s.etag.partCount = uint32(d.readVarint())
+		copy(s.etag.digest[:], d.readBytes(md5.Size))
+	}
+	return flags
+}
+
+func appendHead(destination []byte, h *head) []byte {
+	destination = appendSummary(destination, &h.current, selectFlag(h.hasConsumedETags, flagConsumedETags))
+	destination = binary.AppendUvarint(destination, h.current.sequence)
+	if h.current.isNull {
+		return destination
+	}
+	return binary.AppendUvarint(destination, h.nullSequence)
+}
+
+func (d *decoder) readHead(h *head) {
+	h.hasConsumedETags = d.readSummary(&h.current)&flagConsumedETags != 0
+	h.current.sequence = d.readVarint()
+	h.nullSequence = h.current.sequence
+	if !h.current.isNull {
+		h.nullSequence = d.readVarint()
+	}
+}
+
+// appendVersionFields appends everything but the details, which follow as a protobuf message.
+func appendVersionFields(destination []byte, v *version) []byte {
+	destination = appendTime(appendSummary(destination, &v.summary, 0), v.createdUptime)
+	if v.isDeleteMarker {
+		return destination
+	}
+	return append(binary.AppendUvarint(destination, uint64(v.partCount)), v.contentID[:]...)
+}
+
+// readVersionFields leaves the encoded details in d.data.
+func (d *decoder) readVersionFields(v *version, suffix []byte) {
+	*v = version{}
+	d.readSummary(&v.summary)
+	v.createdUptime = d.readTime()
+	if !v.isDeleteMarker {
+		v.partCount = uint32(d.readVarint())
+		copy(v.contentID[:], d.readBytes(object.IDSize))
+	}
+	if len(suffix) != versionSuffixSize {
+		d.isCorrupt = true
+		return
+	}
+	v.sequence = ^binary.BigEndian.Uint64(suffix)
+}
+
+const versionSuffixSize = 8
+
+// makeVersionSuffix orders the versions of a key newest first.
+func makeVersionSuffix(sequence uint64) (suffix [versionSuffixSize]byte) {
+	binary.BigEndian.PutUint64(suffix[:], ^sequence)
+	return suffix
+}
+
+// describe converts v for a query result.
+func (v *version) describe() *pb.Version {
+	described := v.describeOutcome()
+	if !v.isDeleteMarker {
+		described.Attributes = v.details.GetAttributes()
+		described.ContentId = v.contentID[:]
+	}
+	return described
+}
+
+// describeOutcome converts v without headers, tags and content ID, which keeps token records small.
+func (v *version) describeOutcome() *pb.Version {
+	described := &pb.Version{
+		Id:             &pb.VersionID{Sequence: v.sequence, IsNull: v.isNull},
+		IsDeleteMarker: v.isDeleteMarker,
+		LastModifiedUs: v.lastModified,
+	}
+	if v.isDeleteMarker {
+		return described
+	}
+	described.Size, described.PartCount, described.Checksum = v.size, v.partCount, v.details.GetChecksum()
+	described.Etag = &pb.ETag{Digest: v.etag.digest[:], PartCount: v.etag.partCount}
+	if attributes := v.details.GetAttributes(); hasLockAttributes(attributes) {
+		described.Attributes = &pb.ObjectAttributes{Retention: attributes.Retention, LegalHold: attributes.LegalHold}
+	}
+	return described
+}

@@ -1,0 +1,111 @@
+package objectstate
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// The first suffix byte of a record in the token column.
+const (
+	kindToken byte = 1 + iota
+	kindFence
+)
+
+// tokenExpiryMargin covers the amount by which the start uptime of a retry, an upper bound, can
+// exceed the true one.
+const tokenExpiryMargin = int64(time.Minute / time.Microsecond)
+
+func makeTokenSuffix(kind byte, id []byte) []byte {
+	return append(append(make([]byte, 0, 1+object.IDSize), kind), id...)
+}
+
+func (r *reader) getOutcomeRecord(key keys.RangeKey, kind byte, id []byte) *pb.OutcomeRecord {
+	value, found := r.getRecord(keys.ColumnToken, key, makeTokenSuffix(kind, id))
+	if !found {
+		return nil
+	}
+	record := &pb.OutcomeRecord{}
+	r.decodeMessage(record, value)
+	return record
+}
+
+func (t *transaction) setOutcomeRecord(key keys.RangeKey, kind byte, id []byte, record *pb.OutcomeRecord) {
+	t.setMessage(keys.ColumnToken, key, makeTokenSuffix(kind, id), record)
+	t.state.TokenWriteCount++
+}
+
+// getCommitDeadline returns the last uptime at which an attempt may execute.
+func getCommitDeadline(token *pb.RequestToken) int64 { return token.StartedUptimeUs + token.WindowUs }
+
+// findToken returns the unexpired record of token, or nil if the command may execute. The error is
+// the rejection of a token that belongs to another request, or whose record may have expired.
+func (r *reader) findToken(key keys.RangeKey, token *pb.RequestToken, bodyMD5 []byte, uptime int64) (*pb.OutcomeRecord, error) {
+	if token == nil {
+		return nil, nil
+	}
+	record := r.getOutcomeRecord(key, kindToken, token.Id)
+	if record == nil || record.ExpiryUptimeUs < uptime {
+		if getCommitDeadline(token) < uptime {
+			return nil, object.NewError(object.ServiceUnavailable, "the request is older than the window of its request token, %s", time.Duration(token.WindowUs)*time.Microsecond)
+		}
+		return nil, nil
+	}
+	hasOtherBody := len(bodyMD5) > 0 && len(record.BodyMd5) > 0 && !bytes.Equal(bodyMD5, record.BodyMd5)
+	if hasOtherBody || !bytes.Equal(record.Fingerprint, token.Fingerprint) {
+		return record, object.NewError(object.IdempotentParameterMismatch, "the request token was used for a request with other parameters")
+	}
+	return record, nil
+}
+
+// recordToken stores outcome until a retry that starts within the window can no longer execute.
+func (t *transaction) recordToken(token *pb.RequestToken, bodyMD5 []byte, outcome *pb.Outcome) {
+	if token == nil {
+		return
+	}
+	t.setOutcomeRecord(t.key, kindToken, token.Id, &pb.OutcomeRecord{
+		ExpiryUptimeUs: getCommitDeadline(token) + token.WindowUs + tokenExpiryMargin,
+		Fingerprint:    token.Fingerprint,
+		BodyMd5:        bodyMD5,
+		Outcome:        outcome,
+	})
+}
+
+// executeOnce checks the request token and the bucket state, calls execute, and records its outcome.
+// isFinal is false if the bucket state refused the command, which leaves no trace.
+func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte, execute func(*pb.BucketConfig) (*pb.Outcome, error)) (outcome *pb.Outcome, isFinal bool) {
+	record, err := t.findToken(t.key, token, bodyMD5, t.now.uptime)
+	if record != nil && record.ExpiryUptimeUs < getCommitDeadline(token) {
+		// Otherwise a duplicate of this late retry could execute after the record has expired.
+		record.ExpiryUptimeUs = getCommitDeadline(token)
+		t.setOutcomeRecord(t.key, kindToken, token.Id, record)
+	}
+	if err != nil {
+		return makeRejection(err), true
+	}
+	if record != nil {
+		return record.Outcome, true
+	}
+	bucket := t.getBucket()
+	if err := checkBucketWritable(bucket); err != nil {
+		return makeRejection(err), false
+	}
+	if outcome, err = execute(bucket); err != nil {
+		outcome = makeRejection(err)
+	}
+	outcome.Versioning = bucket.Versioning
+	t.recordToken(token, bodyMD5, outcome)
+	return outcome, true
+}
+
+// getPutToken returns the token that PutObject and its precondition check record. A generated token
+// always comes with the same write ID, whose part record or fence already holds the outcome.
+func getPutToken(command *pb.Command) *pb.RequestToken {
+	if command.Token.GetIsGenerated() {
+		return nil
+	}
+	return command.Token
+}

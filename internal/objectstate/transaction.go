@@ -1,0 +1,139 @@
+package objectstate
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// transaction is the execution of one command. A nil outcome is a success without fields.
+type transaction struct {
+	reader
+	cache      *cache
+	tombstones *tombstoneTracker
+	key        keys.RangeKey
+	command    *pb.Command
+	now        commandTime
+	// writeBuffer holds the value that is being encoded.
+	writeBuffer []byte
+}
+
+func (m *machine) beginTransaction(batch *pebble.Batch, key keys.RangeKey) *transaction {
+	c := m.cache.getCache()
+	t := &c.transaction
+	t.span, t.state, t.batch, t.err = m.span, m.state, batch, nil
+	t.cache, t.tombstones, t.key = c, &m.tombstones, key
+	return t
+}
+
+func (t *transaction) endTransaction() error {
+	if t.iterator != nil {
+		t.recordFailure(t.iterator.Close())
+	}
+	t.batch, t.iterator, t.key, t.command = nil, nil, nil, nil
+	return t.err
+}
+
+func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
+	t.command, t.now = command, observeTime(t.state, command.Time)
+	switch operation := command.Operation.(type) {
+	case *pb.Command_CommitPart:
+		return t.commitPart(operation.CommitPart)
+	case *pb.Command_PutObject:
+		return t.putObject(operation.PutObject)
+	case *pb.Command_CheckPrecondition:
+		return t.checkPrecondition()
+	case *pb.Command_ConfigureBucket:
+		return t.configureBucket(operation.ConfigureBucket)
+	case *pb.Command_AdvanceFloor:
+		return makeRejection(t.advanceFloor(operation.AdvanceFloor.GetLagUs()))
+	case *pb.Command_RemoveGarbage:
+		t.removeGarbage(operation.RemoveGarbage)
+		return nil
+	case *pb.Command_ExpireRecords:
+		return makeRejection(t.expireRecords(operation.ExpireRecords))
+	case *pb.Command_ApplyLifecycle:
+		return makeRejection(t.applyLifecycle(operation.ApplyLifecycle))
+	case nil:
+		return makeRejection(object.NewError(object.NotImplemented, "command has no operation that this build knows"))
+	default:
+		outcome, _ := t.executeOnce(command.Token, nil, t.executeOperation)
+		return outcome
+	}
+}
+
+// executeOperation runs the operations that have a request token and no write ID.
+func (t *transaction) executeOperation(bucket *pb.BucketConfig) (*pb.Outcome, error) {
+	switch operation := t.command.Operation.(type) {
+	case *pb.Command_CreateUpload:
+		return t.createUpload(bucket, operation.CreateUpload)
+	case *pb.Command_CompleteUpload:
+		return t.completeUpload(bucket, operation.CompleteUpload)
+	case *pb.Command_AbortUpload:
+		return &pb.Outcome{}, t.abortUpload(t.key, operation.AbortUpload.GetUploadId())
+	case *pb.Command_DeleteObject:
+		return t.deleteObject(bucket, operation.DeleteObject)
+	case *pb.Command_PutRetention:
+		return t.putRetention(bucket, operation.PutRetention)
+	case *pb.Command_PutLegalHold:
+		return t.putLegalHold(bucket, operation.PutLegalHold)
+	case *pb.Command_PutTags:
+		return t.updateVersion(operation.PutTags.GetVersion(), func(details *pb.VersionDetails) error {
+			details.Attributes.Tags = operation.PutTags.GetTags()
+			return nil
+		})
+	default:
+		return nil, object.NewError(object.NotImplemented, "operation %T is not implemented", operation)
+	}
+}
+
+// makeRejection returns nil, the empty success, for a nil err.
+func makeRejection(err error) *pb.Outcome {
+	if err == nil {
+		return nil
+	}
+	return &pb.Outcome{Error: object.EncodeError(err)}
+}
+
+func (t *transaction) allocateSequence() uint64 {
+	t.state.Sequence++
+	return t.state.Sequence
+}
+
+func (t *transaction) setRecord(column keys.Column, key keys.RangeKey, suffix, value []byte) {
+	t.recordFailure(t.batch.Set(t.bufferRecordKey(column, key, suffix), value, nil))
+}
+
+func (t *transaction) setMessage(column keys.Column, key keys.RangeKey, suffix []byte, message marshaler) {
+	t.writeBuffer = t.appendMessage(t.writeBuffer[:0], message, message.SizeVT())
+	t.setRecord(column, key, suffix, t.writeBuffer)
+}
+
+func (t *transaction) deleteRecord(column keys.Column, key keys.RangeKey, suffix []byte) {
+	t.deleteRecordKey(t.bufferRecordKey(column, key, suffix))
+}
+
+func (t *transaction) deleteRecordKey(recordKey []byte) {
+	t.recordFailure(t.batch.Delete(recordKey, nil))
+	t.tombstones.countDelete(recordKey)
+}
+
+// minRangeDeleteCount is the record count from which one range tombstone replaces point tombstones.
+// Every range tombstone makes Pebble refragment all of those in the memtable, so they must be rare.
+const minRangeDeleteCount = 128
+
+// deleteRecords deletes every record within the bounds.
+func (t *transaction) deleteRecords(lower, upper []byte) {
+	var recordKeys recordList
+	for recordKey := range t.scanRecords(lower, upper) {
+		if recordKeys.addRecord(recordKey, nil); recordKeys.getCount() == minRangeDeleteCount {
+			t.recordFailure(t.batch.DeleteRange(lower, upper, nil))
+			return
+		}
+	}
+	for recordKey := range recordKeys.iterateRecords {
+		t.deleteRecordKey(recordKey)
+	}
+}

@@ -1,0 +1,158 @@
+package objectstate
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// openUpload is the cached knowledge that lets CommitPart run without a read.
+type openUpload struct {
+	key       string
+	algorithm pb.ChecksumAlgorithm
+	// A part number up to loadedNumber, the highest when the entry was loaded, needs a read.
+	loadedNumber uint32
+	// committed has one bit per part number that was committed since then.
+	committed []uint64
+}
+
+func (u *openUpload) mayHavePart(number uint32) bool {
+	index := int(number / 64)
+	return number <= u.loadedNumber || index < len(u.committed) && u.committed[index]&(1<<(number%64)) != 0
+}
+
+func (u *openUpload) markPart(number uint32) {
+	for len(u.committed) <= int(number/64) {
+		u.committed = append(u.committed, 0)
+	}
+	u.committed[number/64] |= 1 << (number % 64)
+}
+
+func makeNoSuchUpload() error {
+	return object.NewError(object.NoSuchUpload, "the upload does not exist: it was aborted or completed, or its ID is wrong")
+}
+
+// getUpload returns nil unless the upload is open.
+func (r *reader) getUpload(key keys.RangeKey, uploadID []byte) *pb.UploadRecord {
+	value, found := r.getRecord(keys.ColumnUpload, key, uploadID)
+	if !found {
+		return nil
+	}
+	upload := &pb.UploadRecord{Details: &pb.VersionDetails{}}
+	r.decodeMessage(upload, value)
+	return upload
+}
+
+func (t *transaction) cacheUpload(uploadID identifier, details *pb.VersionDetails) *openUpload {
+	upload := &openUpload{key: string(t.key), algorithm: details.GetChecksum().GetAlgorithm()}
+	insertBounded(t.cache.uploads, maxCachedUploads, uploadID, upload)
+	return upload
+}
+
+// getOpenUpload is getUpload through the cache.
+func (t *transaction) getOpenUpload(uploadID identifier) *openUpload {
+	if upload := t.cache.uploads[uploadID]; upload != nil && upload.key == string(t.key) {
+		return upload
+	}
+	record := t.getUpload(t.key, uploadID[:])
+	if record == nil {
+		return nil
+	}
+	upload := t.cacheUpload(uploadID, record.Details)
+	for recordKey := range t.scanRecordsBackward(getPartBounds(t.key, uploadID, 1)) {
+		upload.loadedNumber = parsePartNumber(recordKey)
+		break
+	}
+	return upload
+}
+
+func (t *transaction) createUpload(bucket *pb.BucketConfig, request *pb.CreateUpload) (*pb.Outcome, error) {
+	if _, isKnown := getChecksumSize(request.Checksum.GetAlgorithm()); !isKnown {
+		return nil, object.NewError(object.InvalidArgument, "checksum algorithm %d is unknown", request.Checksum.Algorithm)
+	}
+	details, err := makeDetails(bucket, request.Attributes, request.Checksum, t.now)
+	if err != nil {
+		return nil, err
+	}
+	uploadID := binary.BigEndian.AppendUint64(make([]byte, 0, object.IDSize), t.allocateSequence())
+	uploadID = binary.BigEndian.AppendUint64(uploadID, request.Nonce)
+	t.setMessage(keys.ColumnUpload, t.key, uploadID, &pb.UploadRecord{
+		InitiatedAtUs: t.now.latestWall, InitiatedUptimeUs: t.now.latestUptime, Details: details,
+	})
+	t.cacheUpload(identifier(uploadID), details)
+	return &pb.Outcome{UploadId: uploadID}, nil
+}
+
+// commitPart reads nothing for a new part number of a cached upload. A write ID belongs to one part
+// number, and an open upload never loses a part number, so such a write ID is neither among the parts
+// nor fenced. The open upload also proves that the bucket is writable.
+func (t *transaction) commitPart(request *pb.CommitPart) *pb.Outcome {
+	part := request.Part
+	if err := validatePart(part); err != nil {
+		return makeRejection(err)
+	}
+	if len(request.UploadId) != object.IDSize {
+		return makeRejection(makeNoSuchUpload())
+	}
+	uploadID, writeID := identifier(request.UploadId), object.WriteID(part.WriteId)
+	upload := t.getOpenUpload(uploadID)
+	rejection := checkPartAccepted(upload, part)
+
+	var replaced partRecord
+	if rejection != nil || upload.mayHavePart(part.Number) {
+		var found bool
+		if replaced, found = t.getPart(t.key, uploadID, part.Number); found && replaced.writeID == writeID {
+			return nil
+		}
+		replaced.encoded = bytes.Clone(replaced.encoded)
+		if fence := t.getOutcomeRecord(t.key, kindFence, part.WriteId); fence != nil {
+			return fence.Outcome
+		}
+	}
+	if err := t.checkFloor(writeID); err != nil {
+		return makeRejection(err)
+	}
+	if rejection != nil {
+		if err := checkBucketWritable(t.getBucket()); err != nil {
+			return makeRejection(err)
+		}
+		outcome := makeRejection(rejection)
+		t.discardWrite(writeID, appendPart(nil, part, 0), outcome)
+		return outcome
+	}
+	if replaced.encoded != nil {
+		t.discardWrite(replaced.writeID, replaced.encoded, nil)
+	}
+	t.savePart(uploadID, part, 0)
+	upload.markPart(part.Number)
+	return nil
+}
+
+// checkPartAccepted gives the same rejection for every later duplicate of part.
+func checkPartAccepted(upload *openUpload, part *pb.Part) error {
+	const none = pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE
+	if upload == nil {
+		return makeNoSuchUpload()
+	}
+	if algorithm := part.Checksum.GetAlgorithm(); algorithm != none && upload.algorithm != none && algorithm != upload.algorithm {
+		return object.NewError(object.InvalidRequest, "part %d has a %s checksum, but the upload was created with %s", part.Number, getAlgorithmName(algorithm), getAlgorithmName(upload.algorithm))
+	}
+	return nil
+}
+
+func (t *transaction) closeUpload(key keys.RangeKey, uploadID identifier) {
+	t.deleteRecord(keys.ColumnUpload, key, uploadID[:])
+	delete(t.cache.uploads, uploadID)
+}
+
+func (t *transaction) abortUpload(key keys.RangeKey, uploadID []byte) error {
+	if !t.hasRecord(keys.ColumnUpload, key, uploadID) {
+		return makeNoSuchUpload()
+	}
+	t.closeUpload(key, identifier(uploadID))
+	t.addGarbage(key, identifier(uploadID), nil)
+	return nil
+}

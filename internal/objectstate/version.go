@@ -1,0 +1,233 @@
+package objectstate
+
+import (
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+var headColumns = [...]keys.Column{keys.ColumnLive, keys.ColumnETag}
+
+func (r *reader) getHead(key keys.RangeKey) head {
+	h := head{key: key}
+	for _, column := range headColumns {
+		if value, found := r.getRecord(column, key, nil); found {
+			d := decoder{data: value}
+			d.readHead(&h)
+			r.checkDecoded(!d.isCorrupt, "head", value)
+			h.column = column
+			break
+		}
+	}
+	return h
+}
+
+func (t *transaction) saveHead(h *head) {
+	var column keys.Column
+	if h.hasObject() {
+		column = keys.ColumnLive
+	} else if h.current.sequence != 0 || h.hasConsumedETags {
+		column = keys.ColumnETag
+	}
+	if h.column != 0 && h.column != column {
+		t.deleteRecord(h.column, h.key, nil)
+	}
+	if h.column = column; column != 0 {
+		t.writeBuffer = appendHead(t.writeBuffer[:0], h)
+		t.setRecord(column, h.key, nil, t.writeBuffer)
+	}
+}
+
+// decodeVersionFields decodes all but the details, and returns their encoding.
+func (r *reader) decodeVersionFields(v *version, suffix, value []byte) (encodedDetails []byte) {
+	d := decoder{data: value}
+	d.readVersionFields(v, suffix)
+	r.checkDecoded(!d.isCorrupt, "version", value)
+	return d.data
+}
+
+func (r *reader) decodeVersion(suffix, value []byte) *version {
+	v, details := &version{}, &pb.VersionDetails{}
+	r.decodeMessage(details, r.decodeVersionFields(v, suffix, value))
+	v.details = details
+	return v
+}
+
+// getVersion returns nil if the key has no version with the sequence.
+func (r *reader) getVersion(key keys.RangeKey, sequence uint64) *version {
+	if sequence == 0 {
+		return nil
+	}
+	suffix := makeVersionSuffix(sequence)
+	value, found := r.getRecord(keys.ColumnVersion, key, suffix[:])
+	if !found {
+		return nil
+	}
+	return r.decodeVersion(suffix[:], value)
+}
+
+func selectsCurrent(id *pb.VersionID) bool { return id.GetSequence() == 0 && !id.GetIsNull() }
+
+// findVersion returns the version that id selects, which may be a delete marker.
+func (r *reader) findVersion(key keys.RangeKey, id *pb.VersionID) (*version, error) {
+	if selectsCurrent(id) {
+		if v := r.getVersion(key, r.getHead(key).current.sequence); v != nil {
+			return v, nil
+		}
+		return nil, object.NewError(object.NoSuchKey, "the key does not exist")
+	}
+	sequence := id.Sequence
+	if sequence == 0 {
+		sequence = r.getHead(key).nullSequence
+	}
+	if v := r.getVersion(key, sequence); v != nil && v.isNull == id.IsNull {
+		return v, nil
+	}
+	return nil, object.NewError(object.NoSuchVersion, "the version does not exist")
+}
+
+func (t *transaction) saveVersion(key keys.RangeKey, v *version) {
+	suffix := makeVersionSuffix(v.sequence)
+	t.writeBuffer = t.appendMessage(appendVersionFields(t.writeBuffer[:0], v), v.details, v.details.SizeVT())
+	t.setRecord(keys.ColumnVersion, key, suffix[:], t.writeBuffer)
+}
+
+// addVersion makes v the current version, in place of the null version unless versioning is enabled.
+// It sets the sequence and the times of v.
+func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, consumesETag bool) error {
+	if v.isNull = bucket.Versioning != pb.Versioning_VERSIONING_ENABLED; v.isNull {
+		if replaced := t.getVersion(h.key, h.nullSequence); replaced != nil {
+			if err := t.removeVersion(h, replaced, false); err != nil {
+				return err
+			}
+		}
+	}
+	if consumesETag {
+		t.consumeETag(h)
+	}
+	v.sequence = t.allocateSequence()
+	v.lastModified = max(h.current.lastModified, t.now.latestWall/microsecondsPerMillisecond*microsecondsPerMillisecond)
+	v.createdUptime = roundUpToMillisecond(t.now.latestUptime)
+	t.replaceConsumedETag(h, v)
+	t.saveVersion(h.key, v)
+	if h.current = v.summary; v.isNull {
+		h.nullSequence = v.sequence
+	}
+	t.saveHead(h)
+	return nil
+}
+
+// removeVersion deletes the record of v and turns its content into garbage, unless v is locked. No
+// other function deletes a version. The caller sets the new current version and saves h.
+func (t *transaction) removeVersion(h *head, v *version, bypassGovernance bool) error {
+	if err := checkUnlocked(v.details, t.now, bypassGovernance); err != nil {
+		return err
+	}
+	suffix := makeVersionSuffix(v.sequence)
+	t.deleteRecord(keys.ColumnVersion, h.key, suffix[:])
+	if v.isNull {
+		h.nullSequence = 0
+	}
+	if !v.isDeleteMarker {
+		t.discardVersionContent(h.key, v)
+	}
+	return nil
+}
+
+// deleteVersion removes v. If v was current, the next older version becomes current.
+func (t *transaction) deleteVersion(h *head, v *version, bypassGovernance, consumesETag bool) error {
+	if err := t.removeVersion(h, v, bypassGovernance); err != nil {
+		return err
+	}
+	if v.sequence == h.current.sequence {
+		if consumesETag {
+			t.consumeETag(h)
+		}
+		t.promoteOlderVersion(h)
+	} else if !v.isNull {
+		return nil
+	}
+	t.saveHead(h)
+	return nil
+}
+
+func (t *transaction) promoteOlderVersion(h *head) {
+	var older *version
+	// Without versioning a key has one version, so its usual delete needs no iterator.
+	if !h.current.isNull || t.getBucket().GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED {
+		suffix := makeVersionSuffix(h.current.sequence - 1)
+		prefix, upper := getKeyBounds(keys.ColumnVersion, h.key)
+		for recordKey, value := range t.scanRecords(append(prefix, suffix[:]...), upper) {
+			older = t.decodeVersion(recordKey[len(prefix):], value)
+			break
+		}
+	}
+	if older == nil {
+		h.current = summary{}
+		return
+	}
+	if t.replaceConsumedETag(h, older) {
+		t.saveVersion(h.key, older)
+	}
+	h.current = older.summary
+}
+
+// deleteCurrent is a delete without a version ID. It returns the added marker, the removed version or nil.
+func (t *transaction) deleteCurrent(bucket *pb.BucketConfig, h *head, consumesETag bool) (*version, error) {
+	if bucket.Versioning != pb.Versioning_VERSIONING_NEVER_ENABLED {
+		marker := &version{summary: summary{isDeleteMarker: true}}
+		return marker, t.addVersion(bucket, h, marker, consumesETag)
+	}
+	v := t.getVersion(h.key, h.current.sequence)
+	if v == nil {
+		return nil, nil
+	}
+	return v, t.deleteVersion(h, v, false, consumesETag)
+}
+
+// deleteObject tests the precondition against the named version, or without one against the current.
+func (t *transaction) deleteObject(bucket *pb.BucketConfig, request *pb.DeleteObject) (*pb.Outcome, error) {
+	h := t.getHead(t.key)
+	target := h.current
+	var v *version
+	if !selectsCurrent(request.Version) {
+		// Deleting a version that does not exist succeeds.
+		if v, _ = t.findVersion(t.key, request.Version); v != nil {
+			target = v.summary
+		} else {
+			target = summary{}
+		}
+	}
+	consumesETag, err := evaluatePrecondition(t.command.Precondition, &target)
+	switch {
+	case err != nil:
+	case selectsCurrent(request.Version):
+		v, err = t.deleteCurrent(bucket, &h, consumesETag)
+	case v != nil:
+		err = t.deleteVersion(&h, v, request.BypassGovernance, consumesETag)
+	}
+	if err != nil || v == nil {
+		return &pb.Outcome{}, err
+	}
+	return &pb.Outcome{Version: v.describeOutcome()}, nil
+}
+
+// updateVersion changes the details of a version in place. details.Attributes is not nil in update.
+func (t *transaction) updateVersion(id *pb.VersionID, update func(details *pb.VersionDetails) error) (*pb.Outcome, error) {
+	v, err := t.findVersion(t.key, id)
+	switch {
+	case err != nil:
+		return nil, err
+	case v.isDeleteMarker && selectsCurrent(id):
+		return nil, object.NewError(object.NoSuchKey, "the current version is a delete marker")
+	case v.isDeleteMarker:
+		return nil, object.NewError(object.MethodNotAllowed, "the version is a delete marker")
+	case v.details.Attributes == nil:
+		v.details.Attributes = &pb.ObjectAttributes{}
+	}
+	if err := update(v.details); err != nil {
+		return nil, err
+	}
+	t.saveVersion(t.key, v)
+	return &pb.Outcome{Version: v.describeOutcome()}, nil
+}
