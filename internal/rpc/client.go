@@ -20,6 +20,8 @@ type ClientOptions struct {
 	Credentials *Credentials
 	// LocalServer, if set, serves calls to its own address in process.
 	LocalServer *Server
+	// AddressMap gives the current address of each node that has moved from its advertised one.
+	AddressMap map[string]string
 	// ChooseFault, if set, is asked before each request to another node. It is for tests.
 	ChooseFault func(address string, method MethodID) Fault
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -77,7 +78,7 @@ func (c *clientConnection) runConnection() {
 }
 
 func (c *clientConnection) exchangeFrames(ctx context.Context) error {
-	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", c.address)
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", cmp.Or(c.client.options.AddressMap[c.address], c.address))
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/big"
@@ -15,15 +16,17 @@ import (
 )
 
 const (
-	minSecretSize = 16
+	minSecretSize  = 16
+	adminTokenSize = 16
 	// protocolName carries the version of the frame format.
 	protocolName = "rangestore/1"
 )
 
 // Credentials are one node's proof of cluster membership, shared by its Server and Client.
 type Credentials struct {
-	config    *tls.Config
-	clusterID atomic.Uint64
+	config     *tls.Config
+	adminToken string
+	clusterID  atomic.Uint64
 }
 
 // NewCredentials derives a key pair from the cluster secret. Each side of a connection proves that
@@ -45,7 +48,11 @@ func NewCredentials(secret []byte) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
-	return &Credentials{config: &tls.Config{
+	adminToken, err := hkdf.Key(sha256.New, secret, nil, "rangestore admin token", adminTokenSize)
+	if err != nil {
+		return nil, fmt.Errorf("derive admin token: %w", err)
+	}
+	return &Credentials{adminToken: hex.EncodeToString(adminToken), config: &tls.Config{
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{protocolName},
@@ -62,6 +69,9 @@ func NewCredentials(secret []byte) (*Credentials, error) {
 		},
 	}}, nil
 }
+
+// GetAdminToken returns the password of the read-only admin pages. It does not reveal the secret.
+func (c *Credentials) GetAdminToken() string { return c.adminToken }
 
 // SetClusterID makes every later frame carry id, and refuses frames that carry another. A node
 // that has not joined a cluster has the ID 0, which matches any.

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/bench"
+	"github.com/rangestore/rangestore/internal/devcluster"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+// byteSize is a flag value such as 5MiB or "5 MB".
+type byteSize = bench.ByteSize
+
+// erasureCode is a flag value such as 4+3.
+type erasureCode struct{ dataCount, parityCount uint32 }
+
+func (c *erasureCode) UnmarshalText(text []byte) error {
+	data, parity, _ := strings.Cut(string(text), "+")
+	dataCount, dataErr := strconv.ParseUint(strings.TrimSpace(data), 10, 8)
+	parityCount, parityErr := strconv.ParseUint(strings.TrimSpace(parity), 10, 8)
+	if dataErr != nil || parityErr != nil {
+		return fmt.Errorf("%q is not a code such as 4+3 (data shards + parity shards)", text)
+	}
+	*c = erasureCode{uint32(dataCount), uint32(parityCount)}
+	return nil
+}
+
+// settingsFlags change the cluster-wide settings. A flag that is not given changes nothing.
+type settingsFlags struct {
+	Region        *string        `group:"Cluster settings" help:"Region that buckets report (default us-east-1)."`
+	ErasureCode   *erasureCode   `group:"Cluster settings" placeholder:"4+3" help:"Data and parity shards of large chunks, used from 8 storage nodes."`
+	ReplicaCount  *uint32        `group:"Cluster settings" placeholder:"N" help:"Replicas of each range (default 3, and 5 from 7 metadata nodes)."`
+	MinPartSize   *byteSize      `group:"Cluster settings" placeholder:"5MiB" help:"Minimum size of every part but the last."`
+	RangeMaxSize  *byteSize      `group:"Cluster settings" placeholder:"512MiB" help:"Size at which a range splits."`
+	ReclaimDelay  *time.Duration `group:"Cluster settings" placeholder:"15m" help:"Time that reads in progress have before deleted bytes are reclaimed."`
+	CommitFloor   *time.Duration `group:"Cluster settings" placeholder:"12h" help:"Longest time that one PUT or part may take."`
+	RepairDelay   *time.Duration `group:"Cluster settings" placeholder:"30m" help:"Time that a node may be away before its data is rebuilt elsewhere."`
+	ScrubInterval *time.Duration `group:"Cluster settings" placeholder:"DURATION" help:"Time between two checks of every stored byte."`
+	LifecycleDay  *time.Duration `group:"Cluster settings" placeholder:"24h" help:"For tests only: length of a day in lifecycle rules."`
+}
+
+func (f *settingsFlags) applyFlags(settings *pb.Settings) {
+	if f.Region != nil {
+		settings.Region = *f.Region
+	}
+	if f.ErasureCode != nil {
+		settings.ErasureCode = &pb.RedundancyCode{DataCount: f.ErasureCode.dataCount, ParityCount: f.ErasureCode.parityCount}
+	}
+	if f.ReplicaCount != nil {
+		settings.ReplicaCount = *f.ReplicaCount
+	}
+	for target, size := range map[*int64]*byteSize{&settings.MinPartSize: f.MinPartSize, &settings.RangeMaxSize: f.RangeMaxSize} {
+		if size != nil {
+			*target = int64(*size)
+		}
+	}
+	for target, duration := range map[*int64]*time.Duration{&settings.ReclaimDelayUs: f.ReclaimDelay, &settings.CommitFloorUs: f.CommitFloor,
+		&settings.RepairDelayUs: f.RepairDelay, &settings.ScrubIntervalUs: f.ScrubInterval, &settings.LifecycleDayUs: f.LifecycleDay} {
+		if duration != nil {
+			*target = duration.Microseconds()
+		}
+	}
+}
+
+// getSettings returns the defaults with the flags applied.
+func (f *settingsFlags) getSettings() (*pb.Settings, error) {
+	settings := systemstate.GetDefaultSettings()
+	f.applyFlags(settings)
+	return settings, systemstate.ValidateSettings(settings)
+}
+
+// joinFlags locate a cluster.
+type joinFlags struct {
+	Join       []string          `placeholder:"HOST:PORT" help:"Advertised addresses of some metadata nodes."`
+	SecretFile string            `type:"path" placeholder:"FILE" help:"File with the cluster secret: any text of at least 16 bytes."`
+	AddressMap map[string]string `placeholder:"ADVERTISED=CURRENT" help:"Current address of a node that has moved from its advertised one."`
+}
+
+func (f *joinFlags) readSecret() ([]byte, error) {
+	if len(f.Join) == 0 || f.SecretFile == "" {
+		return nil, errors.New("--join and --secret-file are required")
+	}
+	return os.ReadFile(f.SecretFile)
+}
+
+// adminFlags are the flags of every administrative command.
+type adminFlags struct {
+	Dir         string `type:"path" help:"Directory of a 'rangestore dev' cluster, in place of --join and --secret-file."`
+	joinFlags   `embed:""`
+	outputFlags `embed:""`
+}
+
+func (f *adminFlags) connectCluster() (*admin.Client, error) {
+	if f.Dir != "" {
+		if len(f.Join) > 0 || f.SecretFile != "" {
+			return nil, errors.New("--dir cannot be combined with --join or --secret-file")
+		}
+		return devcluster.Connect(f.Dir)
+	}
+	secret, err := f.readSecret()
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewClient(secret, f.Join, f.AddressMap)
+}
+
+type outputFlags struct {
+	JSON bool `name:"json" help:"Print JSON."`
+}
+
+// printResult prints value as JSON, or calls printText.
+func (f *outputFlags) printResult(value any, printText func()) error {
+	if !f.JSON {
+		printText()
+		return nil
+	}
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

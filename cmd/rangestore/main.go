@@ -1,0 +1,56 @@
+// Command rangestore runs and administers a Rangestore cluster.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// version is set by release builds.
+var version string
+
+type commandLine struct {
+	Dev      devCommand      `cmd:"" group:"Run" help:"Run a whole cluster on this machine."`
+	Metadata metadataCommand `cmd:"" group:"Run" help:"Run a metadata node."`
+	Storage  storageCommand  `cmd:"" group:"Run" help:"Run a storage node and its S3 gateway."`
+	Gateway  gatewayCommand  `cmd:"" group:"Run" help:"Run an S3 gateway alone."`
+	Init     initCommand     `cmd:"" group:"Run" help:"Create the cluster on its first metadata nodes, and print the root key."`
+
+	Status     statusCommand     `cmd:"" group:"Operate" help:"Show the health of the cluster."`
+	Node       nodeCommands      `cmd:"" group:"Operate" help:"List, drain and decommission nodes."`
+	Range      rangeCommands     `cmd:"" group:"Operate" help:"List and split metadata ranges."`
+	Key        keyCommands       `cmd:"" group:"Operate" help:"Manage access keys and their grants."`
+	AdminToken adminTokenCommand `cmd:"" group:"Operate" help:"Print the password of the admin pages."`
+
+	Bench   benchCommand   `cmd:"" help:"Run a verified nightly backup against any S3 service, and print its speed."`
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parsed := kong.Parse(new(commandLine), kong.Name("rangestore"), kong.Description("A distributed S3-compatible object store."),
+		kong.DefaultEnvars("RANGESTORE"), kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))
+	parsed.FatalIfErrorf(parsed.Run())
+}
+
+func getVersion() string {
+	if information, ok := debug.ReadBuildInfo(); version == "" && ok {
+		return information.Main.Version
+	}
+	return version
+}
+
+type versionCommand struct{}
+
+func (versionCommand) Run() error {
+	fmt.Printf("rangestore %s (%s, %s/%s)\n", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return nil
+}

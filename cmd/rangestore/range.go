@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/keys"
+)
+
+type rangeCommands struct {
+	List  rangeListCommand  `cmd:"" help:"List ranges with their leaders and replicas."`
+	Split rangeSplitCommand `cmd:"" help:"Split a range before an object key."`
+}
+
+type rangeListCommand struct {
+	Bucket     string `help:"List only the ranges of this bucket."`
+	Key        string `help:"List only the range of this object key."`
+	adminFlags `embed:""`
+}
+
+func (c *rangeListCommand) Run(ctx context.Context) error {
+	if c.Key != "" && c.Bucket == "" {
+		return errors.New("--key requires --bucket")
+	}
+	client, err := c.connectCluster()
+	if err != nil {
+		return err
+	}
+	span := keys.Span{Start: keys.MakeSystemKey(), End: keys.SpaceObject.GetSpan().End}
+	if c.Bucket != "" {
+		bucket, err := client.GetBucket(ctx, c.Bucket)
+		if err != nil {
+			return err
+		}
+		if span = keys.GetBucketSpan(bucket.Id); c.Key != "" {
+			span = keys.Span{Start: keys.MakeObjectKey(bucket.Id, c.Key), End: keys.MakeObjectKey(bucket.Id, c.Key+"\x00")}
+		}
+	}
+	ranges, err := admin.ListRanges(ctx, client.Metadata, span)
+	if err != nil {
+		return err
+	}
+	return c.printResult(ranges, func() {
+		table := newTable("RANGE\tBUCKET\tSTART\tSIZE\tREQUESTS/S\tLEADER\tREPLICAS")
+		defer table.Flush()
+		for _, entry := range ranges {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\n", entry.RangeID, entry.Bucket, entry.StartKey, humanize.IBytes(uint64(entry.Size)),
+				entry.RequestsPerSecond, entry.Leader, strings.Join(entry.Replicas, ","))
+		}
+	})
+}
+
+type rangeSplitCommand struct {
+	Bucket     string `required:"" help:"Bucket of the key."`
+	Key        string `required:"" help:"First object key of the new range."`
+	adminFlags `embed:""`
+}
+
+func (c *rangeSplitCommand) Run(ctx context.Context) error {
+	client, err := c.connectCluster()
+	if err != nil {
+		return err
+	}
+	bucket, err := client.GetBucket(ctx, c.Bucket)
+	if err != nil {
+		return err
+	}
+	return client.SplitRange(ctx, keys.MakeObjectKey(bucket.Id, c.Key))
+}

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/node"
+)
+
+const (
+	drainTimeout            = 30 * time.Second
+	clockOffsetPollInterval = 100 * time.Millisecond
+	// The collector runs rarely, until the heap nears the configured sizes plus memoryHeadroom.
+	garbageCollectionPercent = 400
+	memoryHeadroom           = 512 << 20
+)
+
+type nodeFlags struct {
+	Name                string `required:"" help:"Name of the node, unique in the cluster."`
+	joinFlags           `embed:""`
+	AdminListen         string     `placeholder:"HOST:PORT" help:"Address of the metrics, health probes and console."`
+	LogLevel            slog.Level `default:"info" help:"debug, info, warn or error."`
+	TestClockOffsetFile string     `type:"path" placeholder:"FILE" help:"For tests only: file with a duration that is added to the wall clock."`
+}
+
+type memberFlags struct {
+	Listen        string `required:"" placeholder:"HOST:PORT" help:"Address for internal traffic."`
+	Advertise     string `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one (default --listen). It is fixed for the life of the node's disks."`
+	FailureDomain string `help:"Rack or zone. Copies are spread over failure domains."`
+}
+
+type gatewayFlags struct {
+	S3Listen   string   `name:"s3-listen" required:"" placeholder:"HOST:PORT" help:"Address of the S3 API."`
+	TLSCert    string   `name:"tls-cert" type:"path" and:"tls" placeholder:"FILE" help:"Certificate chain for HTTPS, reloaded when it changes."`
+	TLSKey     string   `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"Private key for HTTPS."`
+	Domain     []string `help:"Domain under which buckets are also addressed as host names."`
+	BufferSize byteSize `default:"256MiB" help:"Memory for request and response bodies."`
+	CacheSize  byteSize `default:"64MiB" help:"Memory for recently used small chunks."`
+}
+
+func (f *gatewayFlags) getOptions() node.GatewayOptions {
+	return node.GatewayOptions{S3Address: f.S3Listen, CertificateFile: f.TLSCert, KeyFile: f.TLSKey, Domains: f.Domain,
+		BufferSize: int64(f.BufferSize), CacheSize: int64(f.CacheSize)}
+}
+
+type metadataCommand struct {
+	nodeFlags   `embed:""`
+	memberFlags `embed:""`
+	DataDir     string   `required:"" type:"path" placeholder:"DIR" help:"Directory of the node's replicas."`
+	CacheSize   byteSize `default:"256MiB" help:"Memory for cached metadata blocks."`
+}
+
+func (c *metadataCommand) Run(ctx context.Context) error {
+	return c.runNode(ctx, c.memberFlags, c.CacheSize, func(options node.Options) (*node.Node, error) {
+		return node.StartMetadata(options, node.MetadataOptions{Directory: c.DataDir, CacheSize: int64(c.CacheSize)})
+	})
+}
+
+type storageCommand struct {
+	nodeFlags    `embed:""`
+	memberFlags  `embed:""`
+	DataDir      []string `required:"" type:"path" placeholder:"DIR" help:"Directory of one disk; repeat it for each disk."`
+	gatewayFlags `embed:""`
+}
+
+func (c *storageCommand) Run(ctx context.Context) error {
+	return c.runNode(ctx, c.memberFlags, c.BufferSize+c.CacheSize, func(options node.Options) (*node.Node, error) {
+		return node.StartStorage(options, node.StorageOptions{Directories: c.DataDir}, c.getOptions())
+	})
+}
+
+type gatewayCommand struct {
+	nodeFlags    `embed:""`
+	gatewayFlags `embed:""`
+}
+
+func (c *gatewayCommand) Run(ctx context.Context) error {
+	return c.runNode(ctx, memberFlags{}, c.BufferSize+c.CacheSize, func(options node.Options) (*node.Node, error) {
+		return node.StartGateway(options, c.getOptions())
+	})
+}
+
+// runNode runs a node until ctx ends, and then stops it gracefully.
+func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredMemory byteSize, start func(node.Options) (*node.Node, error)) error {
+	secret, err := f.readSecret()
+	if err != nil {
+		return err
+	}
+	debug.SetGCPercent(garbageCollectionPercent)
+	debug.SetMemoryLimit(int64(configuredMemory) + memoryHeadroom)
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})).With("node", f.Name)
+	localClock := new(clock.Local)
+	if f.TestClockOffsetFile != "" {
+		f.readClockOffset(localClock)
+		go func() {
+			for range time.Tick(clockOffsetPollInterval) {
+				f.readClockOffset(localClock)
+			}
+		}()
+	}
+	running, err := start(node.Options{Name: f.Name, FailureDomain: member.FailureDomain, Version: getVersion(), ListenAddress: member.Listen,
+		AdvertisedAddress: member.Advertise, AdminAddress: f.AdminListen, JoinAddresses: f.Join, AddressMap: f.AddressMap, Secret: secret,
+		Clock: localClock, Logger: logger})
+	if err != nil {
+		return err
+	}
+	select {
+	case err := <-running.GetFailure():
+		return err
+	case <-ctx.Done():
+	}
+	logger.Info("node is stopping")
+	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if err := running.Drain(drainContext); err != nil {
+		logger.Warn("node stops without a complete handover", "error", err)
+	}
+	return running.Close()
+}
+
+// readClockOffset keeps the previous offset while the file is missing or half written.
+func (f *nodeFlags) readClockOffset(localClock *clock.Local) {
+	content, _ := os.ReadFile(f.TestClockOffsetFile)
+	if offset, err := time.ParseDuration(strings.TrimSpace(string(content))); err == nil {
+		localClock.SetWallOffset(offset)
+	}
+}

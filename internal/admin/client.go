@@ -1,0 +1,126 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata"
+	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+// Client administers a cluster over the internal protocol.
+type Client struct {
+	Credentials   *rpc.Credentials
+	Transport     *rpc.Client
+	Metadata      *metadataclient.Client
+	joinAddresses []string
+}
+
+// NewClient returns a client for the cluster with metadata nodes at joinAddresses.
+func NewClient(secret []byte, joinAddresses []string, addressMap map[string]string) (*Client, error) {
+	credentials, err := rpc.NewCredentials(secret)
+	if err != nil {
+		return nil, err
+	}
+	transport := rpc.NewClient(rpc.ClientOptions{Credentials: credentials, AddressMap: addressMap})
+	return &Client{Credentials: credentials, Transport: transport, Metadata: metadataclient.New(transport, joinAddresses), joinAddresses: joinAddresses}, nil
+}
+
+// Close closes the client's connections.
+func (c *Client) Close() { c.Transport.Close() }
+
+// sendChange sends a request that takes effect once, however often it is retried.
+func (c *Client) sendChange(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+	request.RequestId = []byte(rand.Text())
+	return c.Metadata.Control(ctx, request)
+}
+
+// InitializeCluster creates the cluster if it does not exist, and returns its settings and its root
+// key, which is nil if it has been deleted.
+func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (*pb.Settings, *pb.AccessKey, error) {
+	if err := metadata.BootstrapStores(ctx, c.Transport, c.joinAddresses); err != nil {
+		return nil, nil, err
+	}
+	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: &pb.Initialize{Settings: settings}}})
+	if err != nil || len(response.AccessKeys) == 0 {
+		return response.GetSettings(), nil, err
+	}
+	return response.Settings, response.AccessKeys[0], nil
+}
+
+// UpdateSettings applies change to the cluster's settings, stores them if they differ, and returns them.
+func (c *Client) UpdateSettings(ctx context.Context, change func(*pb.Settings)) (*pb.Settings, error) {
+	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetSettings{GetSettings: &pb.Empty{}}})
+	if err != nil {
+		return nil, err
+	}
+	settings := response.Settings.CloneVT()
+	if change(settings); !settings.EqualVT(response.Settings) {
+		response, err = c.sendChange(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_UpdateSettings{UpdateSettings: settings}})
+	}
+	return response.GetSettings(), err
+}
+
+// ChangeAccessKey creates, changes or deletes a key, and returns it unless it was deleted.
+func (c *Client) ChangeAccessKey(ctx context.Context, change *pb.AccessKeyChange) (*pb.AccessKey, error) {
+	response, err := c.sendChange(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeAccessKey{ChangeAccessKey: change}})
+	if err != nil || len(response.AccessKeys) == 0 {
+		return nil, err
+	}
+	return response.AccessKeys[0], nil
+}
+
+// ListAccessKeys returns all keys without their secrets.
+func (c *Client) ListAccessKeys(ctx context.Context) ([]*pb.AccessKey, error) {
+	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: &pb.Empty{}}})
+	return response.GetAccessKeys(), err
+}
+
+// SetNodeState drains, decommissions or reactivates a node.
+func (c *Client) SetNodeState(ctx context.Context, name string, state pb.NodeState) error {
+	_, err := c.sendChange(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_SetNodeState{SetNodeState: &pb.SetNodeState{Name: name, State: state}}})
+	return err
+}
+
+// ConfirmDisk tells the metadata node at address that its disk was not restored from an image. It
+// needs no controller, because the system range may be among the blocked ones.
+func (c *Client) ConfirmDisk(ctx context.Context, address string) error {
+	_, err := rpc.ManageStore.Call(ctx, c.Transport, address, &pb.StoreRequest{ConfirmDisk: true})
+	return err
+}
+
+// GetBucket returns the record of a bucket.
+func (c *Client) GetBucket(ctx context.Context, name string) (*pb.Bucket, error) {
+	result, err := c.Metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}})
+	if err != nil {
+		return nil, err
+	}
+	return result.Buckets[0], nil
+}
+
+// SplitRange makes key the start of a range.
+func (c *Client) SplitRange(ctx context.Context, key keys.RangeKey) error {
+	reports, err := listRangeReports(ctx, c.Metadata, keys.Span{Start: key, End: append(slices.Clone(key), 0)})
+	if err != nil {
+		return err
+	}
+	for _, report := range reports {
+		descriptor := report.Location.Range
+		if slices.Equal(descriptor.StartKey, key) {
+			return nil
+		}
+		for _, replica := range descriptor.Replicas {
+			if replica.StoreId == report.Location.LeaderStoreId {
+				_, err := rpc.ChangeRange.Call(ctx, c.Transport, replica.Address,
+					&pb.ChangeRangeRequest{RangeId: descriptor.RangeId, Generation: descriptor.Generation, SplitKey: key})
+				return err
+			}
+		}
+	}
+	return fmt.Errorf("the range of key %s has no known leader", key)
+}

@@ -1,0 +1,98 @@
+// Package admin is the operator's interface: the HTTP pages of each node, and the client behind the
+// administrative commands.
+//
+// Invariants:
+//
+//  1. No HTTP page changes state or serves object bytes or secrets.
+//  2. Every page but the metrics and the health probes requires the admin token.
+//  3. Commands act through typed requests only, so none can weaken a lock or drop the last copies.
+package admin
+
+import (
+	"context"
+	"crypto/subtle"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	probeTimeout  = 5 * time.Second
+	headerTimeout = 10 * time.Second
+)
+
+// ServerOptions configure a node's admin pages.
+type ServerOptions struct {
+	NodeName string
+	// Token is the HTTP basic authentication password; the user name is ignored.
+	Token    string
+	Metadata *metadataclient.Client
+	IsReady  func() bool
+	Metrics  *prometheus.Registry
+	Logger   *slog.Logger
+}
+
+// NewServer returns the admin HTTP server of one node.
+func NewServer(options ServerOptions) *http.Server {
+	options.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	private := http.NewServeMux()
+	private.HandleFunc("GET /debug/pprof/", pprof.Index)
+	private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+
+	public := http.NewServeMux()
+	public.Handle("/", requireToken(options.Token, private))
+	public.Handle("GET /metrics", promhttp.HandlerFor(options.Metrics, promhttp.HandlerOpts{}))
+	public.Handle("GET /health/live", newProbe(func(context.Context) error { return nil }))
+	public.Handle("GET /health/ready", newProbe(func(context.Context) error {
+		if !options.IsReady() {
+			return fmt.Errorf("node %s has no recent heartbeat response from the controller", options.NodeName)
+		}
+		return nil
+	}))
+	public.Handle("GET /health/safe-to-stop", newProbe(func(ctx context.Context) error {
+		response, err := options.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_CheckSafeToStop{CheckSafeToStop: options.NodeName}})
+		if err != nil || response.StopSafety.GetIsSafe() {
+			return err
+		}
+		message := "stopping node " + options.NodeName + " is not safe"
+		for _, check := range response.StopSafety.GetChecks() {
+			message += "\n" + check.Code + ": " + check.Summary
+		}
+		return fmt.Errorf("%s", message)
+	}))
+	return &http.Server{Handler: public, ReadHeaderTimeout: headerTimeout, ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug)}
+}
+
+// newProbe answers 200, or 503 with the error of check.
+func newProbe(check func(context.Context) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)
+		defer cancel()
+		if err := check(ctx); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	}
+}
+
+func requireToken(token string, next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if _, password, _ := request.BasicAuth(); subtle.ConstantTimeCompare([]byte(password), []byte(token)) != 1 {
+			writer.Header().Set("WWW-Authenticate", `Basic realm="Rangestore"`)
+			http.Error(writer, "the password is the output of `rangestore admin-token`", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	}
+}

@@ -1,0 +1,253 @@
+// Package devcluster runs a whole cluster as child processes on loopback, with production durability.
+//
+// Invariants:
+//
+//  1. cluster.json exists only after the cluster has started to serve.
+//  2. A directory is initialized once. Reopening it never bootstraps, even if every node is empty.
+//  3. A node that dies is not restarted, and does not end the others.
+package devcluster
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+const (
+	// DescriptionFileName is the file in the directory that holds the Description.
+	DescriptionFileName = "cluster.json"
+
+	startupTimeout = 3 * time.Minute
+	// healthTimeout bounds the wait for full redundancy once all nodes are ready: a reopened cluster
+	// may need long repairs.
+	healthTimeout = 10 * time.Second
+	pollInterval  = 50 * time.Millisecond
+)
+
+// Options configure a cluster.
+type Options struct {
+	// Executable is the rangestore binary.
+	Executable, Directory               string
+	MetadataNodeCount, StorageNodeCount int
+	BasePort                            int
+	UsesTLS                             bool
+	// ChangeSettings is applied to the defaults, or to the settings of a reopened cluster.
+	ChangeSettings func(*pb.Settings)
+}
+
+// Description is the content of cluster.json.
+type Description struct {
+	Endpoints []string `json:"endpoints"`
+	Region    string   `json:"region"`
+	AccessKey string   `json:"access_key"`
+	SecretKey string   `json:"secret_key"`
+	// CAFile is set if the endpoints use HTTPS.
+	CAFile string  `json:"ca_file,omitempty"`
+	Nodes  []*Node `json:"nodes"`
+}
+
+// Cluster is a running cluster.
+type Cluster struct {
+	Description
+	Directory string
+	// Admin is open until Stop.
+	Admin *admin.Client
+}
+
+// Connect returns an admin client for the cluster in directory.
+func Connect(directory string) (*admin.Client, error) {
+	stored, err := readLayout(directory)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a directory of `rangestore dev`: %w", directory, err)
+	}
+	secret, err := os.ReadFile(filepath.Join(directory, secretFileName))
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewClient(secret, stored.getJoinAddresses(), stored.getAddressMap())
+}
+
+// Start creates or reopens the cluster in options.Directory, and returns once it serves.
+func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
+	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+		return nil, err
+	}
+	nodes, err := openLayout(options)
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{Directory: options.Directory}
+	if err := cluster.prepareDirectory(options, nodes); err != nil {
+		return nil, err
+	}
+	if cluster.Admin, err = Connect(options.Directory); err != nil {
+		return nil, err
+	}
+	if err := cluster.startCluster(ctx, options, nodes); err != nil {
+		cluster.Stop()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) prepareDirectory(options Options, nodes *layout) error {
+	if err := checkPorts(nodes); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(c.getPath("logs"), 0o700); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(c.getPath(DescriptionFileName)); err != nil {
+		return err
+	}
+	if _, err := os.Stat(c.getPath(secretFileName)); errors.Is(err, fs.ErrNotExist) {
+		if err := writeFile(c.getPath(secretFileName), []byte(rand.Text()+rand.Text()+"\n")); err != nil {
+			return err
+		}
+	}
+	if options.UsesTLS {
+		if err := createCertificates(c.Directory); err != nil {
+			return err
+		}
+		c.CAFile = c.getPath(caFileName)
+	}
+	return writeJSON(c.getPath(layoutFileName), nodes)
+}
+
+func (c *Cluster) getPath(elements ...string) string {
+	return filepath.Join(append([]string{c.Directory}, elements...)...)
+}
+
+func (c *Cluster) describeNode(options Options, nodes *layout, index int) *Node {
+	name, role := nodes.Nodes[index].Name, nodes.Nodes[index].getRole()
+	node := &Node{Name: name, Role: role, DataDirectory: c.getPath(name), AdminURL: "http://" + nodes.getAddress(index, adminPortOffset),
+		LogFile: c.getPath("logs", name+".log")}
+	node.Arguments = []string{options.Executable, role, "--name", name, "--data-dir", node.DataDirectory,
+		"--listen", nodes.getAddress(index, internalPortOffset), "--admin-listen", nodes.getAddress(index, adminPortOffset),
+		"--join", strings.Join(nodes.getJoinAddresses(), ","), "--secret-file", c.getPath(secretFileName)}
+	if addresses := nodes.getAddressMap(); len(addresses) > 0 {
+		node.Arguments = append(node.Arguments, "--advertise", nodes.Nodes[index].AdvertisedAddress)
+		for _, advertised := range slices.Sorted(maps.Keys(addresses)) {
+			node.Arguments = append(node.Arguments, "--address-map", advertised+"="+addresses[advertised])
+		}
+	}
+	if role == roleStorage {
+		scheme, address := "http://", nodes.getAddress(index, s3PortOffset)
+		node.Arguments = append(node.Arguments, "--s3-listen", address, "--domain", "localhost")
+		if options.UsesTLS {
+			scheme = "https://"
+			node.Arguments = append(node.Arguments, "--tls-cert", c.getPath(certificateFileName), "--tls-key", c.getPath(keyFileName))
+		}
+		c.Endpoints = append(c.Endpoints, scheme+address)
+	}
+	return node
+}
+
+func (c *Cluster) startCluster(ctx context.Context, options Options, nodes *layout) error {
+	ctx, cancelTimeout := context.WithTimeoutCause(ctx, startupTimeout, fmt.Errorf("cluster did not start within %s; see %s", startupTimeout, c.getPath("logs")))
+	defer cancelTimeout()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for index := range nodes.Nodes {
+		node := c.describeNode(options, nodes, index)
+		if err := node.Start(); err != nil {
+			return err
+		}
+		c.Nodes = append(c.Nodes, node)
+		go func(exited <-chan struct{}) {
+			select {
+			case <-exited:
+				cancel(fmt.Errorf("node %s exited during startup: %s", node.Name, node.readLogTail()))
+			case <-ctx.Done():
+			}
+		}(node.exited)
+	}
+	slices.SortStableFunc(c.Nodes, func(left, right *Node) int { return strings.Compare(left.Role, right.Role) })
+	err := c.configureCluster(ctx, options, nodes)
+	if err == nil {
+		err = c.waitUntilServing(ctx)
+	}
+	if err != nil {
+		return errors.Join(context.Cause(ctx), err)
+	}
+	return writeJSON(c.getPath(DescriptionFileName), c.Description)
+}
+
+func (c *Cluster) configureCluster(ctx context.Context, options Options, nodes *layout) error {
+	if nodes.AccessKey == "" {
+		settings := systemstate.GetDefaultSettings()
+		options.ChangeSettings(settings)
+		_, rootKey, err := c.Admin.InitializeCluster(ctx, settings)
+		if err != nil {
+			return err
+		}
+		nodes.AccessKey, nodes.SecretKey = rootKey.GetId(), rootKey.GetSecret()
+		if err := writeJSON(c.getPath(layoutFileName), nodes); err != nil {
+			return err
+		}
+	}
+	settings, err := c.Admin.UpdateSettings(ctx, options.ChangeSettings)
+	c.Region, c.AccessKey, c.SecretKey = settings.GetRegion(), nodes.AccessKey, nodes.SecretKey
+	return err
+}
+
+func (c *Cluster) waitUntilServing(ctx context.Context) error {
+	for _, node := range c.Nodes {
+		if err := node.WaitUntilReady(ctx); err != nil {
+			return err
+		}
+	}
+	healthContext, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	_ = waitUntil(healthContext, func() bool {
+		status, err := admin.GetStatus(healthContext, c.Admin.Metadata)
+		return err == nil && status.Healthy && status.Cluster.Volumes.GetOpenCount() > 0
+	})
+	return context.Cause(ctx)
+}
+
+// Stop ends the node processes that this Cluster started: storage nodes first, so that their
+// requests can finish.
+func (c *Cluster) Stop() {
+	c.Admin.Close()
+	for _, role := range []string{roleStorage, roleMetadata} {
+		stopNodes(slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return node.Role != role }))
+	}
+}
+
+func waitUntil(ctx context.Context, condition func() bool) error {
+	for !condition() {
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// WaitUntilReady polls the node's readiness probe.
+func (n *Node) WaitUntilReady(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.AdminURL+"/health/ready", nil)
+	if err != nil {
+		return err
+	}
+	request.Close = true
+	return waitUntil(ctx, func() bool {
+		response, err := http.DefaultClient.Do(request)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+}

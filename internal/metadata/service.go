@@ -1,0 +1,149 @@
+// Package metadata serves the requests of a metadata node: it connects RPC methods to the replica
+// store, the state machines and the controller.
+//
+// Invariants:
+//
+//  1. Commands reach the log as the bytes that the caller sent; only apply judges them.
+//  2. A precondition check answers "proceed" from unconfirmed state, but rejects only through the log.
+package metadata
+
+import (
+	"context"
+	"errors"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+// Options configure the service.
+type Options struct {
+	Server        *rpc.Server
+	Credentials   *rpc.Credentials
+	Store         *replica.Store
+	FailureDomain string
+	// HandleControl serves the controller's requests.
+	HandleControl func(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error)
+	// GetSystemLocation returns a hint for callers that look for the system range here, or nil.
+	GetSystemLocation func() *pb.RangeLocation
+}
+
+type service struct {
+	Options
+	contention contentionTable
+}
+
+type rangeReply = rpc.Reply[*pb.RangeResponse]
+
+// NewMachine is the statemachine.Factory for every key space.
+func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
+	if span.Start.GetSpace() == keys.SpaceObject {
+		return objectstate.NewMachine(span, state)
+	}
+	return systemstate.NewMachine(span, state)
+}
+
+// RegisterService adds the methods of a metadata node to options.Server.
+func RegisterService(options Options) {
+	s := &service{Options: options}
+	rpc.ExecuteRange.HandleAsync(s.Server, s.executeRequest)
+	rpc.ChangeRange.Handle(s.Server, s.Store.ChangeRange)
+	rpc.ManageStore.Handle(s.Server, s.manageStore)
+}
+
+func (s *service) executeRequest(request *pb.RangeRequest, _ buffer.Slice, reply rangeReply) {
+	key := keys.RangeKey(request.Key)
+	switch request.Kind {
+	case pb.RequestKind_REQUEST_KIND_COMMAND:
+		s.Store.Propose(key, request.Body, func(result []byte, err error) {
+			reply.Send(s.makeResponse(key, result, err))
+			s.contention.endTurn(key)
+		})
+	case pb.RequestKind_REQUEST_KIND_QUERY:
+		s.Store.Read(key, func(view statemachine.View, err error) {
+			var result []byte
+			if err == nil {
+				result, err = runQuery(view, key, request.Body)
+			}
+			reply.Send(s.makeResponse(key, result, err))
+		})
+	case pb.RequestKind_REQUEST_KIND_PRECONDITION:
+		reply.Run(s.Server, func(ctx context.Context) (*pb.RangeResponse, error) {
+			result, err := s.checkPrecondition(ctx, key, request.Body)
+			return s.makeResponse(key, result, err)
+		})
+	case pb.RequestKind_REQUEST_KIND_CONTROL:
+		reply.Run(s.Server, func(ctx context.Context) (*pb.RangeResponse, error) {
+			result, err := s.runControl(ctx, request.Body)
+			return s.makeResponse(key, result, err)
+		})
+	default:
+		reply.Send(nil, object.NewError(object.NotImplemented, "request kind %d is unknown", request.Kind))
+	}
+}
+
+func runQuery(view statemachine.View, key keys.RangeKey, query []byte) (result []byte, err error) {
+	if key.GetSpace() == keys.SpaceObject {
+		result, err = objectstate.RunQuery(view, key, query)
+	} else {
+		result, err = systemstate.RunQuery(view, key, query)
+	}
+	return result, errors.Join(err, view.Iterator.Close())
+}
+
+// runControl returns the controller's refusals in the response, because callers retry errors.
+func (s *service) runControl(ctx context.Context, body []byte) ([]byte, error) {
+	request := new(pb.ControlRequest)
+	if err := request.UnmarshalVT(body); err != nil {
+		return nil, err
+	}
+	response, err := s.HandleControl(ctx, request)
+	if refusal, ok := errors.AsType[*object.Error](err); ok && refusal.Code != object.ServiceUnavailable && refusal.Code != object.SlowDown {
+		response = &pb.ControlResponse{Error: object.EncodeError(refusal)}
+	} else if err != nil {
+		return nil, err
+	}
+	return response.MarshalVT()
+}
+
+func (s *service) makeResponse(key keys.RangeKey, result []byte, err error) (*pb.RangeResponse, error) {
+	if err == nil {
+		return &pb.RangeResponse{Body: result}, nil
+	}
+	redirect, ok := errors.AsType[*replica.RedirectError](err)
+	if !ok {
+		return nil, err
+	}
+	response := &pb.RangeResponse{IsRedirect: true, Hints: redirect.Hints}
+	if len(response.Hints) == 0 {
+		location, _ := s.Store.Locate(key)
+		if location == nil && key.GetSpace() == keys.SpaceSystem {
+			location = s.GetSystemLocation()
+		}
+		if location != nil {
+			response.Hints = []*pb.RangeLocation{location}
+		}
+	}
+	return response, nil
+}
+
+func (s *service) manageStore(_ context.Context, request *pb.StoreRequest) (*pb.StoreIdentity, error) {
+	if request.Bootstrap != nil {
+		if err := s.Store.Bootstrap(request.Bootstrap); err != nil {
+			return nil, err
+		}
+		s.Credentials.SetClusterID(s.Store.GetIdentity().ClusterId)
+	}
+	if request.ConfirmDisk {
+		s.Store.ConfirmDisk()
+	}
+	identity := s.Store.GetIdentity().CloneVT()
+	identity.FailureDomain = s.FailureDomain
+	return identity, nil
+}

@@ -1,0 +1,97 @@
+package metadataclient
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/rpc/rpctest"
+)
+
+// fakeRange is three nodes that hold one range. The leader answers every command with NoSuchKey.
+type fakeRange struct {
+	addresses                []string
+	leaderIndex, pausedIndex atomic.Int32
+	term                     atomic.Uint64
+}
+
+func startFakeRange(t *testing.T) (*fakeRange, *Client) {
+	fake := new(fakeRange)
+	fake.pausedIndex.Store(-1)
+	descriptor := &pb.RangeDescriptor{StartKey: []byte{0}, EndKey: []byte{0xff}, Generation: 1}
+	for index := range int32(3) {
+		endpoint := rpctest.Start(t, "", nil)
+		fake.addresses = append(fake.addresses, endpoint.Address)
+		descriptor.Replicas = append(descriptor.Replicas, &pb.ReplicaDescriptor{StoreId: uint64(index + 1), Address: endpoint.Address})
+		rpc.ExecuteRange.HandleAsync(endpoint.Server, func(_ *pb.RangeRequest, _ buffer.Slice, reply rpc.Reply[*pb.RangeResponse]) {
+			switch leaderIndex := fake.leaderIndex.Load(); index {
+			case fake.pausedIndex.Load():
+			case leaderIndex:
+				body, err := (&pb.SystemResult{Error: &pb.Error{Code: string(object.NoSuchKey)}}).MarshalVT()
+				reply.Send(&pb.RangeResponse{Body: body}, err)
+			default:
+				hint := &pb.RangeLocation{Range: descriptor, LeaderStoreId: uint64(leaderIndex + 1), Term: fake.term.Load()}
+				reply.Send(&pb.RangeResponse{IsRedirect: true, Hints: []*pb.RangeLocation{hint}}, nil)
+			}
+		})
+	}
+	return fake, New(rpctest.Start(t, "", nil).Client, fake.addresses[:1])
+}
+
+func sendCommand(ctx context.Context, client *Client) error {
+	_, err := client.ProposeSystem(ctx, keys.MakeSystemKey(), &pb.SystemCommand{})
+	return err
+}
+
+func TestRequestFollowsHintsAndRemembersTheLeader(t *testing.T) {
+	fake, client := startFakeRange(t)
+	fake.leaderIndex.Store(2)
+	require.ErrorIs(t, sendCommand(t.Context(), client), object.NoSuchKey)
+	require.EqualValues(t, 3, client.GetSystemLocation().LeaderStoreId)
+}
+
+func TestRequestToPausedLeaderReachesItsSuccessor(t *testing.T) {
+	fake, client := startFakeRange(t)
+	fake.leaderIndex.Store(1)
+	require.ErrorIs(t, sendCommand(t.Context(), client), object.NoSuchKey)
+	fake.pausedIndex.Store(1)
+	time.AfterFunc(2*hedgeDelay, func() {
+		fake.term.Add(1)
+		fake.leaderIndex.Store(2)
+	})
+	require.ErrorIs(t, sendCommand(t.Context(), client), object.NoSuchKey)
+	require.EqualValues(t, 3, client.GetSystemLocation().LeaderStoreId)
+}
+
+func TestUnansweredRequestEndsAsUnavailable(t *testing.T) {
+	fake, client := startFakeRange(t)
+	fake.leaderIndex.Store(-1)
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, sendCommand(ctx, client), object.ServiceUnavailable)
+}
+
+func TestCachePrefersHigherGenerations(t *testing.T) {
+	var cache rangeCache
+	addRange := func(start, end string, generation uint64) {
+		cache.addLocations([]*pb.RangeLocation{{Range: &pb.RangeDescriptor{StartKey: []byte(start), EndKey: []byte(end), Generation: generation,
+			Replicas: []*pb.ReplicaDescriptor{{StoreId: 1}}}}})
+	}
+	addRange("b", "y", 1)
+	addRange("f", "m", 3)
+	addRange("f", "y", 2)
+	addRange("b", "y", 1)
+	for key, expectedGeneration := range map[string]uint64{"b": 1, "e": 1, "f": 3, "l": 3, "m": 1, "x": 1} {
+		require.Equal(t, expectedGeneration, cache.findRoute(keys.RangeKey(key)).descriptor.Generation, "key %q", key)
+	}
+	require.Nil(t, cache.findRoute(keys.RangeKey("a")))
+	require.Nil(t, cache.findRoute(keys.RangeKey("y")))
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/membership"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/s3api"
+	"github.com/rangestore/rangestore/internal/volume"
+)
+
+// GatewayOptions are the settings of the S3 gateway.
+type GatewayOptions struct {
+	S3Address                string
+	CertificateFile, KeyFile string
+	Domains                  []string
+	// BufferSize bounds the memory for bodies in transit, and CacheSize that for recently used chunks.
+	BufferSize, CacheSize int64
+}
+
+// StartGateway starts a node that only serves S3.
+func StartGateway(options Options, gatewayOptions GatewayOptions) (*Node, error) {
+	return startNode(options, pb.NodeRole_NODE_ROLE_GATEWAY, func(n *Node) error {
+		n.joinCluster(membership.Options{}, func(*pb.NodeReport) {}, func(uint64) error { return nil })
+		n.startWorker(n.member.Run)
+		return n.startS3Server(gatewayOptions, n.startVolumeClient("", gatewayOptions.CacheSize))
+	})
+}
+
+func (n *Node) startVolumeClient(localAddress string, cacheSize int64) *volume.Client {
+	volumes := volume.NewClient(volume.Options{Client: n.client, Metadata: n.metadata, NodeName: n.options.Name,
+		LocalAddress: localAddress, CacheSize: cacheSize, Logger: n.options.Logger})
+	n.closeOnStop(volumes.Close)
+	return volumes
+}
+
+func (n *Node) startS3Server(options GatewayOptions, volumes *volume.Client) error {
+	logger := n.options.Logger
+	objects := gateway.New(gateway.Options{Metadata: n.metadata, Volumes: volumes, Cluster: n.member, BufferSize: options.BufferSize, Logger: logger})
+	server, err := s3api.NewServer(s3api.Options{Gateway: objects, Cluster: n.member, Domains: options.Domains,
+		CertificateFile: options.CertificateFile, KeyFile: options.KeyFile, Logger: logger, AuditLogger: logger.With("log", "audit"), Metrics: n.metrics})
+	if err != nil {
+		return err
+	}
+	listener, err := n.openListener("S3", options.S3Address)
+	if err != nil {
+		return err
+	}
+	n.S3Address = listener.Addr().String()
+	go func() { n.reportFailure(server.Serve(listener)) }()
+	n.drainSteps = append(n.drainSteps, server.Shutdown)
+	n.closeOnStop(func() {
+		expired, cancel := context.WithCancel(context.Background())
+		cancel()
+		_ = server.Shutdown(expired)
+	})
+	return nil
+}

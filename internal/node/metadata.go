@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangestore/rangestore/internal/controller"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/membership"
+	"github.com/rangestore/rangestore/internal/metadata"
+	"github.com/rangestore/rangestore/internal/metadata/maintenance"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+)
+
+const handOverTimeout = 3 * time.Second
+
+// MetadataOptions are the settings of a metadata node.
+type MetadataOptions struct {
+	Directory string
+	CacheSize int64
+	// FS is nil for the operating system's file system.
+	FS vfs.FS
+}
+
+// StartMetadata starts a metadata node.
+func StartMetadata(options Options, metadataOptions MetadataOptions) (*Node, error) {
+	return startNode(options, pb.NodeRole_NODE_ROLE_METADATA, func(n *Node) error { return n.startMetadata(metadataOptions) })
+}
+
+func (n *Node) startMetadata(options MetadataOptions) error {
+	logger := n.options.Logger
+	// The store reports leadership changes from the moment that it opens.
+	var startedController atomic.Pointer[controller.Controller]
+	store, err := replica.Open(replica.Options{
+		Directory: options.Directory, FS: options.FS, Address: n.address, Server: n.server, Client: n.client, Clock: n.options.Clock,
+		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: logger, OnFatal: n.reportFailure,
+		OnLeadershipChange: func(span keys.Span, _ bool) {
+			if control := startedController.Load(); control != nil && span.Start.GetSpace() == keys.SpaceSystem {
+				control.NotifyLeadershipChange()
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	n.stopSteps = append(n.stopSteps, store.Close)
+	// No handler may outlive the store.
+	n.closeOnStop(n.server.Close)
+	n.drainSteps = append(n.drainSteps, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+		defer cancel()
+		return store.HandOverLeadership(ctx)
+	})
+	identity := store.GetIdentity()
+	n.credentials.SetClusterID(identity.ClusterId)
+
+	var maintainer *maintenance.Worker
+	n.joinCluster(membership.Options{
+		ListRanges: store.ListReplicas,
+		OnConfig:   func(config *pb.ClusterConfig) { store.SetRangeMaxSize(config.Settings.RangeMaxSize) },
+	}, func(report *pb.NodeReport) {
+		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), maintainer.GetReclaimBacklog()
+	}, store.SetClusterID)
+	maintainer = maintenance.New(maintenance.Options{Store: store, Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger})
+	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger})
+	startedController.Store(control)
+	control.NotifyLeadershipChange()
+	metadata.RegisterService(metadata.Options{Server: n.server, Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
+		HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation})
+	n.startWorker(control.Run)
+	n.startWorker(n.member.Run)
+	n.startWorker(maintainer.Run)
+	return nil
+}

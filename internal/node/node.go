@@ -1,0 +1,196 @@
+// Package node assembles the components of one metadata, storage or gateway node. It holds no
+// global state, so a test can run a whole cluster in one process.
+//
+// Components stop in the reverse of the order in which they start.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/membership"
+	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+// Options are the settings of every role.
+type Options struct {
+	Name          string
+	FailureDomain string
+	Version       string
+	// ListenAddress is for internal traffic, and is empty on a gateway. AdvertisedAddress defaults to it.
+	ListenAddress, AdvertisedAddress string
+	// AdminAddress is empty for no admin listener.
+	AdminAddress  string
+	JoinAddresses []string
+	AddressMap    map[string]string
+	Secret        []byte
+	Clock         clock.Clock
+	Logger        *slog.Logger
+	// ChooseFault is for tests.
+	ChooseFault func(address string, method rpc.MethodID) rpc.Fault
+}
+
+// Node is a running node.
+type Node struct {
+	options     Options
+	role        pb.NodeRole
+	bootID      uint64
+	address     string
+	adminURL    string
+	credentials *rpc.Credentials
+	server      *rpc.Server
+	client      *rpc.Client
+	metadata    *metadataclient.Client
+	member      *membership.Member
+	metrics     *prometheus.Registry
+	// S3Address is the address of the S3 listener, if the node has one.
+	S3Address string
+
+	adminListener net.Listener
+	failures      chan error
+	// drainSteps finish the work in progress; stopSteps release resources.
+	drainSteps []func(context.Context) error
+	stopSteps  []func() error
+}
+
+// startNode creates the components that all roles share, and calls startRole for the others.
+func startNode(options Options, role pb.NodeRole, startRole func(*Node) error) (*Node, error) {
+	n := &Node{options: options, role: role, bootID: object.NewRandomID(), metrics: prometheus.NewRegistry(), failures: make(chan error, 1)}
+	err := n.startTransport()
+	if err == nil {
+		err = startRole(n)
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.startAdminServer()
+	options.Logger.Info("node started", "role", role.String(), "address", n.address, "s3_address", n.S3Address, "admin_url", n.adminURL, "version", options.Version)
+	return n, nil
+}
+
+func (n *Node) startTransport() (err error) {
+	options := n.options
+	if n.credentials, err = rpc.NewCredentials(options.Secret); err != nil {
+		return err
+	}
+	if options.ListenAddress != "" {
+		listener, err := n.openListener("internal traffic", options.ListenAddress)
+		if err != nil {
+			return err
+		}
+		if options.AdvertisedAddress == "" && listener.Addr().(*net.TCPAddr).IP.IsUnspecified() {
+			return fmt.Errorf("listen address %q names no host, so --advertise is required", options.ListenAddress)
+		}
+		n.address = cmp.Or(options.AdvertisedAddress, options.ListenAddress)
+		n.server = rpc.NewServer(n.address, n.credentials, options.Logger)
+		n.server.Start(listener)
+		n.closeOnStop(n.server.Close)
+	}
+	if options.AdminAddress != "" {
+		if n.adminListener, err = n.openListener("the admin pages", options.AdminAddress); err != nil {
+			return err
+		}
+		n.adminURL = "http://" + n.adminListener.Addr().String()
+	}
+	n.client = rpc.NewClient(rpc.ClientOptions{Credentials: n.credentials, LocalServer: n.server, AddressMap: options.AddressMap, ChooseFault: options.ChooseFault})
+	n.closeOnStop(n.client.Close)
+	n.metadata = metadataclient.New(n.client, options.JoinAddresses)
+	return nil
+}
+
+func (n *Node) openListener(purpose, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen for %s: %w", purpose, err)
+	}
+	n.closeOnStop(func() { _ = listener.Close() })
+	return listener, nil
+}
+
+// joinCluster starts the heartbeat. addToReport adds what the role has to say, and storeClusterID
+// writes the cluster ID to the node's disks.
+func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.NodeReport), storeClusterID func(uint64) error) {
+	options.Metadata, options.Clock, options.Logger = n.metadata, n.options.Clock, n.options.Logger
+	options.Report = func() *pb.NodeReport {
+		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
+			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version}
+		addToReport(report)
+		return report
+	}
+	options.OnClusterID = func(id uint64) error {
+		if err := storeClusterID(id); err != nil {
+			n.reportFailure(err)
+			return err
+		}
+		n.credentials.SetClusterID(id)
+		return nil
+	}
+	n.member = membership.New(options)
+}
+
+func (n *Node) startAdminServer() {
+	if n.adminListener == nil {
+		return
+	}
+	server := admin.NewServer(admin.ServerOptions{NodeName: n.options.Name, Token: n.credentials.GetAdminToken(),
+		Metadata: n.metadata, IsReady: n.member.IsReady, Metrics: n.metrics, Logger: n.options.Logger})
+	go func() { _ = server.Serve(n.adminListener) }()
+	n.stopSteps = append(n.stopSteps, server.Close)
+}
+
+func (n *Node) closeOnStop(closeComponent func()) {
+	n.stopSteps = append(n.stopSteps, func() error { closeComponent(); return nil })
+}
+
+// startWorker runs a background loop until the node stops.
+func (n *Node) startWorker(run func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		run(ctx)
+	}()
+	n.closeOnStop(func() { cancel(); <-finished })
+}
+
+func (n *Node) reportFailure(err error) {
+	select {
+	case n.failures <- err:
+	default:
+	}
+}
+
+// GetFailure returns a channel that receives the first error after which the node cannot continue.
+func (n *Node) GetFailure() <-chan error { return n.failures }
+
+// WaitUntilReady returns once the node has joined the cluster.
+func (n *Node) WaitUntilReady(ctx context.Context) error { return n.member.WaitUntilReady(ctx) }
+
+// Drain finishes the S3 requests in progress and hands over leadership. Close must follow.
+func (n *Node) Drain(ctx context.Context) (err error) {
+	for _, step := range slices.Backward(n.drainSteps) {
+		err = errors.Join(err, step(ctx))
+	}
+	return err
+}
+
+// Close stops the node at once.
+func (n *Node) Close() (err error) {
+	for _, step := range slices.Backward(n.stopSteps) {
+		err = errors.Join(err, step())
+	}
+	n.stopSteps = nil
+	return err
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"github.com/rangestore/rangestore/internal/membership"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/storage"
+	"github.com/rangestore/rangestore/internal/storage/repair"
+	"github.com/rangestore/rangestore/internal/volumefile"
+)
+
+// StorageOptions are the settings of a storage node.
+type StorageOptions struct {
+	// Directories has one entry per disk.
+	Directories []string
+	// FS is nil for the operating system's file system.
+	FS volumefile.FS
+}
+
+// StartStorage starts a storage node with its gateway.
+func StartStorage(options Options, storageOptions StorageOptions, gatewayOptions GatewayOptions) (*Node, error) {
+	return startNode(options, pb.NodeRole_NODE_ROLE_STORAGE, func(n *Node) error { return n.startStorage(storageOptions, gatewayOptions) })
+}
+
+func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOptions) error {
+	var service *storage.Service
+	n.joinCluster(membership.Options{},
+		func(report *pb.NodeReport) { report.Disks = service.ListDisks() },
+		func(id uint64) error { return service.SetClusterID(id) })
+	service, err := storage.Open(storage.Options{Directories: options.Directories, FS: options.FS, Address: n.address, Server: n.server,
+		BootID: n.bootID, Clock: n.options.Clock, GetSettings: n.member.GetSettings, Logger: n.options.Logger})
+	if err != nil {
+		return err
+	}
+	n.stopSteps = append(n.stopSteps, service.Close)
+	// No handler may outlive the service.
+	n.closeOnStop(n.server.Close)
+	n.credentials.SetClusterID(service.GetClusterID())
+	volumes := n.startVolumeClient(n.address, gatewayOptions.CacheSize)
+	repairer := repair.New(repair.Options{Server: n.server, Client: n.client, Metadata: n.metadata, Volumes: volumes, Cluster: n.member,
+		ListDisks: service.ListDisks, Logger: n.options.Logger})
+	n.startWorker(service.Run)
+	n.startWorker(n.member.Run)
+	n.startWorker(repairer.Run)
+	return n.startS3Server(gatewayOptions, volumes)
+}
