@@ -112,3 +112,18 @@ type ResponseWriter interface {
 
 // Handler answers one request.
 type Handler func(ResponseWriter, *Request)
+
+// IsToken reports whether text is valid as a method or a header name.
+func IsToken(text string) bool {
+	for index := range len(text) {
+		if !isTokenCharacter(text[index]) {
+			return false
+		}
+	}
+	return text != ""
+}
+
+func isTokenCharacter(character byte) bool {
+	return 'a' <= character|0x20 && character|0x20 <= 'z' || character == '-' || '0' <= character && character <= '9' ||
+		strings.IndexByte("!#$%&'*+.^_`|~", character) >= 0
+}

@@ -1,0 +1,63 @@
+package s3api
+
+import (
+	"net/http"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+// Every bucket and object has the same ACL: full control for the one owner. Grants on access keys
+// decide access, so the operations here only report that ACL and accept requests to set it again.
+
+func (c *call) getBucketACL() error {
+	_, err := c.getBucket()
+	return c.sendOwnerACL(err)
+}
+
+func (c *call) getObjectACL() error {
+	_, err := c.headVersion()
+	return c.sendOwnerACL(err)
+}
+
+func (c *call) putBucketACL() error {
+	err := c.checkOwnerACL()
+	if err == nil {
+		_, err = c.getBucket()
+	}
+	return c.sendStatus(http.StatusOK, err)
+}
+
+func (c *call) putObjectACL() error {
+	err := c.checkOwnerACL()
+	if err == nil {
+		_, err = c.headVersion()
+	}
+	return c.sendStatus(http.StatusOK, err)
+}
+
+func (c *call) sendOwnerACL(err error) error {
+	if err != nil {
+		return err
+	}
+	c.document.startDocument("AccessControlPolicy")
+	c.document.writeOwner("Owner")
+	c.document.writeRaw(`<AccessControlList><Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser">` +
+		ownerFields + `</Grantee><Permission>FULL_CONTROL</Permission></Grant></AccessControlList>`)
+	return c.sendDocument()
+}
+
+func (c *call) checkOwnerACL() error {
+	if c.identity.Payload.Size == 0 && c.Header.Has("x-amz-acl") {
+		return nil
+	}
+	root, err := c.readDocument("AccessControlPolicy")
+	if err != nil {
+		return err
+	}
+	grants := root.allowChildren("Owner", "AccessControlList").getChild("AccessControlList").listChildren("Grant")
+	if len(grants) != 1 || grants[0].getChild("Grantee").getChild("ID").getTrimmedText() != ownerID ||
+		grants[0].getChild("Permission").getTrimmedText() != "FULL_CONTROL" {
+		root.recordError(object.NotImplemented, "Only the private ACL is implemented; use grants on access keys.")
+	}
+	return root.getError()
+}

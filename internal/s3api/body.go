@@ -1,0 +1,145 @@
+package s3api
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/base64"
+	"io"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	maxDocumentSize = 4 << 20
+	// At most maxLargeDocumentCount bodies above smallDocumentSize are in memory at a time.
+	smallDocumentSize     = 64 << 10
+	maxLargeDocumentCount = 32
+	largeDocumentTimeout  = 20 * time.Second
+)
+
+// parseBody describes the request body and the digests that it must have.
+func (c *call) parseBody() (gateway.Body, error) {
+	body, err := c.parseBodyWithoutChecksum()
+	if err != nil {
+		return body, err
+	}
+	kind, value, err := c.findChecksumHeader()
+	if err != nil {
+		return body, err
+	}
+	switch trailerName := c.identity.Payload.TrailerName; {
+	case trailerName != "" && kind != nil:
+		return body, object.NewError(object.InvalidRequest, "The request has both %s and the trailer %s.", kind.header, trailerName)
+	case trailerName != "":
+		if kind = findChecksumByHeader(trailerName); kind == nil {
+			return body, object.NewError(object.NotImplemented, "The trailer %q is not implemented.", trailerName)
+		}
+		body.Trailer = (*checksumTrailer)(&c.identity.Payload)
+	case kind != nil:
+		if body.ExpectedChecksum, err = kind.decodeValue(value); err != nil {
+			return body, err
+		}
+	default:
+		body.ChecksumAlgorithm, err = c.parseChecksumAlgorithm()
+		return body, err
+	}
+	body.ChecksumAlgorithm = kind.algorithm
+	return body, nil
+}
+
+func (c *call) parseBodyWithoutChecksum() (gateway.Body, error) {
+	body := gateway.Body{Reader: &c.identity.Payload, Size: c.identity.Payload.Size}
+	if text, found := c.Header.Lookup("content-md5"); found {
+		var err error
+		if body.ExpectedMD5, err = base64.StdEncoding.DecodeString(text); err != nil || len(body.ExpectedMD5) != md5.Size {
+			return body, object.NewError(invalidDigest, "Content-MD5 must be the base64 encoding of %d bytes, not %.64q.", md5.Size, text)
+		}
+	}
+	return body, nil
+}
+
+// parseObjectBody is parseBody for the bytes of an object or part.
+func (c *call) parseObjectBody() (gateway.Body, error) {
+	if c.ContentLength == 0 && !c.Header.Has("content-length") {
+		return gateway.Body{}, object.NewError(auth.MissingContentLength, "An upload requires Content-Length or chunked transfer encoding.")
+	}
+	return c.parseBody()
+}
+
+type checksumTrailer auth.Payload
+
+// GetChecksum returns an empty value, which matches no checksum, for a trailer that is not base64.
+func (t *checksumTrailer) GetChecksum() []byte {
+	value, err := base64.StdEncoding.DecodeString((*auth.Payload)(t).GetTrailer())
+	if err != nil {
+		return []byte{}
+	}
+	return value
+}
+
+// readDocument reads and verifies an XML body, and returns its root element.
+func (c *call) readDocument(rootNames ...string) (root *xmlElement, err error) {
+	body, err := c.parseBody()
+	if err != nil {
+		return nil, err
+	}
+	err = c.consumeDocument(body, func(content []byte) error {
+		root, err = parseXML(content, rootNames...)
+		return err
+	})
+	return root, err
+}
+
+// consumeDocument reads body within the memory limits, verifies it, and passes it to parse.
+func (c *call) consumeDocument(body gateway.Body, parse func(content []byte) error) error {
+	if body.Size > maxDocumentSize {
+		return newDocumentSizeError()
+	}
+	if body.Size > smallDocumentSize || body.Size == gateway.UnknownSize {
+		select {
+		case c.server.largeDocumentSlots <- struct{}{}:
+			defer func() { <-c.server.largeDocumentSlots }()
+		case <-time.After(largeDocumentTimeout):
+			return object.NewError(object.SlowDown, "The gateway is receiving too many large XML documents.")
+		}
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, max(body.Size, 0)+bytes.MinRead))
+	if _, err := buffer.ReadFrom(io.LimitReader(body.Reader, maxDocumentSize+1)); err != nil {
+		return err
+	}
+	if buffer.Len() > maxDocumentSize {
+		return newDocumentSizeError()
+	}
+	if err := verifyDigests(body, buffer.Bytes()); err != nil {
+		return err
+	}
+	return parse(buffer.Bytes())
+}
+
+func newDocumentSizeError() error {
+	return object.NewError(maxMessageLengthExceeded, "An XML body may have at most %d bytes.", maxDocumentSize)
+}
+
+func verifyDigests(body gateway.Body, content []byte) error {
+	if body.ExpectedMD5 != nil && md5.Sum(content) != [md5.Size]byte(body.ExpectedMD5) {
+		return object.NewError(object.BadDigest, "Content-MD5 does not match the body.")
+	}
+	expected := body.ExpectedChecksum
+	if body.Trailer != nil {
+		expected = body.Trailer.GetChecksum()
+	}
+	if expected == nil || body.ChecksumAlgorithm == pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE {
+		return nil
+	}
+	digest := checksum.New(body.ChecksumAlgorithm)
+	digest.Write(content)
+	if !bytes.Equal(digest.Sum(nil), expected) {
+		return object.NewError(object.BadDigest, "%s does not match the body.", getChecksumKind(body.ChecksumAlgorithm).header)
+	}
+	return nil
+}

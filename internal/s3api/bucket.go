@@ -1,0 +1,186 @@
+package s3api
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"net/http"
+	"net/netip"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// defaultRegion is the region whose location constraint is empty.
+const defaultRegion = "us-east-1"
+
+var (
+	bucketNamePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
+	// versioningNames is indexed by pb.Versioning.
+	versioningNames = []string{"", "Enabled", "Suspended"}
+)
+
+func checkBucketName(name string) error {
+	if _, err := netip.ParseAddr(name); err == nil || len(name) < 3 || len(name) > 63 || !bucketNamePattern.MatchString(name) {
+		return object.NewError(invalidBucketName,
+			"A bucket name has 3 to 63 lower-case letters, digits, hyphens and dots, forms a DNS name, and is not an IP address; %.64q does not.", name)
+	}
+	return nil
+}
+
+func (c *call) getRegion() string {
+	return cmp.Or(c.server.cluster.GetSettings().GetRegion(), defaultRegion)
+}
+
+func (c *call) getBucket() (*pb.Bucket, error) {
+	return c.server.gateway.GetBucket(c.Context, c.bucket)
+}
+
+func (c *call) createBucket() error {
+	if err := checkBucketName(c.bucket); err != nil {
+		return err
+	}
+	if denial := c.authorize(auth.CreateBucket, c.bucket, ""); denial != nil {
+		// Some clients try to create the bucket before every upload, and go on after this error.
+		if _, err := c.getBucket(); err == nil {
+			return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists.", c.bucket)
+		}
+		return denial
+	}
+	isLockEnabled, err := strconv.ParseBool(cmp.Or(c.Header.Get("x-amz-bucket-object-lock-enabled"), "false"))
+	if err != nil {
+		return object.NewError(object.InvalidArgument, "x-amz-bucket-object-lock-enabled must be true or false.")
+	}
+	if err := checkHeaderValue("x-amz-object-ownership", c.Header.Get("x-amz-object-ownership"), "BucketOwnerEnforced", "BucketOwnerPreferred"); err != nil {
+		return err
+	}
+	if err := c.checkLocationConstraint(); err != nil {
+		return err
+	}
+	err = c.server.gateway.CreateBucket(c.Context, c.getCaller(), c.bucket, isLockEnabled)
+	if errors.Is(err, object.BucketAlreadyOwnedByYou) {
+		err = c.checkExistingBucket(isLockEnabled)
+	}
+	if err == nil {
+		c.response.AddHeader("Location", "/"+c.bucket)
+	}
+	return c.sendStatus(http.StatusOK, err)
+}
+
+// checkExistingBucket lets CreateBucket succeed again, unless the client would then wrongly assume object lock.
+func (c *call) checkExistingBucket(requiresLock bool) error {
+	if !requiresLock {
+		return nil
+	}
+	bucket, err := c.getBucket()
+	if err == nil && !bucket.Config.GetIsLockEnabled() {
+		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists without object lock.", c.bucket)
+	}
+	return err
+}
+
+func (c *call) checkLocationConstraint() error {
+	if c.identity.Payload.Size == 0 {
+		return nil
+	}
+	root, err := c.readDocument("CreateBucketConfiguration")
+	if err != nil {
+		return err
+	}
+	location := root.allowChildren("LocationConstraint").getChild("LocationConstraint").getTrimmedText()
+	if location != "" && !strings.EqualFold(location, c.getRegion()) {
+		root.recordError(invalidLocationConstraint, "LocationConstraint is %.64q, but the region of this cluster is %q.", location, c.getRegion())
+	}
+	return root.getError()
+}
+
+func (c *call) deleteBucket() error {
+	return c.sendStatus(http.StatusNoContent, c.server.gateway.DeleteBucket(c.Context, c.getCaller(), c.bucket))
+}
+
+func (c *call) headBucket() error {
+	_, err := c.getBucket()
+	c.response.AddHeader("x-amz-bucket-region", c.getRegion())
+	return c.sendStatus(http.StatusOK, err)
+}
+
+func (c *call) getBucketLocation() error {
+	if _, err := c.getBucket(); err != nil {
+		return err
+	}
+	c.document.startDocument("LocationConstraint")
+	if region := c.getRegion(); region != defaultRegion {
+		c.document.bytes = appendEscaped(c.document.bytes, region)
+	}
+	return c.sendDocument()
+}
+
+// listBuckets lists the buckets on which the access key has a grant.
+func (c *call) listBuckets() error {
+	maxCount, err := parseCount(c.Query, "max-buckets", math.MaxInt32, math.MaxInt32)
+	if err != nil || maxCount == 0 {
+		return object.NewError(object.InvalidArgument, "max-buckets must be a positive integer.")
+	}
+	buckets, err := c.server.gateway.ListBuckets(c.Context)
+	if err != nil {
+		return err
+	}
+	prefix, lastName, region := c.Query.Get("prefix"), c.Query.Get("continuation-token"), c.getRegion()
+	if cmp.Or(c.Query.Get("bucket-region"), region) != region {
+		buckets = nil
+	}
+	w := &c.document
+	w.startDocument("ListAllMyBucketsResult")
+	w.writeOwner("Owner")
+	w.openElement("Buckets")
+	count, nextToken := 0, ""
+	for _, bucket := range buckets {
+		if bucket.Name <= lastName || !strings.HasPrefix(bucket.Name, prefix) || !auth.IsBucketVisible(c.identity.AccessKey, bucket.Name) {
+			continue
+		}
+		if count == maxCount {
+			nextToken = lastName
+			break
+		}
+		count, lastName = count+1, bucket.Name
+		w.openElement("Bucket")
+		w.writeText("Name", bucket.Name)
+		w.writeTime("CreationDate", bucket.CreatedAtUs)
+		w.writeText("BucketRegion", region)
+		w.closeElement("Bucket")
+	}
+	w.closeElement("Buckets")
+	w.writeOptionalText("ContinuationToken", nextToken)
+	w.writeOptionalText("Prefix", prefix)
+	return c.sendDocument()
+}
+
+func (c *call) getVersioning() error {
+	bucket, err := c.getBucket()
+	if err != nil {
+		return err
+	}
+	c.document.startDocument("VersioningConfiguration")
+	c.document.writeOptionalText("Status", versioningNames[bucket.Config.GetVersioning()])
+	return c.sendDocument()
+}
+
+func (c *call) putVersioning() error {
+	root, err := c.readDocument("VersioningConfiguration")
+	if err != nil {
+		return err
+	}
+	versioning := root.allowChildren("Status", "MfaDelete").requireChild("Status").getChoice(versioningNames...)
+	if root.getChild("MfaDelete").getChoice("", "Disabled", "Enabled") == 2 {
+		root.recordError(object.NotImplemented, "MfaDelete is not implemented.")
+	}
+	if err := root.getError(); err != nil {
+		return err
+	}
+	c.auditDetails = []any{"status", versioningNames[versioning]}
+	return c.sendStatus(http.StatusOK, c.server.gateway.PutBucketVersioning(c.Context, c.getCaller(), c.bucket, pb.Versioning(versioning)))
+}

@@ -1,0 +1,167 @@
+package s3api
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/httpserver"
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+// maxPooledDocumentSize limits the response buffer that an idle call keeps.
+const maxPooledDocumentSize = 1 << 20
+
+// call is the state of one request. Calls are pooled.
+type call struct {
+	auth.Request
+	server    *Server
+	response  httpserver.ResponseWriter
+	operation *operation
+	identity  auth.Identity
+	requestID string
+	// now is the cluster's wall time when the request arrived.
+	now time.Time
+	// bucket is empty for the service, and key is empty for a bucket.
+	bucket, key        string
+	bypassesGovernance bool
+	// auditDetails holds further key-value pairs for the audit record.
+	auditDetails []any
+	document     xmlWriter
+	hasResponded bool
+	queryStorage [8]httpserver.Field
+}
+
+func (c *call) initialize(server *Server, response httpserver.ResponseWriter, request *httpserver.Request) {
+	c.server, c.response, c.Request.Request, c.operation = server, response, request, server.router.unknown
+	c.requestID = strconv.FormatUint(rand.Uint64()|1<<63, 16)
+	response.AddHeader("x-amz-request-id", c.requestID)
+}
+
+func (c *call) reset() {
+	buffer := c.document.bytes[:0]
+	*c = call{}
+	if cap(buffer) <= maxPooledDocumentSize {
+		c.document.bytes = buffer
+	}
+}
+
+// parseTarget decodes the path and query once, and finds the bucket and key.
+func (c *call) parseTarget() error {
+	var err error
+	if c.DecodedPath, err = url.PathUnescape(c.Path); err != nil || !utf8.ValidString(c.DecodedPath) || !strings.HasPrefix(c.Path, "/") {
+		return object.NewError(invalidURI, "The path must be absolute, percent-encoded UTF-8.")
+	}
+	if c.Query, err = httpserver.AppendQuery(c.queryStorage[:0], c.RawQuery); err != nil {
+		return object.NewError(invalidURI, "The query is not correctly percent-encoded.")
+	}
+	if c.HostBucket = c.server.findHostBucket(c.Header.Get("host")); c.HostBucket != "" {
+		c.bucket, c.key = c.HostBucket, c.DecodedPath[1:]
+	} else {
+		c.bucket, c.key, _ = strings.Cut(c.DecodedPath[1:], "/")
+	}
+	if c.bucket == "" && c.key != "" {
+		return object.NewError(invalidBucketName, "The bucket name is empty.")
+	}
+	return checkKeySize(c.key)
+}
+
+func checkKeySize(key string) error {
+	if len(key) > object.MaxKeySize {
+		return object.NewError(keyTooLong, "The key has %d bytes; the limit is %d.", len(key), object.MaxKeySize)
+	}
+	return nil
+}
+
+func (s *Server) findHostBucket(host string) string {
+	if len(s.domains) == 0 {
+		return ""
+	}
+	host = strings.ToLower(removePort(host))
+	for _, domain := range s.domains {
+		if subdomain, found := strings.CutSuffix(host, domain); found && (subdomain == "" || strings.HasSuffix(subdomain, ".")) {
+			return strings.TrimSuffix(subdomain, ".")
+		}
+	}
+	return ""
+}
+
+func removePort(host string) string { return (&url.URL{Host: host}).Hostname() }
+
+func (c *call) getCaller() gateway.Caller {
+	return gateway.Caller{
+		AccessKeyID: c.identity.AccessKey.Id, SignedAt: c.identity.SignedAt.UnixMicro(),
+		ClientToken: c.Header.Get("x-amz-client-token"), InvocationID: c.Header.Get("amz-sdk-invocation-id"),
+	}
+}
+
+func (c *call) getObjectName() gateway.ObjectName {
+	return gateway.ObjectName{Bucket: c.bucket, Key: c.key}
+}
+
+func (c *call) getVersionName() gateway.VersionName {
+	return gateway.VersionName{ObjectName: c.getObjectName(), VersionID: c.Query.Get("versionId")}
+}
+
+func (c *call) getUploadName() gateway.UploadName {
+	return gateway.UploadName{ObjectName: c.getObjectName(), UploadID: c.Query.Get("uploadId")}
+}
+
+// addOptionalHeader adds a response header unless value is empty.
+func (c *call) addOptionalHeader(name, value string) {
+	if value != "" {
+		c.response.AddHeader(name, value)
+	}
+}
+
+func (c *call) sendHeader(status int, contentLength int64) {
+	c.hasResponded = true
+	c.response.WriteHeader(status, contentLength)
+}
+
+// sendStatus sends a response without a body if err is nil, and returns err.
+func (c *call) sendStatus(status int, err error) error {
+	if err == nil {
+		c.sendHeader(status, 0)
+	}
+	return err
+}
+
+// sendVersionStatus is sendStatus for an operation that reports the version that it affected.
+func (c *call) sendVersionStatus(status int, result gateway.VersionResult, err error) error {
+	c.addOptionalHeader("x-amz-version-id", result.VersionID)
+	return c.sendStatus(status, err)
+}
+
+// sendDocument completes the document that c.document has started, and sends it with status 200.
+func (c *call) sendDocument() error {
+	c.sendDocumentWithStatus(http.StatusOK)
+	return nil
+}
+
+func (c *call) sendDocumentWithStatus(status int) {
+	body := c.document.finishDocument()
+	c.response.AddHeader("Content-Type", "application/xml")
+	c.sendHeader(status, int64(len(body)))
+	// A write fails only if the client is gone.
+	_, _ = c.response.Write(body)
+}
+
+// writeAuditRecord logs the outcome of the call for one object version, or for the bucket.
+func (c *call) writeAuditRecord(key, versionID string, err error) {
+	attributes := []any{
+		"request_id", c.requestID, "access_key", c.identity.AccessKey.GetId(), "remote_address", c.RemoteAddress,
+		"bucket", c.bucket, "key", key, "version_id", versionID, "bypass_governance", c.bypassesGovernance, "result", getResultName(err),
+	}
+	if coded, ok := errors.AsType[*object.Error](err); ok {
+		attributes = append(attributes, "reason", coded.Message)
+	}
+	c.server.auditLogger.Info(c.operation.name, append(attributes, c.auditDetails...)...)
+}

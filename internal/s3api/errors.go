@@ -1,0 +1,119 @@
+package s3api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+// Codes that only this package produces.
+const (
+	invalidBucketName         object.Code = "InvalidBucketName"
+	invalidDigest             object.Code = "InvalidDigest"
+	invalidLocationConstraint object.Code = "InvalidLocationConstraint"
+	invalidRetentionPeriod    object.Code = "InvalidRetentionPeriod"
+	invalidTag                object.Code = "InvalidTag"
+	invalidURI                object.Code = "InvalidURI"
+	keyTooLong                object.Code = "KeyTooLongError"
+	lockConfigurationNotFound object.Code = "ObjectLockConfigurationNotFoundError"
+	malformedXML              object.Code = "MalformedXML"
+	maxMessageLengthExceeded  object.Code = "MaxMessageLengthExceeded"
+	metadataTooLarge          object.Code = "MetadataTooLarge"
+	noSuchLifecycle           object.Code = "NoSuchLifecycleConfiguration"
+	noSuchObjectLock          object.Code = "NoSuchObjectLockConfiguration"
+	noSuchTagSet              object.Code = "NoSuchTagSet"
+)
+
+// getStatus returns the HTTP status of code; 500 for a code that is not part of S3.
+func getStatus(code object.Code) int {
+	switch code {
+	case object.BadDigest, object.EntityTooLarge, object.EntityTooSmall, object.IdempotentParameterMismatch,
+		object.IncompleteBody, object.InvalidArgument, object.InvalidPart, object.InvalidPartOrder, object.InvalidRequest,
+		auth.AuthorizationHeaderMalformed, auth.AuthorizationQueryParametersError, auth.ContentSHA256Mismatch,
+		auth.MalformedTrailer, auth.RequestTimeout, invalidBucketName, invalidDigest, invalidLocationConstraint,
+		invalidRetentionPeriod, invalidTag, invalidURI, keyTooLong, malformedXML, maxMessageLengthExceeded, metadataTooLarge:
+		return http.StatusBadRequest
+	case object.AccessDenied, auth.InvalidAccessKeyID, auth.RequestTimeTooSkewed, auth.SignatureDoesNotMatch:
+		return http.StatusForbidden
+	case object.NoSuchBucket, object.NoSuchKey, object.NoSuchUpload, object.NoSuchVersion,
+		lockConfigurationNotFound, noSuchLifecycle, noSuchObjectLock, noSuchTagSet:
+		return http.StatusNotFound
+	case object.MethodNotAllowed:
+		return http.StatusMethodNotAllowed
+	case object.BucketAlreadyOwnedByYou, object.BucketNotEmpty, object.InvalidBucketState:
+		return http.StatusConflict
+	case auth.MissingContentLength:
+		return http.StatusLengthRequired
+	case object.PreconditionFailed:
+		return http.StatusPreconditionFailed
+	case object.InvalidRange, object.InvalidPartNumber:
+		return http.StatusRequestedRangeNotSatisfiable
+	case object.NotImplemented:
+		return http.StatusNotImplemented
+	case object.ServiceUnavailable, object.SlowDown:
+		return http.StatusServiceUnavailable
+	case object.StorageFull:
+		return http.StatusInsufficientStorage
+	}
+	return http.StatusInternalServerError
+}
+
+// getClientCode returns the code that a client sees for err.
+func getClientCode(err error) object.Code {
+	switch code := object.GetCode(err); {
+	case getStatus(code) != http.StatusInternalServerError:
+		return code
+	case errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded):
+		return object.ServiceUnavailable
+	}
+	return object.InternalError
+}
+
+// getResultName labels an outcome in metrics and audit records.
+func getResultName(err error) string {
+	if err == nil {
+		return "OK"
+	}
+	return string(getClientCode(err))
+}
+
+// writeErrorFields writes Code and Message. The cause of an internal error goes only to the log.
+func (c *call) writeErrorFields(err error) {
+	code := getClientCode(err)
+	message := string(code)
+	if code == object.InternalError {
+		c.logFailure("request failed", err)
+		message = "The request failed. The gateway's log has the cause under this request ID."
+	} else if coded, ok := errors.AsType[*object.Error](err); ok {
+		message = coded.Message
+	}
+	c.document.writeText("Code", string(code))
+	c.document.writeText("Message", replaceControlCharacters(message))
+}
+
+func (c *call) logFailure(message string, err error) {
+	c.server.logger.Error(message, "request_id", c.requestID, "operation", c.operation.name, "bucket", c.bucket, "key", c.key, "error", err)
+}
+
+func (c *call) sendError(err error) {
+	if c.hasResponded {
+		// The response stays shorter than its Content-Length, which ends the connection.
+		if _, ok := errors.AsType[object.Code](err); ok {
+			c.logFailure("download interrupted", err)
+		}
+		return
+	}
+	c.document.startPlainDocument("Error")
+	c.writeErrorFields(err)
+	c.document.writeOptionalText("BucketName", replaceControlCharacters(c.bucket))
+	c.document.writeOptionalText("Key", replaceControlCharacters(c.key))
+	c.document.writeText("RequestId", c.requestID)
+	status := getStatus(getClientCode(err))
+	if status == http.StatusServiceUnavailable {
+		c.response.AddHeader("Retry-After", "1")
+	}
+	c.sendDocumentWithStatus(status)
+}

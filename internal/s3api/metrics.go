@@ -1,0 +1,60 @@
+package s3api
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+type metrics struct {
+	requests                 *prometheus.CounterVec
+	durations                *prometheus.HistogramVec
+	receivedBytes, sentBytes prometheus.Counter
+}
+
+// operationMetrics holds the series of one operation, so that a success needs no label lookup.
+type operationMetrics struct {
+	successes prometheus.Counter
+	durations prometheus.Observer
+}
+
+func newMetrics(registerer prometheus.Registerer) (*metrics, error) {
+	m := &metrics{
+		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "rangestore_s3_requests_total", Help: "S3 requests by operation and result (OK or the S3 error code).",
+		}, []string{"operation", "result"}),
+		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "rangestore_s3_request_duration_seconds", Help: "Time from the request header to the end of the response.",
+			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10, 60},
+		}, []string{"operation"}),
+		receivedBytes: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "rangestore_s3_received_bytes_total", Help: "Object bytes in successful uploads.",
+		}),
+		sentBytes: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "rangestore_s3_sent_bytes_total", Help: "Object bytes sent in downloads.",
+		}),
+	}
+	if registerer == nil {
+		return m, nil
+	}
+	for _, collector := range []prometheus.Collector{m.requests, m.durations, m.receivedBytes, m.sentBytes} {
+		if err := registerer.Register(collector); err != nil {
+			return nil, fmt.Errorf("register S3 metrics: %w", err)
+		}
+	}
+	return m, nil
+}
+
+func (m *metrics) bindOperation(name string) operationMetrics {
+	return operationMetrics{m.requests.WithLabelValues(name, getResultName(nil)), m.durations.WithLabelValues(name)}
+}
+
+func (m *metrics) recordRequest(selected *operation, err error, duration time.Duration) {
+	selected.metrics.durations.Observe(duration.Seconds())
+	if err == nil {
+		selected.metrics.successes.Inc()
+	} else {
+		m.requests.WithLabelValues(selected.name, getResultName(err)).Inc()
+	}
+}

@@ -1,0 +1,181 @@
+package s3api
+
+import (
+	"errors"
+	"math"
+	"net/http"
+
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func (c *call) createUpload() error {
+	request := gateway.CreateUploadRequest{Caller: c.getCaller(), ObjectName: c.getObjectName()}
+	var err error
+	if request.Attributes, err = c.parseAttributes(); err != nil {
+		return err
+	}
+	if request.Checksum, err = c.parseUploadChecksum(); err != nil {
+		return err
+	}
+	uploadID, err := c.server.gateway.CreateUpload(c.Context, &request)
+	if err != nil {
+		return err
+	}
+	if request.Checksum != nil {
+		c.response.AddHeader("x-amz-checksum-algorithm", getChecksumKind(request.Checksum.Algorithm).name)
+		c.response.AddHeader("x-amz-checksum-type", getChecksumType(request.Checksum))
+	}
+	c.document.startDocument("InitiateMultipartUploadResult")
+	c.document.writeText("Bucket", c.bucket)
+	c.document.writeText("Key", replaceControlCharacters(c.key))
+	c.document.writeText("UploadId", uploadID)
+	return c.sendDocument()
+}
+
+func (c *call) uploadPart() error {
+	request := gateway.UploadPartRequest{Caller: c.getCaller(), UploadName: c.getUploadName()}
+	var err error
+	if request.PartNumber, err = c.parsePartNumber(); err != nil {
+		return err
+	}
+	if request.Body, err = c.parseObjectBody(); err != nil {
+		return err
+	}
+	part, err := c.server.gateway.UploadPart(c.Context, &request)
+	if err != nil {
+		return err
+	}
+	c.server.metrics.receivedBytes.Add(float64(part.Size))
+	c.response.AddHeader("ETag", formatETag(part.Md5, 0))
+	c.addChecksumHeader(part.Checksum, 0)
+	return c.sendStatus(http.StatusOK, nil)
+}
+
+func (c *call) copyPart() error {
+	request := gateway.CopyPartRequest{Caller: c.getCaller(), UploadName: c.getUploadName()}
+	var err error
+	if request.PartNumber, err = c.parsePartNumber(); err != nil {
+		return err
+	}
+	if request.Source, err = c.parseCopySource(); err != nil {
+		return err
+	}
+	if text, found := c.Header.Lookup("x-amz-copy-source-range"); found {
+		if request.Range = parseRange(text); request.Range == nil || request.Range.First == nil || request.Range.Last == nil {
+			return object.NewError(object.InvalidArgument, "x-amz-copy-source-range must have the form bytes=FIRST-LAST, not %.64q.", text)
+		}
+	}
+	result, err := c.server.gateway.CopyPart(c.Context, &request)
+	if err != nil {
+		return err
+	}
+	c.addOptionalHeader("x-amz-copy-source-version-id", result.SourceVersionID)
+	c.document.startDocument("CopyPartResult")
+	c.document.writeTime("LastModified", max(result.Part.LastModifiedUs, c.now.UnixMicro()))
+	c.document.writeETag(result.Part.Md5, 0)
+	c.document.writeChecksum(result.Part.Checksum, 0)
+	return c.sendDocument()
+}
+
+func (c *call) completeUpload() error {
+	request := gateway.CompleteUploadRequest{Caller: c.getCaller(), UploadName: c.getUploadName()}
+	var err error
+	if request.Precondition, err = c.parsePrecondition(); err != nil {
+		return err
+	}
+	// Here a checksum header describes the object, not the request body.
+	if request.ExpectedChecksum, err = c.parseObjectChecksum(); err != nil {
+		return err
+	}
+	expectedSize, err := parseCount(c.Header, "x-amz-mp-object-size", -1, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	if expectedSize >= 0 {
+		request.ExpectedSize = new(int64(expectedSize))
+	}
+	body, err := c.parseBodyWithoutChecksum()
+	if err != nil {
+		return err
+	}
+	if err := c.consumeDocument(body, func(content []byte) (err error) {
+		request.Parts, err = parseCompletedParts(content)
+		return err
+	}); err != nil {
+		return err
+	}
+	result, err := c.server.gateway.CompleteUpload(c.Context, &request)
+	if err != nil {
+		return err
+	}
+	c.addOptionalHeader("x-amz-version-id", result.VersionID)
+	w := &c.document
+	w.startDocument("CompleteMultipartUploadResult")
+	w.writeText("Location", c.server.scheme+"://"+c.Header.Get("host")+c.Path)
+	w.writeText("Bucket", c.bucket)
+	w.writeText("Key", replaceControlCharacters(c.key))
+	w.writeETag(result.Version.GetEtag().GetDigest(), result.Version.GetEtag().GetPartCount())
+	w.writeVersionChecksum(result.Version)
+	return c.sendDocument()
+}
+
+func (c *call) abortUpload() error {
+	return c.sendStatus(http.StatusNoContent, c.server.gateway.AbortUpload(c.Context, c.getCaller(), c.getUploadName()))
+}
+
+func (c *call) listParts() error {
+	maxParts, maxPartsErr := parseCount(c.Query, "max-parts", gateway.MaxPageSize, gateway.MaxPageSize)
+	marker, markerErr := parseCount(c.Query, "part-number-marker", 0, math.MaxInt32)
+	w, encodingErr := c.newListWriter()
+	if err := errors.Join(maxPartsErr, markerErr, encodingErr); err != nil {
+		return err
+	}
+	name := c.getUploadName()
+	page, err := c.server.gateway.ListParts(c.Context, name, uint32(marker), maxParts)
+	if err != nil {
+		return err
+	}
+	w.startDocument("ListPartsResult")
+	w.writeText("Bucket", c.bucket)
+	w.writeKey("Key", []byte(c.key))
+	w.writeEncodingType()
+	w.writeText("UploadId", name.UploadID)
+	w.writeUploadOwner()
+	w.writeUploadChecksum(page.Upload.GetChecksum())
+	w.writePartPagination(page, marker, maxParts)
+	for _, part := range page.Parts {
+		w.openElement("Part")
+		w.writeInteger("PartNumber", int64(part.Number))
+		w.writeTime("LastModified", part.LastModifiedUs)
+		w.writeETag(part.Md5, 0)
+		w.writeInteger("Size", part.Size)
+		w.writeChecksum(part.Checksum, 0)
+		w.closeElement("Part")
+	}
+	return c.sendDocument()
+}
+
+func (w *xmlWriter) writeUploadOwner() {
+	w.writeOwner("Initiator")
+	w.writeOwner("Owner")
+	w.writeText("StorageClass", standardClass)
+}
+
+func (w *xmlWriter) writeUploadChecksum(value *pb.Checksum) {
+	if kind := getChecksumKind(value.GetAlgorithm()); kind != nil {
+		w.writeText("ChecksumAlgorithm", kind.name)
+		w.writeText("ChecksumType", getChecksumType(value))
+	}
+}
+
+func (w *xmlWriter) writePartPagination(page gateway.PartPage, marker, maxParts int) {
+	w.writeInteger("PartNumberMarker", int64(marker))
+	if len(page.Parts) > 0 {
+		marker = int(page.Parts[len(page.Parts)-1].Number)
+	}
+	w.writeInteger("NextPartNumberMarker", int64(marker))
+	w.writeInteger("MaxParts", int64(maxParts))
+	w.writeBoolean("IsTruncated", page.IsTruncated)
+}

@@ -1,0 +1,98 @@
+package s3api
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const maxDeleteCount = 1000
+
+func (c *call) deleteObject() error {
+	request := gateway.DeleteObjectRequest{Caller: c.getCaller(), VersionName: c.getVersionName(), BypassGovernance: c.bypassesGovernance}
+	err := c.authorizeDeletion(c.key, request.VersionID)
+	if err != nil {
+		return err
+	}
+	if request.Precondition, err = c.parsePrecondition(); err != nil {
+		return err
+	}
+	result, err := c.server.gateway.DeleteObject(c.Context, &request)
+	if err == nil && result.Version.GetIsDeleteMarker() {
+		c.response.AddHeader("x-amz-delete-marker", "true")
+	}
+	return c.sendVersionStatus(http.StatusNoContent, result, err)
+}
+
+func (c *call) deleteObjects() error {
+	root, err := c.readDocument("Delete")
+	if err != nil {
+		return err
+	}
+	items, isQuiet, err := parseDeleteItems(root)
+	if err != nil {
+		return err
+	}
+	for index := range items {
+		item := &items[index]
+		item.BypassGovernance = c.bypassesGovernance
+		if item.Refusal = checkKeySize(item.Key); item.Refusal == nil {
+			item.Refusal = c.authorizeDeletion(item.Key, item.VersionID)
+		}
+	}
+	results, err := c.server.gateway.DeleteObjects(c.Context, c.getCaller(), c.bucket, items)
+	if err != nil {
+		return err
+	}
+	c.document.startDocument("DeleteResult")
+	for index, result := range results {
+		item := &items[index]
+		if c.bypassesGovernance || errors.Is(result.Err, object.AccessDenied) {
+			c.writeAuditRecord(item.Key, item.VersionID, result.Err)
+		}
+		if result.Err != nil || !isQuiet {
+			c.writeDeleteResult(item, result)
+		}
+	}
+	return c.sendDocument()
+}
+
+func parseDeleteItems(root *xmlElement) (items []gateway.DeleteItem, isQuiet bool, err error) {
+	entries := root.allowChildren("Object", "Quiet").listChildren("Object")
+	if len(entries) == 0 || len(entries) > maxDeleteCount {
+		return nil, false, object.NewError(malformedXML, "Delete must list 1 to %d objects, not %d.", maxDeleteCount, len(entries))
+	}
+	for _, entry := range entries {
+		entry.allowChildren("Key", "VersionId", "ETag")
+		item := gateway.DeleteItem{Key: entry.getChild("Key").getText(), VersionID: entry.getChild("VersionId").getTrimmedText()}
+		if item.Key == "" {
+			entry.recordError(malformedXML, "Every Object requires a Key that is not empty.")
+		}
+		if etag := entry.getChild("ETag"); etag != nil {
+			item.Precondition = &pb.Precondition{IfMatch: parseETags(etag.getText())}
+		}
+		items = append(items, item)
+	}
+	isQuiet = root.getChild("Quiet").getBoolean()
+	return items, isQuiet, root.getError()
+}
+
+func (c *call) writeDeleteResult(item *gateway.DeleteItem, result gateway.DeleteResult) {
+	w, name := &c.document, "Deleted"
+	if result.Err != nil {
+		name = "Error"
+	}
+	w.openElement(name)
+	w.writeText("Key", item.Key)
+	w.writeOptionalText("VersionId", item.VersionID)
+	if result.Err != nil {
+		c.writeErrorFields(result.Err)
+	} else if result.Version.GetIsDeleteMarker() {
+		w.writeBoolean("DeleteMarker", true)
+		w.writeText("DeleteMarkerVersionId", result.VersionID)
+	}
+	w.closeElement(name)
+}

@@ -1,0 +1,183 @@
+package s3api
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// getObject serves GetObject and HeadObject.
+func (c *call) getObject() error {
+	// As HTTP allows, a Range header that is invalid or has several ranges selects the whole object.
+	request := gateway.GetObjectRequest{VersionName: c.getVersionName(), Conditions: c.parseReadConditions(""), Range: parseRange(c.Header.Get("range"))}
+	var err error
+	if c.Query.Has("partNumber") {
+		if request.PartNumber, err = c.parsePartNumber(); err != nil {
+			return err
+		}
+		if request.Range != nil {
+			return object.NewError(object.InvalidRequest, "A request cannot have both a Range header and partNumber.")
+		}
+	}
+	result, err := c.readObject(&request)
+	if validator := c.Header.Get("if-range"); validator != "" && request.Range != nil && result.Version != nil && validator != formatVersionETag(result.Version) {
+		result.Body.Close()
+		request.Range = nil
+		result, err = c.readObject(&request)
+	}
+	if err != nil {
+		return c.describeReadError(result, err)
+	}
+	defer result.Body.Close()
+	c.response.AddHeader("ETag", formatVersionETag(result.Version))
+	c.addVersionHeaders(result.VersionResult)
+	c.addStoredHeaders(result.Version.GetAttributes().GetHeaders())
+	if result.IsNotModified {
+		return c.sendStatus(http.StatusNotModified, nil)
+	}
+	c.addLockHeaders(result.Version.Attributes)
+	if tagCount := len(result.Version.GetAttributes().GetTags()); tagCount > 0 {
+		c.response.AddHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
+	}
+	c.sendHeader(c.addSelectionHeaders(&request, &result), result.Length)
+	if result.Body == nil {
+		return nil
+	}
+	sentSize, err := result.Body.WriteTo(c.response)
+	c.server.metrics.sentBytes.Add(float64(sentSize))
+	return err
+}
+
+func (c *call) readObject(request *gateway.GetObjectRequest) (gateway.ObjectResult, error) {
+	if c.Method == http.MethodHead {
+		return c.server.gateway.HeadObject(c.Context, request)
+	}
+	return c.server.gateway.GetObject(c.Context, request)
+}
+
+// headVersion reads the metadata of the version that the request names.
+func (c *call) headVersion() (gateway.ObjectResult, error) {
+	result, err := c.server.gateway.HeadObject(c.Context, &gateway.GetObjectRequest{VersionName: c.getVersionName()})
+	if err != nil {
+		return result, c.describeReadError(result, err)
+	}
+	return result, nil
+}
+
+func (c *call) addVersionHeaders(result gateway.VersionResult) {
+	c.response.AddHeader("Last-Modified", formatHTTPTime(result.Version.LastModifiedUs))
+	c.addOptionalHeader("x-amz-version-id", result.VersionID)
+}
+
+// addSelectionHeaders describes the selected bytes and returns the status of the response.
+func (c *call) addSelectionHeaders(request *gateway.GetObjectRequest, result *gateway.ObjectResult) int {
+	version := result.Version
+	c.response.AddHeader("Accept-Ranges", "bytes")
+	if request.PartNumber > 0 && version.PartCount > 0 {
+		c.response.AddHeader("x-amz-mp-parts-count", strconv.Itoa(int(version.PartCount)))
+	}
+	// Clients compare a checksum with the bytes that they receive, so it must cover exactly those.
+	if strings.EqualFold(c.Header.Get("x-amz-checksum-mode"), "ENABLED") {
+		if request.PartNumber > 0 && version.PartCount > 0 {
+			if version.Checksum != nil && c.addChecksumHeader(result.PartChecksum, 0) {
+				c.response.AddHeader("x-amz-checksum-type", getChecksumType(version.Checksum))
+			}
+		} else if result.Length == version.Size {
+			c.addVersionChecksumHeaders(version)
+		}
+	}
+	if request.Range == nil && request.PartNumber == 0 || result.Length == 0 {
+		return http.StatusOK
+	}
+	c.response.AddHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", result.Offset, result.Offset+result.Length-1, version.Size))
+	return http.StatusPartialContent
+}
+
+// describeReadError adds the headers that accompany a failed read, and returns the error to send.
+func (c *call) describeReadError(result gateway.ObjectResult, err error) error {
+	switch {
+	case result.Version.GetIsDeleteMarker():
+		c.response.AddHeader("x-amz-delete-marker", "true")
+		c.addVersionHeaders(result.VersionResult)
+		if errors.Is(err, object.MethodNotAllowed) {
+			c.response.AddHeader("Allow", http.MethodDelete)
+		}
+	case errors.Is(err, object.NoSuchKey):
+		c.response.AddHeader("x-amz-delete-marker", "false")
+	case errors.Is(err, object.InvalidRange) && result.Version != nil:
+		c.response.AddHeader("Content-Range", fmt.Sprintf("bytes */%d", result.Version.Size))
+	case errors.Is(err, object.InvalidPartNumber):
+		return object.NewError(object.InvalidPart, "The object has %d parts, so part %s does not exist.", max(result.Version.GetPartCount(), 1), c.Query.Get("partNumber"))
+	}
+	return err
+}
+
+func (c *call) getObjectAttributes() error {
+	names := strings.FieldsFunc(c.Header.Join("x-amz-object-attributes"), func(r rune) bool { return r == ',' || r == ' ' })
+	supported := []string{"ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize"}
+	if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(supported, name) }) {
+		return object.NewError(object.InvalidArgument, "x-amz-object-attributes must list some of %s.", strings.Join(supported, ", "))
+	}
+	result, err := c.headVersion()
+	if err != nil {
+		return err
+	}
+	version, w := result.Version, &c.document
+	w.startDocument("GetObjectAttributesResponse")
+	if slices.Contains(names, "ETag") {
+		w.writeText("ETag", strings.Trim(formatVersionETag(version), `"`))
+	}
+	if slices.Contains(names, "Checksum") && version.Checksum != nil {
+		w.openElement("Checksum")
+		w.writeVersionChecksum(version)
+		w.closeElement("Checksum")
+	}
+	if slices.Contains(names, "ObjectParts") && version.PartCount > 0 {
+		if err := c.writeObjectParts(version); err != nil {
+			return err
+		}
+	}
+	if slices.Contains(names, "StorageClass") {
+		w.writeText("StorageClass", standardClass)
+	}
+	if slices.Contains(names, "ObjectSize") {
+		w.writeInteger("ObjectSize", version.Size)
+	}
+	c.addVersionHeaders(result.VersionResult)
+	return c.sendDocument()
+}
+
+func (c *call) writeObjectParts(version *pb.Version) error {
+	maxParts, maxPartsErr := parseCount(c.Header, "x-amz-max-parts", gateway.MaxPageSize, gateway.MaxPageSize)
+	marker, markerErr := parseCount(c.Header, "x-amz-part-number-marker", 0, math.MaxInt32)
+	if err := errors.Join(maxPartsErr, markerErr); err != nil {
+		return err
+	}
+	page, err := c.server.gateway.ListVersionParts(c.Context, c.getObjectName(), version, uint32(marker), maxParts)
+	if err != nil {
+		return err
+	}
+	w := &c.document
+	w.openElement("ObjectParts")
+	w.writeInteger("PartsCount", int64(version.PartCount))
+	w.writePartPagination(page, marker, maxParts)
+	for _, part := range page.Parts {
+		w.openElement("Part")
+		w.writeInteger("PartNumber", int64(part.Number))
+		w.writeInteger("Size", part.Size)
+		if version.Checksum != nil {
+			w.writeChecksum(part.Checksum, 0)
+		}
+		w.closeElement("Part")
+	}
+	w.closeElement("ObjectParts")
+	return nil
+}

@@ -1,0 +1,99 @@
+package s3api
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/httpserver"
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+func (c *call) putObject() error {
+	request := gateway.PutObjectRequest{Caller: c.getCaller(), ObjectName: c.getObjectName()}
+	var err error
+	if request.Attributes, err = c.parseAttributes(); err != nil {
+		return err
+	}
+	if request.Precondition, err = c.parsePrecondition(); err != nil {
+		return err
+	}
+	if request.Body, err = c.parseObjectBody(); err != nil {
+		return err
+	}
+	result, err := c.server.gateway.PutObject(c.Context, &request)
+	if err != nil {
+		return err
+	}
+	c.server.metrics.receivedBytes.Add(float64(result.Version.Size))
+	c.response.AddHeader("ETag", formatVersionETag(result.Version))
+	c.addVersionChecksumHeaders(result.Version)
+	return c.sendVersionStatus(http.StatusOK, result, nil)
+}
+
+func (c *call) copyObject() error {
+	request := gateway.CopyObjectRequest{Caller: c.getCaller(), ObjectName: c.getObjectName()}
+	var err error
+	if request.Source, err = c.parseCopySource(); err != nil {
+		return err
+	}
+	if request.Attributes, err = c.parseAttributes(); err != nil {
+		return err
+	}
+	if request.Precondition, err = c.parsePrecondition(); err != nil {
+		return err
+	}
+	if request.ReplaceHeaders, err = c.parseDirective("x-amz-metadata-directive"); err != nil {
+		return err
+	}
+	if request.ReplaceTags, err = c.parseDirective("x-amz-tagging-directive"); err != nil {
+		return err
+	}
+	if request.ChecksumAlgorithm, err = c.parseChecksumAlgorithm(); err != nil {
+		return err
+	}
+	result, err := c.server.gateway.CopyObject(c.Context, &request)
+	if err != nil {
+		return err
+	}
+	c.addOptionalHeader("x-amz-version-id", result.VersionID)
+	c.addOptionalHeader("x-amz-copy-source-version-id", result.SourceVersionID)
+	c.document.startDocument("CopyObjectResult")
+	c.document.writeTime("LastModified", result.Version.LastModifiedUs)
+	c.document.writeText("ETag", formatVersionETag(result.Version))
+	c.document.writeVersionChecksum(result.Version)
+	return c.sendDocument()
+}
+
+// parseDirective reports whether the header is REPLACE.
+func (c *call) parseDirective(name string) (bool, error) {
+	directive := strings.ToUpper(c.Header.Get(name))
+	if directive != "" && directive != "COPY" && directive != "REPLACE" {
+		return false, object.NewError(object.InvalidArgument, "%s must be COPY or REPLACE, not %.32q.", name, directive)
+	}
+	return directive == "REPLACE", nil
+}
+
+// parseCopySource also checks that the access key may read the source.
+func (c *call) parseCopySource() (gateway.CopySource, error) {
+	name, err := parseSourceName(c.Header.Get("x-amz-copy-source"))
+	if err == nil {
+		err = c.authorize(auth.Read, name.Bucket, name.Key)
+	}
+	return gateway.CopySource{VersionName: name, Conditions: c.parseReadConditions("x-amz-copy-source-")}, err
+}
+
+func parseSourceName(text string) (gateway.VersionName, error) {
+	var name gateway.VersionName
+	rawPath, rawQuery, _ := strings.Cut(text, "?")
+	path, pathErr := url.PathUnescape(rawPath)
+	query, queryErr := httpserver.AppendQuery(nil, rawQuery)
+	name.Bucket, name.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	name.VersionID = query.Get("versionId")
+	if pathErr != nil || queryErr != nil || name.Bucket == "" || name.Key == "" || len(query) > 1 || len(query) == 1 && name.VersionID == "" {
+		return name, object.NewError(object.InvalidArgument, "x-amz-copy-source must be percent-encoded BUCKET/KEY, optionally followed by ?versionId=ID.")
+	}
+	return name, checkKeySize(name.Key)
+}

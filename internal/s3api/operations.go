@@ -1,0 +1,110 @@
+package s3api
+
+import (
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/auth"
+)
+
+// operation describes one S3 operation. Its handler either sends a response or returns an error.
+type operation struct {
+	name string
+	// route is the method, the path, and the query parameter that selects the operation, if any.
+	route string
+	// isCopy means that x-amz-copy-source selects the operation.
+	isCopy bool
+	action auth.Action
+	handle func(*call) error
+	// parameters and headers list the query parameters and x-amz-* headers that handle implements.
+	parameters, headers []string
+	// An audited operation always writes an audit record; a deletion does when it is refused or bypasses a lock.
+	isAudited, isDeletion bool
+
+	selector string
+	metrics  operationMetrics
+}
+
+// listOperations returns the supported operations. The first that matches a request is selected.
+func listOperations() []*operation {
+	return slices.Concat(listObjectOperations(), listBucketOperations())
+}
+
+func listObjectOperations() []*operation {
+	version := []string{"versionId"}
+	read := []string{"versionId", "partNumber"}
+	for _, header := range storedHeaders {
+		read = append(read, header.overrideParameter)
+	}
+	bypass := []string{"x-amz-bypass-governance-retention"}
+	attributes := []string{
+		"x-amz-tagging", "x-amz-object-lock-mode", "x-amz-object-lock-retain-until-date", "x-amz-object-lock-legal-hold",
+	}
+	source := []string{
+		"x-amz-copy-source", "x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match",
+		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since",
+	}
+	directives := []string{"x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-object-annotation-directive"}
+	return []*operation{
+		{
+			name: "UploadPartCopy", route: "PUT /bucket/key?uploadId", isCopy: true, action: auth.Write, handle: (*call).copyPart,
+			parameters: []string{"partNumber"}, headers: slices.Concat(source, []string{"x-amz-copy-source-range"}),
+		},
+		{name: "UploadPart", route: "PUT /bucket/key?uploadId", action: auth.Write, handle: (*call).uploadPart, parameters: []string{"partNumber"}},
+		{name: "PutObjectRetention", route: "PUT /bucket/key?retention", action: auth.SetRetention, handle: (*call).putRetention, parameters: version, headers: bypass, isAudited: true},
+		{name: "PutObjectLegalHold", route: "PUT /bucket/key?legal-hold", action: auth.SetLegalHold, handle: (*call).putLegalHold, parameters: version, isAudited: true},
+		{name: "PutObjectTagging", route: "PUT /bucket/key?tagging", action: auth.Tag, handle: (*call).putObjectTags, parameters: version},
+		{name: "PutObjectAcl", route: "PUT /bucket/key?acl", action: auth.Write, handle: (*call).putObjectACL, parameters: version},
+		{name: "CopyObject", route: "PUT /bucket/key", isCopy: true, action: auth.Write, handle: (*call).copyObject, headers: slices.Concat(source, directives, attributes)},
+		{name: "PutObject", route: "PUT /bucket/key", action: auth.Write, handle: (*call).putObject, headers: attributes},
+
+		{name: "CreateMultipartUpload", route: "POST /bucket/key?uploads", action: auth.Write, handle: (*call).createUpload, headers: attributes},
+		{name: "CompleteMultipartUpload", route: "POST /bucket/key?uploadId", action: auth.Write, handle: (*call).completeUpload, headers: []string{"x-amz-mp-object-size"}},
+
+		{name: "ListParts", route: "GET /bucket/key?uploadId", action: auth.Write, handle: (*call).listParts, parameters: []string{"max-parts", "part-number-marker", "encoding-type"}},
+		{name: "GetObjectRetention", route: "GET /bucket/key?retention", action: auth.Read, handle: (*call).getRetention, parameters: version},
+		{name: "GetObjectLegalHold", route: "GET /bucket/key?legal-hold", action: auth.Read, handle: (*call).getLegalHold, parameters: version},
+		{name: "GetObjectTagging", route: "GET /bucket/key?tagging", action: auth.Read, handle: (*call).getObjectTags, parameters: version},
+		{name: "GetObjectAcl", route: "GET /bucket/key?acl", action: auth.Read, handle: (*call).getObjectACL, parameters: version},
+		{
+			name: "GetObjectAttributes", route: "GET /bucket/key?attributes", action: auth.Read, handle: (*call).getObjectAttributes,
+			parameters: version, headers: []string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"},
+		},
+		{name: "GetObject", route: "GET /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read},
+		{name: "HeadObject", route: "HEAD /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read},
+
+		{name: "AbortMultipartUpload", route: "DELETE /bucket/key?uploadId", action: auth.Write, handle: (*call).abortUpload},
+		{name: "DeleteObjectTagging", route: "DELETE /bucket/key?tagging", action: auth.Tag, handle: (*call).deleteObjectTags, parameters: version},
+		{name: "DeleteObject", route: "DELETE /bucket/key", action: anyGrant, handle: (*call).deleteObject, parameters: version, headers: bypass, isDeletion: true},
+		{name: "DeleteObjects", route: "POST /bucket?delete", action: anyGrant, handle: (*call).deleteObjects, headers: bypass, isDeletion: true},
+	}
+}
+
+func listBucketOperations() []*operation {
+	listing := func(parameters ...string) []string { return append(parameters, "prefix", "delimiter", "encoding-type") }
+	return []*operation{
+		{name: "ListBuckets", route: "GET /", action: anyKey, handle: (*call).listBuckets, parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
+
+		{name: "ListObjectsV2", route: "GET /bucket?list-type", action: auth.List, handle: (*call).listObjectsV2, parameters: listing("max-keys", "continuation-token", "start-after", "fetch-owner")},
+		{name: "ListObjectVersions", route: "GET /bucket?versions", action: auth.List, handle: (*call).listVersions, parameters: listing("max-keys", "key-marker", "version-id-marker")},
+		{name: "ListMultipartUploads", route: "GET /bucket?uploads", action: auth.List, handle: (*call).listUploads, parameters: listing("max-uploads", "key-marker", "upload-id-marker")},
+		{name: "GetBucketLocation", route: "GET /bucket?location", action: anyGrant, handle: (*call).getBucketLocation},
+		{name: "GetBucketVersioning", route: "GET /bucket?versioning", action: auth.ReadBucketConfig, handle: (*call).getVersioning},
+		{name: "GetObjectLockConfiguration", route: "GET /bucket?object-lock", action: auth.ReadBucketConfig, handle: (*call).getLockConfiguration},
+		{name: "GetBucketLifecycleConfiguration", route: "GET /bucket?lifecycle", action: auth.ReadBucketConfig, handle: (*call).getLifecycle},
+		{name: "GetBucketTagging", route: "GET /bucket?tagging", action: auth.ReadBucketConfig, handle: (*call).getBucketTags},
+		{name: "GetBucketAcl", route: "GET /bucket?acl", action: auth.ReadBucketConfig, handle: (*call).getBucketACL},
+		{name: "ListObjects", route: "GET /bucket", action: auth.List, handle: (*call).listObjectsV1, parameters: listing("max-keys", "marker")},
+		{name: "HeadBucket", route: "HEAD /bucket", action: anyGrant, handle: (*call).headBucket},
+
+		{name: "PutBucketVersioning", route: "PUT /bucket?versioning", action: auth.WriteBucketConfig, handle: (*call).putVersioning, isAudited: true},
+		{name: "PutObjectLockConfiguration", route: "PUT /bucket?object-lock", action: auth.WriteBucketConfig, handle: (*call).putLockConfiguration, headers: []string{"x-amz-bucket-object-lock-token"}, isAudited: true},
+		{name: "PutBucketLifecycleConfiguration", route: "PUT /bucket?lifecycle", action: auth.WriteBucketConfig, handle: (*call).putLifecycle, isAudited: true},
+		{name: "PutBucketTagging", route: "PUT /bucket?tagging", action: auth.WriteBucketConfig, handle: (*call).putBucketTags},
+		{name: "PutBucketAcl", route: "PUT /bucket?acl", action: auth.WriteBucketConfig, handle: (*call).putBucketACL},
+		{name: "CreateBucket", route: "PUT /bucket", action: anyGrant, handle: (*call).createBucket, headers: []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}},
+
+		{name: "DeleteBucketLifecycle", route: "DELETE /bucket?lifecycle", action: auth.WriteBucketConfig, handle: (*call).deleteLifecycle, isAudited: true},
+		{name: "DeleteBucketTagging", route: "DELETE /bucket?tagging", action: auth.WriteBucketConfig, handle: (*call).deleteBucketTags},
+		{name: "DeleteBucket", route: "DELETE /bucket", action: auth.DeleteBucket, handle: (*call).deleteBucket, isAudited: true},
+	}
+}

@@ -1,0 +1,118 @@
+package s3api
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+const (
+	metadataPrefix     = "x-amz-meta-"
+	standardClass      = "STANDARD"
+	maxClientTokenSize = 64
+)
+
+type route struct{ method, path string }
+
+type router struct {
+	operations map[route][]*operation
+	// unknown stands for a request until its operation is selected.
+	unknown *operation
+}
+
+func newRouter(metrics *metrics) *router {
+	r := &router{operations: map[route][]*operation{}, unknown: &operation{name: "Unknown"}}
+	r.unknown.metrics = metrics.bindOperation(r.unknown.name)
+	for _, candidate := range listOperations() {
+		var key route
+		var target string
+		key.method, target, _ = strings.Cut(candidate.route, " ")
+		key.path, candidate.selector, _ = strings.Cut(target, "?")
+		candidate.metrics = metrics.bindOperation(candidate.name)
+		r.operations[key] = append(r.operations[key], candidate)
+	}
+	return r
+}
+
+// selectOperation sets c.operation, and refuses whatever the operation does not implement.
+func (r *router) selectOperation(c *call) error {
+	key := route{c.Method, "/bucket/key"}
+	if c.bucket == "" {
+		key.path = "/"
+	} else if c.key == "" {
+		key.path = "/bucket"
+	}
+	candidates, isCopy := r.operations[key], c.Header.Has("x-amz-copy-source")
+	index := slices.IndexFunc(candidates, func(candidate *operation) bool {
+		return (isCopy || !candidate.isCopy) && (candidate.selector == "" || c.Query.Has(candidate.selector))
+	})
+	if index < 0 {
+		code := object.MethodNotAllowed
+		if c.Method == http.MethodPost {
+			code = object.NotImplemented
+		}
+		return object.NewError(code, "No supported operation matches the method %s and the query of this request.", c.Method)
+	}
+	if err := checkParameters(c, candidates[index]); err != nil {
+		return err
+	}
+	c.operation = candidates[index]
+	for _, field := range c.Header {
+		if strings.HasPrefix(field.Name, "x-amz-") {
+			if err := checkHeader(field.Name, field.Value, c.operation); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func checkParameters(c *call, selected *operation) error {
+	for index, parameter := range c.Query {
+		switch name := parameter.Name; {
+		case strings.HasPrefix(name, "x-"):
+			// S3 reserves these for the client's own use, as in the SDKs' x-id.
+		case name != selected.selector && !slices.Contains(selected.parameters, name):
+			return object.NewError(object.NotImplemented, "The query parameter %q is not implemented for this request.", name)
+		case c.Query[:index].Has(name):
+			return object.NewError(object.InvalidArgument, "The query parameter %q is repeated.", name)
+		case name == "versionId" && parameter.Value == "":
+			return object.NewError(object.InvalidArgument, "The query parameter versionId is empty.")
+		}
+	}
+	return nil
+}
+
+func checkHeader(name, value string, selected *operation) error {
+	switch name {
+	case "x-amz-date", "x-amz-content-sha256", "x-amz-decoded-content-length", "x-amz-trailer",
+		"x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm", "x-amz-checksum-type", "x-amz-checksum-mode":
+		return nil
+	case "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-payer", "x-amz-optional-object-attributes":
+		// These describe the client and require nothing of the server.
+		return nil
+	case "x-amz-client-token":
+		if value == "" || len(value) > maxClientTokenSize || strings.ContainsFunc(value, func(r rune) bool { return r < ' ' || r > '~' }) {
+			return object.NewError(object.InvalidArgument, "x-amz-client-token must have 1 to %d printable ASCII characters.", maxClientTokenSize)
+		}
+		return nil
+	case "x-amz-acl":
+		return checkHeaderValue(name, value, "private", "bucket-owner-full-control", "bucket-owner-read")
+	case "x-amz-storage-class":
+		return checkHeaderValue(name, value, standardClass)
+	}
+	if strings.HasPrefix(name, metadataPrefix) || slices.Contains(selected.headers, name) || findChecksumByHeader(name) != nil {
+		return nil
+	}
+	return object.NewError(object.NotImplemented, "The header %s is not implemented for %s.", name, selected.name)
+}
+
+// checkHeaderValue accepts an empty value and the supported ones.
+func checkHeaderValue(name, value string, supported ...string) error {
+	if value == "" || slices.ContainsFunc(supported, func(candidate string) bool { return strings.EqualFold(candidate, value) }) {
+		return nil
+	}
+	return object.NewError(object.NotImplemented, "%s: %q is not implemented; supported: %s.", name, value, strings.Join(supported, ", "))
+}

@@ -1,0 +1,163 @@
+// Package s3api translates the S3 REST protocol into calls of package gateway.
+//
+// Invariants:
+//
+//  1. A handler runs only for an authenticated request whose key has the operation's grant. A
+//     request that is denied learns nothing about the bucket or object, not even that it exists.
+//  2. A query parameter, x-amz-* header or XML element that is not implemented is answered with 501.
+//  3. A request changes nothing unless its whole body has been received and verified.
+//  4. An error is never sent with status 200, and a failed download ends its connection.
+package s3api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/httpserver"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// Cluster supplies access keys, time and settings. The last two are nil until the node has joined.
+type Cluster interface {
+	auth.KeyStore
+	GetTime() *pb.CommandTime
+	GetSettings() *pb.Settings
+}
+
+// Options configures a Server.
+type Options struct {
+	Gateway *gateway.Gateway
+	Cluster Cluster
+	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects BUCKET.
+	Domains []string
+	// CertificateFile and KeyFile enable HTTPS. They are read again when they change.
+	CertificateFile, KeyFile string
+	// Timeout overrides httpserver.DefaultTimeout.
+	Timeout time.Duration
+	// AuditLogger receives lock changes and refused deletions. It defaults to Logger.
+	Logger, AuditLogger *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Server serves the S3 API.
+type Server struct {
+	gateway       *gateway.Gateway
+	cluster       Cluster
+	authenticator *auth.Authenticator
+	router        *router
+	metrics       *metrics
+	http          *httpserver.Server
+	scheme        string
+	// domains is ordered by descending length, so the most specific one matches first.
+	domains             []string
+	logger, auditLogger *slog.Logger
+	// largeDocumentSlots bounds the memory of all XML bodies above smallDocumentSize.
+	largeDocumentSlots chan struct{}
+	calls              sync.Pool
+	lastDate           atomic.Pointer[formattedDate]
+}
+
+// NewServer returns a server that is ready for Serve.
+func NewServer(options Options) (*Server, error) {
+	s := &Server{
+		gateway: options.Gateway, cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster), scheme: "http",
+		logger: options.Logger, auditLogger: options.AuditLogger, largeDocumentSlots: make(chan struct{}, maxLargeDocumentCount),
+	}
+	if s.auditLogger == nil {
+		s.auditLogger = s.logger
+	}
+	s.calls.New = func() any { return new(call) }
+	for _, domain := range options.Domains {
+		s.domains = append(s.domains, strings.ToLower(strings.Trim(removePort(domain), ". ")))
+	}
+	slices.SortFunc(s.domains, func(left, right string) int { return len(right) - len(left) })
+	var err error
+	if s.metrics, err = newMetrics(options.Metrics); err != nil {
+		return nil, err
+	}
+	s.router = newRouter(s.metrics)
+	httpOptions := httpserver.Options{Handler: s.serveRequest, Timeout: options.Timeout, Logger: s.logger}
+	if options.CertificateFile != "" || options.KeyFile != "" {
+		certificate, err := loadCertificate(options.CertificateFile, options.KeyFile, s.logger)
+		if err != nil {
+			return nil, err
+		}
+		httpOptions.TLS = &tls.Config{GetCertificate: certificate.getCurrent, MinVersion: tls.VersionTLS12}
+		s.scheme = "https"
+	}
+	s.http = httpserver.New(httpOptions)
+	return s, nil
+}
+
+// Serve accepts connections until Shutdown, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
+
+// Shutdown stops accepting requests, and waits for those in progress until ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
+
+func (s *Server) serveRequest(response httpserver.ResponseWriter, request *httpserver.Request) {
+	start := time.Now()
+	c := s.calls.Get().(*call)
+	c.initialize(s, response, request)
+	err := c.execute()
+	if err != nil {
+		c.sendError(err)
+	}
+	if c.operation.isAudited || c.operation.isDeletion && (c.bypassesGovernance || errors.Is(err, object.AccessDenied)) {
+		c.writeAuditRecord(c.key, c.Query.Get("versionId"), err)
+	}
+	s.metrics.recordRequest(c.operation, err, time.Since(start))
+	c.reset()
+	s.calls.Put(c)
+}
+
+func (c *call) execute() error {
+	clusterTime := c.server.cluster.GetTime()
+	if clusterTime == nil {
+		return object.NewError(object.ServiceUnavailable, "This node has not joined an initialized cluster yet.")
+	}
+	c.now = time.UnixMicro(clusterTime.WallUs + clusterTime.ElapsedUs)
+	// SDKs correct their signing time from this header, so it carries the time that they are checked against.
+	c.response.AddHeader("Date", c.server.formatDate(c.now))
+	if err := c.parseTarget(); err != nil {
+		return err
+	}
+	if err := c.server.authenticator.Authenticate(&c.Request, c.now, &c.identity); err != nil {
+		return err
+	}
+	if err := c.server.router.selectOperation(c); err != nil {
+		return err
+	}
+	if err := c.authorizeOperation(); err != nil {
+		return err
+	}
+	return c.operation.handle(c)
+}
+
+type formattedDate struct {
+	second int64
+	text   string
+}
+
+func (s *Server) formatDate(now time.Time) string {
+	date := s.lastDate.Load()
+	if date == nil || date.second != now.Unix() {
+		date = &formattedDate{now.Unix(), formatHTTPTime(now.UnixMicro())}
+		s.lastDate.Store(date)
+	}
+	return date.text
+}

@@ -1,0 +1,156 @@
+package s3api
+
+import (
+	"errors"
+	"math"
+	"net/http"
+	"net/mail"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/httpserver"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// parseISOTime returns microseconds since the epoch. It rounds up, so a retention is never shorter than requested.
+func parseISOTime(text string) (int64, bool) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "20060102T150405Z0700", time.DateOnly} {
+		if parsed, err := time.Parse(layout, strings.ToUpper(text)); err == nil && parsed.UTC().Year() <= 9999 {
+			return parsed.Add(time.Microsecond - 1).UnixMicro(), true
+		}
+	}
+	return 0, false
+}
+
+// formatRetentionTime keeps microseconds, so that a client can send the value back without shortening it.
+func formatRetentionTime(microseconds int64) string {
+	layout := "2006-01-02T15:04:05.000Z"
+	if microseconds%1000 != 0 {
+		layout = "2006-01-02T15:04:05.000000Z"
+	}
+	return time.UnixMicro(microseconds).UTC().Format(layout)
+}
+
+// parseHTTPTime returns 0 for an absent or invalid date, which HTTP requires a server to ignore.
+func parseHTTPTime(text string) int64 {
+	if text == "" {
+		return 0
+	}
+	parsed, err := http.ParseTime(text)
+	if err != nil {
+		if parsed, err = mail.ParseDate(text); err != nil {
+			return 0
+		}
+	}
+	return max(parsed.UnixMicro(), 1)
+}
+
+func formatHTTPTime(microseconds int64) string {
+	return time.UnixMicro(microseconds).UTC().Format(http.TimeFormat)
+}
+
+func formatETag(digest []byte, partCount uint32) string {
+	return string(append(object.AppendETag(append(make([]byte, 0, 48), '"'), digest, partCount), '"'))
+}
+
+func formatVersionETag(version *pb.Version) string {
+	return formatETag(version.GetEtag().GetDigest(), version.GetEtag().GetPartCount())
+}
+
+// parseETags splits a list of ETags, with or without quotes. An empty text gives one ETag that matches nothing.
+func parseETags(text string) []string {
+	etags := strings.Split(text, ",")
+	for index, etag := range etags {
+		etags[index] = strings.ToLower(strings.Trim(strings.TrimPrefix(strings.TrimSpace(etag), "W/"), `"`))
+	}
+	return etags
+}
+
+func parseETagHeader(header httpserver.Fields, name string) []string {
+	if !header.Has(name) {
+		return nil
+	}
+	return parseETags(header.Join(name))
+}
+
+// parsePrecondition returns the conditions of a write, or nil.
+func (c *call) parsePrecondition() (*pb.Precondition, error) {
+	if c.Header.Has("if-unmodified-since") {
+		return nil, object.NewError(object.NotImplemented, "If-Unmodified-Since is not implemented for %s; use If-Match.", c.operation.name)
+	}
+	ifMatch, ifNoneMatch := parseETagHeader(c.Header, "if-match"), parseETagHeader(c.Header, "if-none-match")
+	if ifMatch == nil && ifNoneMatch == nil {
+		return nil, nil
+	}
+	return &pb.Precondition{IfMatch: ifMatch, IfNoneMatch: ifNoneMatch}, nil
+}
+
+// parseReadConditions reads the four conditional headers whose names start with prefix.
+func (c *call) parseReadConditions(prefix string) gateway.ReadConditions {
+	var conditions gateway.ReadConditions
+	for _, field := range c.Header {
+		switch name, hasPrefix := strings.CutPrefix(field.Name, prefix); {
+		case !hasPrefix:
+		case name == "if-match":
+			conditions.IfMatch = append(conditions.IfMatch, parseETags(field.Value)...)
+		case name == "if-none-match":
+			conditions.IfNoneMatch = append(conditions.IfNoneMatch, parseETags(field.Value)...)
+		case name == "if-modified-since":
+			conditions.IfModifiedSince = parseHTTPTime(field.Value)
+		case name == "if-unmodified-since":
+			conditions.IfUnmodifiedSince = parseHTTPTime(field.Value)
+		}
+	}
+	return conditions
+}
+
+// parseRange returns nil unless text is a single valid byte range.
+func parseRange(text string) *pb.ByteRange {
+	unit, bounds, _ := strings.Cut(text, "=")
+	firstText, lastText, hasHyphen := strings.Cut(bounds, "-")
+	if !hasHyphen || !strings.EqualFold(strings.TrimSpace(unit), "bytes") {
+		return nil
+	}
+	first, isFirstValid := parseRangeBound(firstText)
+	last, isLastValid := parseRangeBound(lastText)
+	if !isFirstValid || !isLastValid || first == nil && last == nil || first != nil && last != nil && *first > *last {
+		return nil
+	}
+	return &pb.ByteRange{First: first, Last: last}
+}
+
+func parseRangeBound(text string) (bound *int64, isValid bool) {
+	if text = strings.TrimSpace(text); text == "" {
+		return nil, true
+	}
+	if strings.Trim(text, "0123456789") != "" {
+		return nil, false
+	}
+	// A bound that overflows is past the end of every object; ParseUint then returns its maximum.
+	value, _ := strconv.ParseUint(text, 10, 62)
+	return new(int64(value)), true
+}
+
+// parseCount returns the value of name, at most maximum, or defaultValue if it is absent or empty.
+func parseCount(fields httpserver.Fields, name string, defaultValue, maximum int) (int, error) {
+	text := fields.Get(name)
+	if text == "" {
+		return defaultValue, nil
+	}
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil && !errors.Is(err, strconv.ErrRange) {
+		return 0, object.NewError(object.InvalidArgument, "%s must be a non-negative integer, not %.32q.", name, text)
+	}
+	return int(min(value, uint64(maximum))), nil
+}
+
+func (c *call) parsePartNumber() (uint32, error) {
+	number, err := parseCount(c.Query, "partNumber", 0, math.MaxInt32)
+	if err != nil || number < 1 || number > object.MaxPartCount {
+		return 0, object.NewError(object.InvalidArgument, "partNumber must be an integer from 1 to %d, not %.32q.", object.MaxPartCount, c.Query.Get("partNumber"))
+	}
+	return uint32(number), nil
+}
