@@ -1,0 +1,167 @@
+package maintenance
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+const (
+	reclaimConcurrency    = 16
+	reclaimPassesPerDelay = 8
+	// volumeConcurrency bounds the DeleteChunks calls of one pass.
+	volumeConcurrency = 32
+	deleteTimeout     = 5 * time.Second
+	minVolumeBackoff  = 2 * time.Second
+	maxVolumeBackoff  = 30 * time.Second
+)
+
+func (w *Worker) makeReclaimJob() job {
+	return job{
+		name:          "reclaim",
+		getWriteCount: (*pb.ObjectRangeState).GetGarbageWriteCount,
+		getInterval: func(settings *pb.Settings) time.Duration {
+			return convertMicroseconds(settings.ReclaimDelayUs) / reclaimPassesPerDelay
+		},
+		runPass: w.runReclaimPass,
+		slots:   make(chan struct{}, reclaimConcurrency),
+	}
+}
+
+// runReclaimPass deletes the chunks of all garbage whose grace period has ended. A record with a
+// chunk on a failing volume stays for a later pass, and does not hold up the others.
+func (w *Worker) runReclaimPass(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
+	result := passResult{dueUptime: noDueUptime}
+	now, delay := w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().ReclaimDelayUs
+	var page objectstate.GarbagePage
+	for ctx.Err() == nil {
+		if err := w.readRange(startKey, func(view statemachine.View) (err error) {
+			page, err = objectstate.ScanGarbage(view, page.NextCursor, now.UptimeUs-delay)
+			return err
+		}); err != nil {
+			return result, err
+		}
+		if page.WaitingCount > 0 {
+			result.dueUptime = min(result.dueUptime, page.OldestWaitingUptime+delay)
+		}
+		deleted := w.deleteGarbage(ctx, page.Due)
+		if len(deleted) < len(page.Due) {
+			result.dueUptime = now.UptimeUs
+		}
+		result.pendingCount += uint64(page.WaitingCount + len(page.Due) - len(deleted))
+		if len(deleted) > 0 {
+			command := &pb.Command{Time: now, Operation: &pb.Command_RemoveGarbage{RemoveGarbage: &pb.RemoveGarbage{Records: deleted}}}
+			if err := w.proposeCommand(ctx, deleted[0].RangeKey, command); err != nil {
+				return result, err
+			}
+		}
+		if page.NextCursor == nil {
+			break
+		}
+	}
+	return result, ctx.Err()
+}
+
+// deleteGarbage sends one request per volume, and returns the records whose chunks are all deleted.
+func (w *Worker) deleteGarbage(ctx context.Context, records []objectstate.Garbage) (deleted []*pb.GarbageID) {
+	type deletion struct {
+		chunks    []*pb.ChunkID
+		isDeleted bool
+	}
+	deletions := map[uint64]*deletion{}
+	for _, record := range records {
+		for index := range record.Chunks {
+			chunk := &record.Chunks[index]
+			if deletions[chunk.VolumeID] == nil {
+				deletions[chunk.VolumeID] = &deletion{}
+			}
+			d := deletions[chunk.VolumeID]
+			d.chunks = append(d.chunks, &pb.ChunkID{WriteId: chunk.WriteID[:], Index: chunk.Index})
+		}
+	}
+	var calls errgroup.Group
+	calls.SetLimit(volumeConcurrency)
+	for volumeID, d := range deletions {
+		calls.Go(func() error {
+			d.isDeleted = w.deleteChunks(ctx, volumeID, d.chunks)
+			return nil
+		})
+	}
+	_ = calls.Wait() // The calls report through isDeleted.
+	for _, record := range records {
+		if !slices.ContainsFunc(record.Chunks, func(chunk objectstate.ChunkAddress) bool { return !deletions[chunk.VolumeID].isDeleted }) {
+			deleted = append(deleted, record.ID)
+		}
+	}
+	return deleted
+}
+
+func (w *Worker) deleteChunks(ctx context.Context, volumeID uint64, chunks []*pb.ChunkID) (isDeleted bool) {
+	if ctx.Err() != nil || !w.backoff.admitRequest(volumeID) {
+		return false
+	}
+	callContext, cancel := context.WithTimeout(ctx, deleteTimeout)
+	defer cancel()
+	err := w.options.Chunks.DeleteChunks(callContext, volumeID, chunks)
+	if isFirstFailure := w.backoff.recordResult(volumeID, err); isFirstFailure && ctx.Err() == nil {
+		w.options.Logger.Warn("garbage of a volume cannot be deleted yet", "volume_id", volumeID, "error", err)
+	}
+	return err == nil
+}
+
+// volumeBackoff keeps passes from waiting for the same failing volume again and again.
+type volumeBackoff struct {
+	mutex    sync.Mutex
+	failures map[uint64]volumeFailure
+	// lastPruned is when the entries of volumes without further requests were last dropped.
+	lastPruned time.Time
+}
+
+type volumeFailure struct {
+	retryAt time.Time
+	delay   time.Duration
+}
+
+// admitRequest lets one request at a time probe a volume whose backoff has ended.
+func (b *volumeBackoff) admitRequest(volumeID uint64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	failure, hasFailed := b.failures[volumeID]
+	if !hasFailed {
+		return true
+	}
+	if time.Now().Before(failure.retryAt) {
+		return false
+	}
+	b.failures[volumeID] = volumeFailure{retryAt: time.Now().Add(deleteTimeout), delay: failure.delay}
+	return true
+}
+
+func (b *volumeBackoff) recordResult(volumeID uint64, err error) (isFirstFailure bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if err == nil {
+		delete(b.failures, volumeID)
+		return false
+	}
+	const retention = time.Hour
+	if b.failures == nil {
+		b.failures = map[uint64]volumeFailure{}
+	} else if time.Since(b.lastPruned) > retention {
+		b.lastPruned = time.Now()
+		maps.DeleteFunc(b.failures, func(_ uint64, failure volumeFailure) bool { return time.Since(failure.retryAt) > retention })
+	}
+	previous, hasFailed := b.failures[volumeID]
+	delay := min(max(2*previous.delay, minVolumeBackoff), maxVolumeBackoff)
+	b.failures[volumeID] = volumeFailure{retryAt: time.Now().Add(delay), delay: delay}
+	return !hasFailed
+}

@@ -1,0 +1,80 @@
+package maintenance
+
+import (
+	"context"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+const (
+	lifecyclePassesPerDay   = 4
+	lifecycleConcurrency    = 4
+	maxExpiryInterval       = 10 * time.Minute
+	expiryPassesPerFloorLag = 2
+	expiryConcurrency       = 2
+)
+
+func (w *Worker) makeLifecycleJob() job {
+	return job{
+		name:          "lifecycle",
+		getWriteCount: (*pb.ObjectRangeState).GetLifecycleWriteCount,
+		getInterval: func(settings *pb.Settings) time.Duration {
+			return convertMicroseconds(settings.LifecycleDayUs) / lifecyclePassesPerDay
+		},
+		runPass:     w.runLifecyclePass,
+		isStaggered: true,
+		slots:       make(chan struct{}, lifecycleConcurrency),
+	}
+}
+
+// runLifecyclePass is due again after every interval, because versions age without any write.
+func (w *Worker) runLifecyclePass(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
+	return passResult{}, w.runSteps(ctx, startKey, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
+		return objectstate.ScanLifecycle(view, cursor, w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().LifecycleDayUs)
+	})
+}
+
+func (w *Worker) makeExpiryJob() job {
+	return job{
+		name:          "expiry",
+		getWriteCount: (*pb.ObjectRangeState).GetTokenWriteCount,
+		getInterval: func(settings *pb.Settings) time.Duration {
+			return min(maxExpiryInterval, convertMicroseconds(settings.CommitFloorUs)/expiryPassesPerFloorLag)
+		},
+		runPass:     w.runExpiryPass,
+		isStaggered: true,
+		slots:       make(chan struct{}, expiryConcurrency),
+	}
+}
+
+func (w *Worker) runExpiryPass(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
+	result := passResult{dueUptime: noDueUptime}
+	err := w.runSteps(ctx, startKey, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
+		step, dueUptime, err := objectstate.ScanExpiredRecords(view, cursor, w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().CommitFloorUs)
+		result.dueUptime = min(result.dueUptime, dueUptime)
+		return step, err
+	})
+	return result, err
+}
+
+// runSteps scans a range in bounded steps, each on a fresh view, and proposes their commands in turn.
+func (w *Worker) runSteps(ctx context.Context, startKey keys.RangeKey, scan func(view statemachine.View, cursor []byte) (objectstate.Step, error)) error {
+	var step objectstate.Step
+	for ctx.Err() == nil {
+		err := w.readRange(startKey, func(view statemachine.View) (err error) {
+			step, err = scan(view, step.NextCursor)
+			return err
+		})
+		if err == nil && step.Command != nil {
+			err = w.proposeCommand(ctx, step.Key, step.Command)
+		}
+		if err != nil || step.NextCursor == nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

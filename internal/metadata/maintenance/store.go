@@ -1,0 +1,51 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+const proposalTimeout = 30 * time.Second
+
+// readRange calls read with the leader's applied state of the range that contains key.
+func (w *Worker) readRange(key keys.RangeKey, read func(statemachine.View) error) error {
+	view, err := w.options.Store.ReadLocal(key)
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(view), view.Iterator.Close())
+}
+
+// proposeCommand waits for the outcome and returns its error.
+func (w *Worker) proposeCommand(ctx context.Context, key keys.RangeKey, command *pb.Command) error {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return err
+	}
+	failures := make(chan error, 1)
+	w.options.Store.Propose(key, encoded, func(result []byte, err error) {
+		var outcome pb.Outcome
+		if err == nil {
+			err = outcome.UnmarshalVT(result)
+		}
+		failures <- errors.Join(err, object.DecodeError(outcome.Error))
+	})
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	select {
+	case err := <-failures:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func convertMicroseconds(microseconds int64) time.Duration {
+	return time.Duration(microseconds) * time.Microsecond
+}
