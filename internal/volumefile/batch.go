@@ -92,11 +92,12 @@ func (b *batch) addIDs(kind recordKind, ids []ChunkID) {
 }
 
 // addTrailer pads the batch to a block boundary and completes it.
-func (b *batch) addTrailer(footerOffset int64, digest uint64) {
+func (b *batch) addTrailer(footerOffset int64, digestBefore, digestAfter uint64) {
 	var descriptor [trailerSize - fixedHeaderSize]byte
 	binary.LittleEndian.PutUint64(descriptor[:], uint64(b.start))
 	binary.LittleEndian.PutUint64(descriptor[8:], uint64(footerOffset))
-	binary.LittleEndian.PutUint64(descriptor[16:], digest)
+	binary.LittleEndian.PutUint64(descriptor[16:], digestBefore)
+	binary.LittleEndian.PutUint64(descriptor[24:], digestAfter)
 	b.padTo(alignUp(b.end+trailerSize) - trailerSize)
 	b.addRecord(kindTrailer, 0, descriptor[:], nil)
 	b.finishSegment()
@@ -111,6 +112,7 @@ func (s checksumSeed) parseTrailer(content []byte, end int64) (trailer, bool) {
 	return trailer{
 		batchStart:   int64(binary.LittleEndian.Uint64(header.descriptor)),
 		footerOffset: int64(binary.LittleEndian.Uint64(header.descriptor[8:])),
-		digest:       binary.LittleEndian.Uint64(header.descriptor[16:]),
+		digestBefore: binary.LittleEndian.Uint64(header.descriptor[16:]),
+		digestAfter:  binary.LittleEndian.Uint64(header.descriptor[24:]),
 	}, true
 }

@@ -1,6 +1,7 @@
 package volumefile
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -222,7 +223,11 @@ func (f *memberFile) appendBatch(operations []operation) (shardCount int64, err 
 	if err != nil || encoded.end == encoded.start {
 		return 0, err
 	}
-	encoded.addTrailer(f.footer.offset, f.totals.PresentDigest)
+	digest, err := f.predictDigest(deletedIDs, entries)
+	if err != nil {
+		return 0, err
+	}
+	encoded.addTrailer(f.footer.offset, f.totals.PresentDigest, digest)
 	if err := f.writeDurably(encoded.segments, encoded.start); err != nil {
 		return 0, err
 	}
@@ -239,7 +244,7 @@ func (f *memberFile) appendBatch(operations []operation) (shardCount int64, err 
 	return int64(len(entries)), err
 }
 
-// selectCurrentIDs returns the deletions and damage marks that change the index.
+// selectCurrentIDs returns the deletions, sorted, and the damage marks that change the index.
 func (f *memberFile) selectCurrentIDs(operations []operation) (deletedIDs, damagedIDs []ChunkID, err error) {
 	for index := range operations {
 		for _, id := range operations[index].deletedIDs {
@@ -257,7 +262,32 @@ func (f *memberFile) selectCurrentIDs(operations []operation) (deletedIDs, damag
 			}
 		}
 	}
-	return deletedIDs, damagedIDs, nil
+	slices.SortFunc(deletedIDs, compareIDs)
+	return slices.Compact(deletedIDs), damagedIDs, nil
+}
+
+// predictDigest returns totals.PresentDigest after a batch. It sorts added by chunk ID and offset.
+func (f *memberFile) predictDigest(deletedIDs []ChunkID, added []entry) (uint64, error) {
+	digest := f.totals.PresentDigest
+	for _, id := range deletedIDs {
+		digest ^= id.getHash()
+	}
+	slices.SortFunc(added, func(left, right entry) int {
+		return cmp.Or(compareIDs(left.id, right.id), cmp.Compare(left.offset, right.offset))
+	})
+	for index, next := range added {
+		if index > 0 && added[index-1].id == next.id {
+			continue
+		}
+		_, exists, err := f.findEntry(next.id)
+		if err != nil {
+			return 0, err
+		}
+		if _, isDeleted := slices.BinarySearchFunc(deletedIDs, next.id, compareIDs); !exists || isDeleted {
+			digest ^= next.id.getHash()
+		}
+	}
+	return digest, nil
 }
 
 // addShards appends the shard writes among operations. The result is valid until b is released.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -176,6 +177,8 @@ func (f *osFile) ReadDirectAt(destination []byte, offset int64) (count int, err 
 }
 
 func (f *osFile) WriteAt(segments [][]byte, offset int64) error {
+	// Linux refuses a direct write that has an empty segment.
+	segments = slices.DeleteFunc(slices.Clone(segments), func(segment []byte) bool { return len(segment) == 0 })
 	return f.callDirect("pwritev", func(descriptor int) error {
 		for len(segments) > 0 {
 			count, err := unix.Pwritev(descriptor, segments, offset)
@@ -188,7 +191,7 @@ func (f *osFile) WriteAt(segments [][]byte, offset int64) error {
 				segments = segments[1:]
 			}
 			if count > 0 {
-				segments = append([][]byte{segments[0][count:]}, segments[1:]...)
+				segments[0] = segments[0][count:]
 			}
 		}
 		return nil

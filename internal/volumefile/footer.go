@@ -21,7 +21,7 @@ var errFooterDamaged = errors.New("footer is damaged")
 
 // footer is the part of a footer that stays in memory: 20 bytes per page of 127 shards.
 type footer struct {
-	// The pages fill [pagesOffset, offset), and the batch of the footer record fills [offset, end).
+	// The pages fill [pagesOffset, offset), and the footer record and its trailer fill [offset, end).
 	// All are 0 if the file has no footer.
 	pagesOffset, offset, end int64
 	firstIDs                 []ChunkID
@@ -121,10 +121,6 @@ func (f *memberFile) appendFooter() (footer, error) {
 			}
 		}
 	}
-	// The pages are durable before the record that refers to them is written.
-	if err := f.writeDurably([][]byte{pages}, next.offset-int64(len(pages))); err != nil {
-		return footer{}, err
-	}
 	descriptor, err := binary.Append(nil, binary.LittleEndian, f.totals)
 	if err != nil {
 		return footer{}, err
@@ -136,9 +132,17 @@ func (f *memberFile) appendFooter() (footer, error) {
 	encoded := newBatch(f.seed, next.offset)
 	defer encoded.release()
 	encoded.addRecord(kindFooter, 0, descriptor, payload)
-	encoded.addTrailer(next.offset, f.totals.PresentDigest)
-	next.end = encoded.end
-	return next, f.writeDurably(encoded.segments, encoded.start)
+	encoded.padTo(alignUp(encoded.end))
+	encoded.finishSegment()
+	if err := f.writeDurably(append([][]byte{pages}, encoded.segments...), next.offset-int64(len(pages))); err != nil {
+		return footer{}, err
+	}
+	// The trailer is a batch of its own, so it never refers to a torn footer.
+	closing := newBatch(f.seed, encoded.end)
+	defer closing.release()
+	closing.addTrailer(next.offset, f.totals.PresentDigest, f.totals.PresentDigest)
+	next.end = closing.end
+	return next, f.writeDurably(closing.segments, closing.start)
 }
 
 func (f *memberFile) appendPage(pages []byte, entries []entry, offset int64) []byte {
@@ -170,7 +174,7 @@ func (f *memberFile) loadFooter(reader *sequentialReader, offset int64) error {
 	}
 	firstIDs := decodeIDs(payload)
 	f.totals = stored
-	f.footer = footer{offset - int64(len(firstIDs))*BlockSize, offset, alignUp(header.getEnd() + trailerSize), firstIDs}
+	f.footer = footer{offset - int64(len(firstIDs))*BlockSize, offset, alignUp(header.getEnd()) + BlockSize, firstIDs}
 	return nil
 }
 

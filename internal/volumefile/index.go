@@ -49,7 +49,7 @@ type memberFile struct {
 	end    int64
 	footer footer
 	totals totals
-	// isTailTorn means that recovery dropped a record, and that no footer has recorded that yet.
+	// isTailTorn means that recovery found an incomplete batch, and that no footer follows it yet.
 	isTailTorn bool
 	holes      holeTracker
 

@@ -23,8 +23,8 @@ const (
 	checksumBlockSize = 32 << 10
 	// A payload of at least this size starts on a block boundary, so that it is written without a copy.
 	alignedPayloadSize = 256 << 10
-	// A trailer is a record whose descriptor holds the three fields of type trailer.
-	trailerSize = fixedHeaderSize + 24
+	// A trailer is a record whose descriptor holds the four fields of type trailer.
+	trailerSize = fixedHeaderSize + 32
 )
 
 type recordKind uint8
@@ -212,6 +212,6 @@ type trailer struct {
 	batchStart int64
 	// footerOffset locates the latest footer record; 0 if there is none.
 	footerOffset int64
-	// digest is totals.PresentDigest before the batch.
-	digest uint64
+	// These are totals.PresentDigest before and after the batch.
+	digestBefore, digestAfter uint64
 }

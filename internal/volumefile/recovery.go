@@ -137,18 +137,9 @@ func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, l
 	if useFooter && last.footerOffset > 0 {
 		err = f.loadFooter(reader, last.footerOffset)
 	}
-	// Bytes after a batch prove that the batch was synced. Only the rest can be torn.
-	syncedEnd := last.batchStart
-	if size > lastEnd {
-		syncedEnd = lastEnd
-	}
 	f.end = max(BlockSize, alignUp(size))
 	if err == nil {
-		err = f.replayRecords(reader, max(BlockSize, f.footer.end), last.batchStart, syncedEnd)
-		lostDigest = f.totals.PresentDigest ^ last.digest
-	}
-	if err == nil {
-		err = f.replayRecords(reader, max(last.batchStart, f.footer.end), size, syncedEnd)
+		lostDigest, err = f.replayLog(reader, last, lastEnd, size)
 	}
 	if reader.err != nil {
 		return nil, 0, reader.err
@@ -163,10 +154,29 @@ func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, l
 	return f, lostDigest, err
 }
 
-// replayRecords applies the records that start in [offset, limit). A shard before syncedEnd was
-// acknowledged, so it is indexed without reading its payload: a read or a scrub reports damage
-// there. A later shard with an invalid payload is a torn write, and is dropped.
-func (f *memberFile) replayRecords(reader *sequentialReader, offset, limit, syncedEnd int64) error {
+// replayLog applies the records after the footer. last is the trailer of the batch that ends at
+// lastEnd. The batches before that one were synced, and anything later may be torn.
+func (f *memberFile) replayLog(reader *sequentialReader, last trailer, lastEnd, size int64) (lostDigest uint64, err error) {
+	if err := f.replayRecords(reader, max(BlockSize, f.footer.end), last.batchStart, true); err != nil {
+		return 0, err
+	}
+	lostDigest = f.totals.PresentDigest ^ last.digestBefore
+	if err := f.replayRecords(reader, last.batchStart, lastEnd, false); err != nil {
+		return 0, err
+	}
+	isComplete := f.totals.PresentDigest == last.digestAfter
+	if isComplete {
+		// The records that the last batch deleted or replaced may be deallocated already.
+		lostDigest = 0
+	}
+	f.isTailTorn = f.isTailTorn || !isComplete || size != lastEnd
+	return lostDigest, f.replayRecords(reader, lastEnd, size, false)
+}
+
+// replayRecords applies the records that start in [offset, limit). If isSynced, a shard is indexed
+// without reading its payload: a read or a scrub reports damage there. Otherwise a shard with an
+// invalid payload is a torn write, and is dropped.
+func (f *memberFile) replayRecords(reader *sequentialReader, offset, limit int64, isSynced bool) error {
 	for {
 		header, ok := reader.findHeader(offset, limit)
 		if !ok {
@@ -175,7 +185,7 @@ func (f *memberFile) replayRecords(reader *sequentialReader, offset, limit, sync
 		offset = header.getEnd()
 		// A torn record may extend past the end of the file. The next batch must not lie inside it.
 		f.end = max(f.end, alignUp(header.getExtentEnd()))
-		if err := f.replayRecord(reader, header, header.offset < syncedEnd); err != nil {
+		if err := f.replayRecord(reader, header, isSynced); err != nil {
 			return err
 		}
 	}
