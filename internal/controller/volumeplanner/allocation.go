@@ -25,13 +25,11 @@ const (
 	openReportTimeout = 5 * time.Second
 	// retirementDelay lets gateways switch to other volumes before a healthy volume is sealed.
 	retirementDelay = 3 * time.Second
-	// reducedIdleTimeout seals a volume with a vacant slot once no gateway has needed it for this long.
-	reducedIdleTimeout = 3 * time.Second
 
 	// A member is sealed early at 1/rotationDivisor of its disk's stored bytes, so that a nearly
 	// empty cluster has members small enough to balance.
 	rotationDivisor = 10
-	minRotationSize = 16 << 20
+	minRotationSize = 1 << 20
 	minRotationAge  = 10 * time.Second
 )
 
@@ -66,7 +64,9 @@ type openVolume struct {
 	// isClosing means that the volume has left its pool and is sealed at sealAt.
 	isClosing bool
 
-	openedAt, confirmedAt, neededAt, sealAt time.Duration
+	openedAt, confirmedAt, sealAt time.Duration
+	// neededUntil keeps a volume with a vacant slot open although a full one could replace it.
+	neededUntil time.Duration
 	// measuredDiskSize is the stored bytes of disks[0] when the volume's size was last requested.
 	measuredDiskSize int64
 }
@@ -86,7 +86,7 @@ func findPosition(pool []*openVolume, position uint64) int {
 }
 
 func (p *Planner) addOpenVolume(id uint64, kind poolKind, disks []*disk) *openVolume {
-	open := &openVolume{id: id, kind: kind, disks: disks, openedAt: p.now, confirmedAt: p.now, neededAt: p.now}
+	open := &openVolume{id: id, kind: kind, disks: disks, openedAt: p.now, confirmedAt: p.now, neededUntil: p.now + time.Second}
 	p.openVolumes[id] = open
 	p.pools[kind] = slices.Insert(p.pools[kind], findPosition(p.pools[kind], open.getPosition()), open)
 	for _, d := range disks {
@@ -157,8 +157,8 @@ func (p *Planner) checkOpenVolumes() {
 		case isBroken, p.now-open.confirmedAt > openReportTimeout:
 			p.closeVolume(id, 0)
 		case open.record == nil || open.isClosing:
-		case open.kind == poolReduced && canOpenFullVolume && p.now-open.neededAt > reducedIdleTimeout:
-			p.closeVolume(id, 0)
+		case open.kind == poolReduced && canOpenFullVolume && p.now > open.neededUntil:
+			p.closeVolume(id, retirementDelay)
 		case open.kind == poolCoded && !open.record.Code.EqualVT(p.settings.ErasureCode):
 			p.closeVolume(id, retirementDelay)
 		case p.now-open.openedAt >= minRotationAge:

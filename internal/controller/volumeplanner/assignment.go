@@ -13,11 +13,13 @@ import (
 
 const (
 	openWaitTimeout = 2 * time.Second
+	// avoidanceTimeout keeps a two-copy volume open between the requests of a gateway that avoids live nodes.
+	avoidanceTimeout = 12 * time.Second
 	// topologySettleTime keeps a starting cluster from opening two-copy volumes between heartbeats.
 	topologySettleTime = time.Second
 
-	// A gateway gets, of each pool, between minLocalCount and maxLocalCount volumes with a member on
-	// its own node, or remoteCount volumes if it has no such node.
+	// Of each pool a gateway gets up to maxLocalCount volumes whose home is its own node, or
+	// minLocalCount with any member there, or remoteCount if it has no such node.
 	minLocalCount = 3
 	maxLocalCount = 8
 	remoteCount   = 8
@@ -55,7 +57,7 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 	}
 	avoided := map[*node]bool{}
 	for _, address := range request.AvoidedAddresses {
-		if n := p.nodes[address]; n != nil {
+		if n := p.nodes[address]; n != nil && n.condition != conditionOffline && n.condition != conditionOverdue {
 			avoided[n] = true
 		}
 	}
@@ -136,7 +138,9 @@ func (p *Planner) selectVolumes(kind poolKind, request *pb.GetOpenVolumes, avoid
 			common = slices.Clone(open.disks)
 		}
 		common = slices.DeleteFunc(common, func(d *disk) bool { return !open.hasMemberOn(d.node) })
-		open.neededAt = p.now
+		if len(avoided) > 0 {
+			open.neededUntil = p.now + avoidanceTimeout
+		}
 	}
 	if local := p.nodes[request.LocalAddress]; local != nil {
 		for _, open := range local.poolVolumes[kind] {
@@ -144,8 +148,10 @@ func (p *Planner) selectVolumes(kind poolKind, request *pb.GetOpenVolumes, avoid
 				addVolume(open)
 			}
 		}
+		// Several home volumes already spread the writes, and adding to them would load the pool unevenly.
+		hasFewHomes := len(records) < 2
 		for _, open := range local.poolVolumes[kind] {
-			if len(records) < minLocalCount {
+			if hasFewHomes && len(records) < minLocalCount {
 				addVolume(open)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	memberPageSize = 4096
+	memberPageSize = 512
 	// The records are read again soon after the term starts, to find the changes that tasks of the
 	// previous controller made late, and from then on rarely.
 	secondScanDelay = time.Minute
@@ -64,17 +64,14 @@ func (p *Planner) startRecordScan() {
 	p.isScanning = true
 	p.startTask(func(ctx context.Context) func() {
 		err := p.records.ScanVolumes(ctx, 0, p.mergeRecord)
-		isFirstLoad := false
-		p.runLocked(func() { isFirstLoad, p.isLoaded = err == nil && !p.isLoaded, p.isLoaded || err == nil })
-		p.observeCluster()
 		return func() {
-			p.isScanning, p.isPoolStale = false, true
+			p.isScanning = false
 			switch {
 			case err != nil:
 				p.logger.Warn("volume records were not loaded", "error", err)
 				p.scanAt = p.now + scanRetryDelay
-			case isFirstLoad:
-				p.scanAt = p.now + secondScanDelay
+			case !p.isLoaded:
+				p.isLoaded, p.isPoolStale, p.scanAt = true, true, p.now+secondScanDelay
 			default:
 				p.scanAt = p.now + scanInterval
 			}

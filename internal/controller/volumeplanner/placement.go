@@ -149,7 +149,11 @@ func (p *Planner) chooseRepairTarget(v *volume, slot int) *disk {
 			return d
 		}
 	}
-	n := chooseNode(p.listWritableNodes(nil), others, func(n *node) float64 {
+	candidates := p.listWritableNodes(nil)
+	if current := v.disks[slot]; current != nil && current.condition == conditionOnline {
+		candidates = slices.DeleteFunc(candidates, func(n *node) bool { return n == current.node })
+	}
+	n := chooseNode(candidates, others, func(n *node) float64 {
 		load := float64(n.taskLoad+n.waiting.length*copyTaskLoad) / float64(n.getTaskCapacity())
 		return (load + 0.5 + p.random.Float64()) * (0.25 + n.relativeFill) / n.weight
 	})

@@ -139,8 +139,7 @@ func (p *Planner) listRepairs(v *volume) []action {
 	if spareCount <= 0 {
 		replaced |= v.getOfflineSlots()
 	}
-	// A disk that is nearly full cannot take rebuilt shards, so its incomplete members move.
-	replaced |= online & (v.uncompared | v.damaged) & v.selectSlots(func(d *disk) bool { return d != nil && d.isFull() })
+	replaced |= online & (v.uncompared | v.damaged) & v.unhealable
 	// Lost and vacant slots come first: an offline member may return.
 	for _, slots := range []slotSet{replaced &^ v.getOfflineSlots(), replaced & v.getOfflineSlots()} {
 		for slot := range slots.listSlots() {

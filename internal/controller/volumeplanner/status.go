@@ -100,7 +100,13 @@ func (p *Planner) CheckDecommission(address string) error {
 func (p *Planner) CheckRemoval(address string) error {
 	return p.checkNode(address, func(n *node) error {
 		memberCount := n.getMemberCount()
-		if memberCount == 0 && n.taskLoad == 0 && p.openingCount == 0 {
+		for _, open := range p.openVolumes {
+			if open.record == nil && open.hasMemberOn(n) {
+				memberCount++
+			}
+		}
+		// A running task may be about to put one of the node's disks into a record.
+		if memberCount == 0 && n.taskLoad == 0 {
 			return nil
 		}
 		for v, cause := range p.blockingCauses {

@@ -103,6 +103,7 @@ func (p *Planner) startRepair(v *volume, next action) {
 				p.repairedBytes += result.WrittenBytes
 				v.markCompared(slotSet(result.CompleteSlots), disks, bootIDs)
 				v.damaged &^= 1 << next.slot
+				v.unhealable &^= 1 << next.slot
 				v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, p.now, 0
 			}
 			p.evaluateVolume(v)
@@ -115,15 +116,15 @@ func (p *Planner) handleRepairError(v *volume, failed action, err error) {
 		p.logger.Warn("volume repair failed", "volume_id", v.id, "slot", failed.slot, "target", failed.target.node.address, "error", err)
 	}
 	p.recordFailure(v, err.Error())
-	if failed.kind != actionReplace {
-		return
-	}
-	p.addStaleMember(failed.target, v.id)
-	switch object.GetCode(err) {
-	case object.ShardDamaged, object.ServiceUnavailable, object.Conflict:
-		v.partialTarget = failed.target // The other members or the record are at fault, not the target.
-	default:
-		v.partialTarget = nil
+	code := object.GetCode(err)
+	isTargetAtFault := code != object.ShardDamaged && code != object.ServiceUnavailable && code != object.Conflict
+	if failed.kind == actionReplace {
+		p.addStaleMember(failed.target, v.id)
+		if v.partialTarget = failed.target; isTargetAtFault {
+			v.partialTarget = nil
+		}
+	} else if _, isAnswer := errors.AsType[*object.Error](err); isAnswer && isTargetAtFault {
+		v.unhealable |= 1 << failed.slot
 	}
 }
 

@@ -70,6 +70,8 @@ type disk struct {
 	condition condition
 	bootID    uint64
 	report    *pb.DiskReport
+	// observedReport is the last report whose members were compared with the loaded records.
+	observedReport *pb.DiskReport
 	// volumes are those whose record names the disk.
 	volumes         []*volume
 	poolMemberCount [poolCount]int
@@ -132,9 +134,6 @@ func (p *Planner) observeCluster() {
 	statuses, settings := p.cluster.ListStorageNodes(), p.cluster.GetSettings()
 	p.runLocked(func() {
 		p.settings = cmp.Or(settings, p.settings)
-		if !p.isLoaded {
-			return
-		}
 		statusByNode := make(map[*node]*pb.NodeStatus, len(statuses))
 		for _, status := range statuses {
 			// A replacement node may reuse an address under another name.
@@ -177,12 +176,15 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 			d.report = nil
 		}
 		for _, report := range n.report.Disks {
-			p.getOrAddDisk(report.DiskId, n.address).report = report
+			if report.DiskId != 0 { // A directory that failed at startup has no ID.
+				p.getOrAddDisk(report.DiskId, n.address).report = report
+			}
 		}
 	}
 	for _, d := range n.disks {
 		p.observeDisk(d, isStateChanged)
-		if isNewReport && d.condition == conditionOnline {
+		if p.isLoaded && d.condition == conditionOnline && d.observedReport != d.report {
+			d.observedReport = d.report
 			p.observeReportedMembers(d)
 		}
 	}

@@ -16,7 +16,10 @@ func (s slotSet) getCount() int { return bits.OnesCount64(uint64(s)) }
 
 func (s slotSet) listSlots() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for ; s != 0 && yield(bits.TrailingZeros64(uint64(s))); s &= s - 1 {
+		for remaining := s; remaining != 0; remaining &= remaining - 1 {
+			if !yield(bits.TrailingZeros64(uint64(remaining))) {
+				return
+			}
 		}
 	}
 }
@@ -37,6 +40,8 @@ type volume struct {
 	queuedPriority priority
 
 	uncompared, damaged slotSet
+	// unhealable members have failed to take rebuilt shards, so they may move instead.
+	unhealable slotSet
 	// memberSize is the last known number of bytes in one member.
 	memberSize int64
 	// partialTarget holds the shards that a failed repair has already rebuilt.
@@ -140,5 +145,6 @@ func (p *Planner) replaceMember(v *volume, slot int, replacement *disk) {
 	v.disks[slot] = replacement
 	replacement.volumes = append(replacement.volumes, v)
 	v.damaged &^= 1 << slot
+	v.unhealable &^= 1 << slot
 	v.setUncompared(v.uncompared | 1<<slot)
 }

@@ -57,7 +57,12 @@ func (w *Worker) surveyMembers(ctx context.Context, record *pb.Volume, offline s
 	for slot, member := range record.Members {
 		if member.DiskId != 0 && !offline.hasSlot(slot) {
 			group.Go(func() {
-				result.infos[slot], memberErrors[slot] = method.Call(ctx, w.options.Client, member.Address, getMemberID(record, slot))
+				id := getMemberID(record, slot)
+				info, err := method.Call(ctx, w.options.Client, member.Address, id)
+				if info.GetIsDamaged() { // A member that cannot be listed must not fail the task for the others.
+					_, err = rpc.ListShards.Call(ctx, w.options.Client, member.Address, &pb.ListShardsRequest{Member: id, Limit: 1})
+				}
+				result.infos[slot], memberErrors[slot] = info, err
 			})
 		}
 	}

@@ -3,8 +3,10 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +23,8 @@ const (
 	maxRebuildCount = 256
 	// bulkChunkSize is the size from which a chunk is read over the bulk connections.
 	bulkChunkSize = 128 << 10
+	// overloadDelay is the wait before a write that the disk refused as overloaded is repeated.
+	overloadDelay = 50 * time.Millisecond
 )
 
 // rebuildPass copies or reconstructs, once, every shard of the union that the target lacks.
@@ -180,8 +184,13 @@ func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk) erro
 	}
 	defer shard.Release()
 	request := &pb.WriteShardRequest{Member: p.target, Header: chunk.header, IsRepair: true}
-	if _, _, err := rpc.WriteShard.CallWithPayload(ctx, p.options.Client, p.address, request, shard); err != nil {
-		return err
+	for {
+		if _, _, err = rpc.WriteShard.CallWithPayload(ctx, p.options.Client, p.address, request, shard); err == nil {
+			break
+		} else if !errors.Is(err, object.SlowDown) || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(overloadDelay)
 	}
 	p.resultMutex.Lock()
 	defer p.resultMutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/storage"
 )
 
 // maxPassCount bounds how often a repair lists the members again because a shard that was listed
@@ -44,6 +45,9 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	}
 	r.members = w.surveyMembers(ctx, record, slotSet(request.OfflineSlots), rpc.SealMember)
 	result := &pb.VolumeTaskResult{CompleteSlots: 1 << r.slot, MemberSize: r.members.getMemberSize()}
+	if r.isInPlace() && r.members.unreachable.hasSlot(r.slot) {
+		return nil, object.NewError(object.InternalError, "the member of volume %d on disk %x is unreadable", record.Id, r.target.DiskId)
+	}
 	if r.isInPlace() && r.members.present.hasSlot(r.slot) && r.members.hasQuorum() && r.members.hasEqualInventories() {
 		result.CompleteSlots = uint64(r.members.present)
 	} else if err := r.completeTarget(ctx); err != nil {
@@ -128,7 +132,7 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 			break
 		}
 	}
-	if _, err := confirmRepair.Call(ctx, r.options.Client, r.address, r.target); err != nil {
+	if _, err := storage.ConfirmRepair.Call(ctx, r.options.Client, r.address, r.target); err != nil {
 		return err
 	}
 	if !r.isInPlace() {
@@ -178,5 +182,3 @@ func (r *memberRepair) prepareTarget(ctx context.Context) error {
 	_, err = rpc.OpenMember.Call(ctx, r.options.Client, r.address, &pb.OpenMemberRequest{Member: r.target, Slot: uint32(r.slot), IsSealed: true})
 	return err
 }
-
-var confirmRepair = rpc.NewMethod[pb.MemberID, pb.Empty](121, rpc.LaneBackground)

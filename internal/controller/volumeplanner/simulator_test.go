@@ -1,0 +1,413 @@
+package volumeplanner
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	simulatedCapacity   = 1 << 40
+	simulatedRepairTime = 200 * time.Millisecond
+	simulatedDelay      = 10 * time.Minute
+)
+
+type simulatedDisk struct {
+	members      map[uint64]*pb.MemberInfo
+	usedBytes    int64
+	comparedBoot uint64
+}
+
+type simulatedNode struct {
+	address, domain string
+	bootID          uint64
+	isLive          bool
+	state           pb.NodeState
+	disks           map[uint64]*simulatedDisk
+	// report is nil after a change, until the next heartbeat is built.
+	report *pb.NodeReport
+}
+
+// simulator stands in for the controller, the volume ranges and the storage nodes. It runs in a
+// synctest bubble, so minutes of cluster time take no real time.
+type simulator struct {
+	t         *testing.T
+	startTime time.Time
+	planner   *Planner
+	stop      func()
+
+	mutex     sync.Mutex
+	settings  *pb.Settings
+	nodes     []*simulatedNode
+	byAddress map[string]*simulatedNode
+	records   map[uint64]*pb.Volume
+	lastID    uint64
+	// repairs lists the requests in the order in which they started.
+	repairs    []*pb.RepairMemberRequest
+	sweepCount int
+	writeCount int
+}
+
+func runSimulation(t *testing.T, nodeCount, diskCount int, run func(*simulator)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &simulator{
+			t:         t,
+			startTime: time.Now(),
+			byAddress: map[string]*simulatedNode{},
+			records:   map[uint64]*pb.Volume{},
+			stop:      func() {},
+			settings: &pb.Settings{
+				ErasureCode:   &pb.RedundancyCode{DataCount: 4, ParityCount: 3},
+				RepairDelayUs: simulatedDelay.Microseconds(),
+				CommitFloorUs: time.Minute.Microseconds(),
+			},
+		}
+		for range nodeCount {
+			s.addNode(diskCount)
+		}
+		defer func() { s.stop() }()
+		run(s)
+	})
+}
+
+func (s *simulator) addNode(diskCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	n := &simulatedNode{address: fmt.Sprintf("storage-%d", len(s.nodes)), bootID: 1, isLive: true}
+	s.replaceDisks(n, diskCount)
+	s.nodes, s.byAddress[n.address] = append(s.nodes, n), n
+}
+
+func (s *simulator) replaceDisks(n *simulatedNode, diskCount int) {
+	n.disks = map[uint64]*simulatedDisk{}
+	for range diskCount {
+		s.lastID++
+		n.disks[s.lastID] = &simulatedDisk{members: map[uint64]*pb.MemberInfo{}}
+	}
+}
+
+// changeNode applies change to the node at index, which then sends a new heartbeat.
+func (s *simulator) changeNode(index int, change func(*simulatedNode)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change(s.nodes[index])
+	s.nodes[index].report = nil
+}
+
+func (s *simulator) stopNode(index int) {
+	s.changeNode(index, func(n *simulatedNode) { n.isLive = false })
+}
+
+func (s *simulator) restartNode(index int) {
+	s.changeNode(index, func(n *simulatedNode) {
+		n.isLive = true
+		n.bootID++
+		for _, d := range n.disks {
+			d.comparedBoot = 0
+			for _, member := range d.members {
+				member.IsSealed = true
+			}
+		}
+	})
+}
+
+func (s *simulator) wipeNode(index int) {
+	s.changeNode(index, func(n *simulatedNode) { s.replaceDisks(n, len(n.disks)) })
+	s.restartNode(index)
+}
+
+// addSealedVolume stores a swept, replicated volume with a member of memberSize bytes on each listed node.
+func (s *simulator) addSealedVolume(memberSize int64, nodeIndexes ...int) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	code := &pb.RedundancyCode{DataCount: 1, ParityCount: copyCount - 1}
+	record := &pb.Volume{Id: uint64(len(s.records) + 1), Generation: 1, Code: code, IsSealed: true, IsSwept: true}
+	for slot, index := range nodeIndexes {
+		n := s.nodes[index]
+		diskID := slices.Min(slices.Collect(maps.Keys(n.disks)))
+		n.disks[diskID].members[record.Id] = &pb.MemberInfo{VolumeId: record.Id, Slot: uint32(slot), IsSealed: true, StoredBytes: memberSize}
+		n.disks[diskID].comparedBoot, n.report = n.bootID, nil
+		record.Members = append(record.Members, &pb.VolumeMember{DiskId: diskID, Address: n.address})
+	}
+	s.records[record.Id] = record
+	return record.Id
+}
+
+// startPlanner begins a controller term, and ends the previous one.
+func (s *simulator) startPlanner() {
+	s.stop()
+	s.planner, s.stop = s.launchPlanner()
+}
+
+func (s *simulator) launchPlanner() (planner *Planner, stop func()) {
+	planner = newPlanner(Options{Cluster: s, Metadata: s, Clock: s, Logger: slog.New(slog.DiscardHandler)}, s, 1)
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { planner.Run(ctx) })
+	advanceTime(time.Second)
+	return planner, func() { cancel(); running.Wait() }
+}
+
+func advanceTime(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+func (s *simulator) requestVolumes(request *pb.GetOpenVolumes) (*pb.OpenVolumes, error) {
+	response, err := s.planner.HandleRequest(s.t.Context(), &pb.VolumeControlRequest{Operation: &pb.VolumeControlRequest_GetOpenVolumes{GetOpenVolumes: request}})
+	return response.GetOpenVolumes(), err
+}
+
+// getVolumes returns the volumes of the gateway on the storage node at index.
+func (s *simulator) getVolumes(index int, avoided ...string) *pb.OpenVolumes {
+	address := s.nodes[index].address
+	volumes, err := s.requestVolumes(&pb.GetOpenVolumes{NodeName: address, LocalAddress: address, AvoidedAddresses: avoided})
+	require.NoError(s.t, err)
+	return volumes
+}
+
+func (s *simulator) listRecords(isSelected func(*pb.Volume) bool) (records []*pb.Volume) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(s.records)) {
+		if isSelected(s.records[id]) {
+			records = append(records, s.records[id])
+		}
+	}
+	return records
+}
+
+func (s *simulator) listOpenRecords() []*pb.Volume {
+	return s.listRecords(func(record *pb.Volume) bool { return !record.IsSealed })
+}
+
+// takeRepairs returns the repairs that have started since the previous call.
+func (s *simulator) takeRepairs() (repairs []*pb.RepairMemberRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	repairs, s.repairs = s.repairs, nil
+	return repairs
+}
+
+// requireFullRedundancy checks the planner's status, and the records and disks behind it.
+func (s *simulator) requireFullRedundancy() {
+	s.t.Helper()
+	status := s.planner.GetStatus()
+	require.True(s.t, status.IsLoaded && status.DegradedCount == 0 && status.BlockingCause == "", "status: %v", status)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, record := range s.records {
+		for slot, member := range record.Members {
+			d, err := s.findDisk(member.Address, member.DiskId)
+			require.NoError(s.t, err, "volume %d slot %d", record.Id, slot)
+			require.NotNil(s.t, d.members[record.Id], "volume %d slot %d", record.Id, slot)
+		}
+		require.Len(s.t, getAddresses(record), len(record.Members), "volume %d must be on distinct nodes", record.Id)
+	}
+}
+
+func getAddresses(record *pb.Volume) map[string]bool {
+	addresses := map[string]bool{}
+	for _, member := range record.Members {
+		if member.DiskId != 0 {
+			addresses[member.Address] = true
+		}
+	}
+	return addresses
+}
+
+func (s *simulator) GetWall() time.Time          { return time.Now() }
+func (s *simulator) GetMonotonic() time.Duration { return time.Since(s.startTime) }
+func (s *simulator) GetSettings() *pb.Settings   { return s.settings }
+
+func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, n := range s.nodes {
+		if n.report == nil {
+			n.report = &pb.NodeReport{Name: n.address, Address: n.address, FailureDomain: n.domain, BootId: n.bootID}
+			for _, id := range slices.Sorted(maps.Keys(n.disks)) {
+				report := &pb.DiskReport{DiskId: id, CapacityBytes: simulatedCapacity}
+				for _, member := range n.disks[id].members {
+					report.StoredBytes += member.StoredBytes
+					if !member.IsSealed {
+						report.OpenVolumeIds = append(report.OpenVolumeIds, member.VolumeId)
+					}
+				}
+				report.AvailableBytes = simulatedCapacity - report.StoredBytes - n.disks[id].usedBytes
+				n.report.Disks = append(n.report.Disks, report)
+			}
+		}
+		statuses = append(statuses, &pb.NodeStatus{Report: n.report, State: n.state, IsLive: n.isLive, HasReported: true})
+	}
+	return statuses
+}
+
+func (s *simulator) GetVolume(_ context.Context, id uint64) (*pb.Volume, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.records[id] == nil {
+		return nil, object.NotFound
+	}
+	return s.records[id], nil
+}
+
+func (s *simulator) PutVolume(_ context.Context, record *pb.Volume) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.storeRecord(record)
+}
+
+func (s *simulator) storeRecord(record *pb.Volume) error {
+	if stored := s.records[record.Id]; stored.GetGeneration()+1 != record.Generation && !stored.EqualVT(record) {
+		return object.Conflict
+	}
+	s.records[record.Id] = record
+	s.writeCount++
+	return nil
+}
+
+func (s *simulator) ScanVolumes(_ context.Context, _ uint64, visit func(*pb.Volume)) error {
+	for _, record := range s.listRecords(func(*pb.Volume) bool { return true }) {
+		visit(record)
+	}
+	return nil
+}
+
+func (s *simulator) findDisk(address string, diskID uint64) (*simulatedDisk, error) {
+	n := s.byAddress[address]
+	if n == nil || !n.isLive {
+		return nil, rpc.ErrUnreachable
+	}
+	if n.disks[diskID] == nil {
+		return nil, object.NoSuchDisk
+	}
+	return n.disks[diskID], nil
+}
+
+// serveRequest runs handle on a disk of a live node.
+func serveRequest[Response any](s *simulator, address string, diskID uint64, handle func(*simulatedDisk) (*Response, error)) (*Response, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	d, err := s.findDisk(address, diskID)
+	if err != nil {
+		return nil, err
+	}
+	s.byAddress[address].report = nil
+	return handle(d)
+}
+
+func (s *simulator) OpenMember(_ context.Context, address string, request *pb.OpenMemberRequest) error {
+	_, err := serveRequest(s, address, request.Member.DiskId, func(d *simulatedDisk) (*pb.Empty, error) {
+		if existing := d.members[request.Member.VolumeId]; existing != nil && existing.Slot != request.Slot {
+			return nil, object.Conflict
+		} else if existing == nil {
+			d.members[request.Member.VolumeId] = &pb.MemberInfo{VolumeId: request.Member.VolumeId, Slot: request.Slot}
+		}
+		return &pb.Empty{}, nil
+	})
+	return err
+}
+
+func (s *simulator) SealMember(_ context.Context, address string, member *pb.MemberID) (*pb.MemberInfo, error) {
+	return serveRequest(s, address, member.DiskId, func(d *simulatedDisk) (*pb.MemberInfo, error) {
+		if d.members[member.VolumeId] == nil {
+			return nil, object.NoSuchMember
+		}
+		d.members[member.VolumeId].IsSealed = true
+		return d.members[member.VolumeId].CloneVT(), nil
+	})
+}
+
+func (s *simulator) ListMembers(_ context.Context, address string, request *pb.ListMembersRequest) (*pb.ListMembersResponse, error) {
+	return serveRequest(s, address, request.DiskId, func(d *simulatedDisk) (*pb.ListMembersResponse, error) {
+		page := &pb.ListMembersResponse{}
+		for _, id := range slices.Sorted(maps.Keys(d.members)) {
+			if page.HasMore = len(page.Members) == int(request.Limit); page.HasMore {
+				break
+			}
+			if id >= request.FirstVolumeId {
+				page.Members = append(page.Members, d.members[id].CloneVT())
+			}
+		}
+		return page, nil
+	})
+}
+
+func (s *simulator) ExchangeComparedBoot(_ context.Context, address string, request *pb.ComparedBoot) (*pb.ComparedBoot, error) {
+	return serveRequest(s, address, request.DiskId, func(d *simulatedDisk) (*pb.ComparedBoot, error) {
+		if request.BootId != 0 {
+			d.comparedBoot = request.BootId
+		}
+		return &pb.ComparedBoot{BootId: d.comparedBoot}, nil
+	})
+}
+
+func (s *simulator) RepairMember(_ context.Context, address string, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error) {
+	s.mutex.Lock()
+	s.repairs = append(s.repairs, request)
+	s.mutex.Unlock()
+	time.Sleep(simulatedRepairTime)
+	return serveRequest(s, address, request.Target.DiskId, func(target *simulatedDisk) (*pb.VolumeTaskResult, error) {
+		record := s.records[request.Target.VolumeId].CloneVT()
+		if record.Generation != request.Generation {
+			return nil, object.Conflict
+		}
+		rebuilt := &pb.MemberInfo{VolumeId: record.Id, Slot: request.Slot, IsSealed: true}
+		for _, member := range record.Members {
+			if d, err := s.findDisk(member.Address, member.DiskId); err == nil {
+				rebuilt.StoredBytes = max(rebuilt.StoredBytes, d.members[record.Id].GetStoredBytes())
+			}
+		}
+		target.members[record.Id] = rebuilt
+		result := &pb.VolumeTaskResult{Volume: record, MemberSize: rebuilt.StoredBytes, CompleteSlots: 1 << request.Slot}
+		if record.Members[request.Slot].DiskId == request.Target.DiskId {
+			return result, nil
+		}
+		record.Generation++
+		record.Members[request.Slot], record.IsSwept = &pb.VolumeMember{DiskId: request.Target.DiskId, Address: address}, false
+		result.WrittenBytes = rebuilt.StoredBytes
+		return result, s.storeRecord(record)
+	})
+}
+
+func (s *simulator) SweepVolume(_ context.Context, _ string, request *pb.SweepVolumeRequest) (*pb.VolumeTaskResult, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sweepCount++
+	record := s.records[request.VolumeId].CloneVT()
+	result := &pb.VolumeTaskResult{Volume: record, NextSweepDelayUs: s.settings.CommitFloorUs}
+	if d, err := s.findDisk(record.Members[0].Address, record.Members[0].DiskId); err == nil {
+		result.MemberSize = d.members[record.Id].GetStoredBytes()
+	}
+	if !record.IsSealed || request.OfflineSlots != 0 {
+		return result, nil
+	}
+	record.Generation++
+	record.IsSwept = true
+	return result, s.storeRecord(record)
+}
+
+func (s *simulator) DropStaleMember(_ context.Context, address string, member *pb.MemberID) (*pb.VolumeTaskResult, error) {
+	return serveRequest(s, address, member.DiskId, func(d *simulatedDisk) (*pb.VolumeTaskResult, error) {
+		record := s.records[member.VolumeId]
+		if !slices.ContainsFunc(record.GetMembers(), func(named *pb.VolumeMember) bool { return named.DiskId == member.DiskId }) {
+			delete(d.members, member.VolumeId)
+		} else if info := d.members[member.VolumeId]; info != nil && record.IsSealed {
+			info.IsSealed = true
+		}
+		return &pb.VolumeTaskResult{Volume: record}, nil
+	})
+}

@@ -1,0 +1,81 @@
+package repair_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/storage/repair"
+)
+
+func (c *cluster) dropStaleMember(index int) error {
+	_, err := repair.DropStaleMember.Call(c.t.Context(), c.client, c.nodes[index].address, c.getMemberID(index))
+	return err
+}
+
+func TestMemberIsDroppedOnlyWhenReplacedAndAllOthersAnswer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(3, smallSize)
+	require.NoError(t, c.dropStaleMember(0))
+	require.Equal(t, 3, c.countShards(0), "the record names the member")
+
+	c.requireRepair(0, 3)
+	c.setUnreachable(3)
+	require.ErrorContains(t, c.dropStaleMember(0), "2 of its 3 recorded members answer")
+	c.setUnreachable()
+	require.NoError(t, c.dropStaleMember(0))
+	_, err := c.getMemberInfo(0)
+	require.ErrorIs(t, err, object.NoSuchMember)
+	c.requireComplete(chunks...)
+}
+
+// To a metadata tier that has lost its state, every member looks stale and every chunk unreferenced.
+func TestNothingIsDeletedWithoutAVolumeRecord(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	c.storeChunks(3, smallSize)
+	c.runLocked(func() { clear(c.records); clear(c.referenced) })
+	c.advanceUptime(2 * commitFloor)
+
+	require.ErrorContains(t, c.dropStaleMember(0), "keeping 3 shards")
+	_, err := repair.SweepVolume.Call(t.Context(), c.client, c.nodes[0].address, &pb.SweepVolumeRequest{VolumeId: volumeID})
+	require.ErrorIs(t, err, object.NotFound)
+	require.Equal(t, 3, c.countShards(0))
+}
+
+func TestDropFencesASwapThatIsStillInFlight(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(3, smallSize)
+	var delayedSwap *pb.Volume
+	c.runLocked(func() {
+		c.beforePut = func(record *pb.Volume) error {
+			delayedSwap = record
+			return object.ServiceUnavailable
+		}
+	})
+	_, err := c.repairSlot(0, 3)
+	require.ErrorIs(t, err, object.ServiceUnavailable)
+	c.runLocked(func() { c.beforePut = nil })
+
+	require.NoError(t, c.dropStaleMember(3))
+	require.ErrorIs(t, c.PutVolume(t.Context(), delayedSwap), object.Conflict)
+	c.requireComplete(chunks...)
+}
+
+func TestDropOfAnUnrecordedEmptyMemberFencesItsRecord(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.openMember(0, 0)
+	require.NoError(t, c.dropStaleMember(0))
+	_, err := c.getMemberInfo(0)
+	require.ErrorIs(t, err, object.NoSuchMember)
+	delayed := &pb.Volume{Id: volumeID, Generation: 1, Members: []*pb.VolumeMember{{DiskId: c.nodes[0].diskID}}}
+	require.ErrorIs(t, c.PutVolume(t.Context(), delayed), object.Conflict)
+}
