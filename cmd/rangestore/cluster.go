@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -66,13 +68,16 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.printResult(status, func() {
-		fmt.Printf("Healthy: %t (%d ranges)\n", status.Healthy, status.RangeCount)
+		fmt.Printf("%s\n%d nodes, %d ranges, %d volumes; controller on %s\n", status.Description, len(status.Nodes), status.RangeCount, status.Volumes.Count, status.Controller)
 		for _, check := range status.Checks {
 			fmt.Printf("\n%s %s: %s\n", check.Severity, check.Code, check.Summary)
 			for _, detail := range check.Details {
 				fmt.Println("  " + detail)
 			}
 			fmt.Println("  Remedy: " + check.Remedy)
+		}
+		for _, progress := range status.Progress {
+			fmt.Println("\n" + describeProgress(progress))
 		}
 		fmt.Println()
 		printNodes(status.Nodes)
@@ -105,4 +110,36 @@ func (c *adminTokenCommand) Run() error {
 	}
 	token := client.Credentials.GetAdminToken()
 	return c.printResult(map[string]string{"admin_token": token}, func() { fmt.Println(token) })
+}
+
+type settingsCommand struct {
+	adminFlags    `embed:""`
+	settingsFlags `embed:""`
+}
+
+func (c *settingsCommand) Run(ctx context.Context) error {
+	client, err := c.connectCluster()
+	if err != nil {
+		return err
+	}
+	settings, err := client.UpdateSettings(ctx, c.applyFlags)
+	if err != nil {
+		return err
+	}
+	formatDuration := func(microseconds int64) string { return (time.Duration(microseconds) * time.Microsecond).String() }
+	values := map[string]string{
+		"region": settings.Region, "erasure-code": fmt.Sprintf("%d+%d", settings.ErasureCode.GetDataCount(), settings.ErasureCode.GetParityCount()),
+		"replica-count": fmt.Sprint(settings.ReplicaCount),
+		"min-part-size": humanize.IBytes(uint64(settings.MinPartSize)), "range-max-size": humanize.IBytes(uint64(settings.RangeMaxSize)),
+		"reclaim-delay": formatDuration(settings.ReclaimDelayUs), "commit-floor": formatDuration(settings.CommitFloorUs),
+		"repair-delay": formatDuration(settings.RepairDelayUs), "scrub-interval": formatDuration(settings.ScrubIntervalUs),
+		"lifecycle-day": formatDuration(settings.LifecycleDayUs),
+	}
+	return c.printResult(values, func() {
+		table := newTable("SETTING\tVALUE")
+		defer table.Flush()
+		for _, name := range slices.Sorted(maps.Keys(values)) {
+			fmt.Fprintf(table, "%s\t%s\n", name, values[name])
+		}
+	})
 }

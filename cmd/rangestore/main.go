@@ -17,6 +17,8 @@ import (
 var version string
 
 type commandLine struct {
+	Config configurationFile `placeholder:"FILE" env:"-" help:"TOML file with flag names as keys. Flags override the environment, which overrides the file."`
+
 	Dev      devCommand      `cmd:"" group:"Run" help:"Run a whole cluster on this machine."`
 	Metadata metadataCommand `cmd:"" group:"Run" help:"Run a metadata node."`
 	Storage  storageCommand  `cmd:"" group:"Run" help:"Run a storage node and its S3 gateway."`
@@ -27,6 +29,8 @@ type commandLine struct {
 	Node       nodeCommands      `cmd:"" group:"Operate" help:"List, drain and decommission nodes."`
 	Range      rangeCommands     `cmd:"" group:"Operate" help:"List and split metadata ranges."`
 	Key        keyCommands       `cmd:"" group:"Operate" help:"Manage access keys and their grants."`
+	Verify     verifyCommand     `cmd:"" group:"Operate" help:"Read every version of a bucket and check its bytes."`
+	Settings   settingsCommand   `cmd:"" group:"Operate" help:"Show or change the cluster-wide settings."`
 	AdminToken adminTokenCommand `cmd:"" group:"Operate" help:"Print the password of the admin pages."`
 
 	Bench   benchCommand   `cmd:"" help:"Run a verified nightly backup against any S3 service, and print its speed."`
@@ -37,7 +41,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	parsed := kong.Parse(new(commandLine), kong.Name("rangestore"), kong.Description("A distributed S3-compatible object store."),
-		kong.DefaultEnvars("RANGESTORE"), kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))
+		kong.DefaultEnvars(environmentPrefix), kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))
 	parsed.FatalIfErrorf(parsed.Run())
 }
 

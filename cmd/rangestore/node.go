@@ -3,11 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/pb"
 )
+
+const progressInterval = 500 * time.Millisecond
 
 type nodeCommands struct {
 	List         nodeListCommand         `cmd:"" help:"List the nodes."`
@@ -34,36 +38,74 @@ type nodeArgument struct {
 	adminFlags `embed:""`
 }
 
-func (a *nodeArgument) setState(ctx context.Context, state pb.NodeState) error {
-	client, err := a.connectCluster()
+type nodeStateFlags struct {
+	nodeArgument `embed:""`
+	NoWait       bool `help:"Return at once. The cluster continues, and repeating the command shows its progress."`
+}
+
+func describeProgress(progress admin.NodeProgress) string {
+	text := fmt.Sprintf("%s is %s: %d leaders, %d replicas and %d volume members remain (%.0f moves per minute)", progress.Name, progress.State,
+		progress.RemainingLeaderCount, progress.RemainingReplicaCount, progress.RemainingMemberCount, progress.MovesPerMinute)
+	if progress.BlockingCause != "" {
+		text += "; blocked: " + progress.BlockingCause
+	}
+	return text
+}
+
+// changeState sets the node's state, and reports progress until the cluster has acted on it.
+func (f *nodeStateFlags) changeState(ctx context.Context, state pb.NodeState) error {
+	client, err := f.connectCluster()
 	if err != nil {
 		return err
 	}
-	return client.SetNodeState(ctx, a.Name, state)
+	if err := client.SetNodeState(ctx, f.Name, state); err != nil {
+		return err
+	}
+	for previous := ""; ; {
+		progress, isFinished, err := client.GetNodeProgress(ctx, f.Name)
+		if err != nil {
+			return err
+		}
+		text := describeProgress(progress)
+		if isFinished {
+			text = fmt.Sprintf("%s is %s.", f.Name, progress.State)
+			if progress.State == "draining" {
+				text = f.Name + " is drained."
+			}
+		}
+		if isFinished || f.NoWait {
+			return f.printResult(progress, func() { fmt.Println(text) })
+		}
+		if text != previous {
+			fmt.Fprintln(os.Stderr, text)
+		}
+		previous = text
+		time.Sleep(progressInterval)
+	}
 }
 
 type nodeDrainCommand struct {
-	nodeArgument `embed:""`
+	nodeStateFlags `embed:""`
 }
 
 func (c *nodeDrainCommand) Run(ctx context.Context) error {
-	return c.setState(ctx, pb.NodeState_NODE_STATE_DRAINING)
+	return c.changeState(ctx, pb.NodeState_NODE_STATE_DRAINING)
 }
 
 type nodeDecommissionCommand struct {
-	nodeArgument `embed:""`
+	nodeStateFlags `embed:""`
 }
 
 func (c *nodeDecommissionCommand) Run(ctx context.Context) error {
-	return c.setState(ctx, pb.NodeState_NODE_STATE_DECOMMISSIONING)
+	return c.changeState(ctx, pb.NodeState_NODE_STATE_DECOMMISSIONING)
 }
 
 type nodeActivateCommand struct {
-	nodeArgument `embed:""`
+	nodeStateFlags `embed:""`
 }
 
 func (c *nodeActivateCommand) Run(ctx context.Context) error {
-	return c.setState(ctx, pb.NodeState_NODE_STATE_ACTIVE)
+	return c.changeState(ctx, pb.NodeState_NODE_STATE_ACTIVE)
 }
 
 type nodeConfirmDiskCommand struct {
@@ -75,17 +117,20 @@ func (c *nodeConfirmDiskCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if strings.Contains(c.Name, ":") {
-		return client.ConfirmDisk(ctx, c.Name)
-	}
-	status, err := admin.GetStatus(ctx, client.Metadata)
-	if err != nil {
-		return fmt.Errorf("look up node %q (its address can be given instead): %w", c.Name, err)
-	}
-	for _, node := range status.Nodes {
-		if node.Name == c.Name {
-			return client.ConfirmDisk(ctx, node.Address)
+	address := c.Name
+	if !strings.Contains(address, ":") {
+		status, err := admin.GetStatus(ctx, client.Metadata)
+		if err != nil {
+			return fmt.Errorf("look up node %q (give its advertised address instead): %w", c.Name, err)
 		}
+		node, err := status.GetNode(c.Name)
+		if err != nil {
+			return err
+		}
+		address = node.Address
 	}
-	return fmt.Errorf("node %q does not exist", c.Name)
+	if err := client.ConfirmDisk(ctx, address); err != nil {
+		return err
+	}
+	return c.printResult(map[string]string{"confirmed": c.Name}, func() { fmt.Printf("Confirmed the disk of %s.\n", c.Name) })
 }

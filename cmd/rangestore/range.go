@@ -31,7 +31,7 @@ func (c *rangeListCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	span := keys.Span{Start: keys.MakeSystemKey(), End: keys.SpaceObject.GetSpan().End}
+	span := keys.GetFullSpan()
 	if c.Bucket != "" {
 		bucket, err := client.GetBucket(ctx, c.Bucket)
 		if err != nil {

@@ -11,6 +11,7 @@ package admin
 import (
 	"context"
 	"crypto/subtle"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -23,6 +24,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 )
 
 const (
@@ -34,24 +36,29 @@ const (
 type ServerOptions struct {
 	NodeName string
 	// Token is the HTTP basic authentication password; the user name is ignored.
-	Token    string
-	Metadata *metadataclient.Client
-	IsReady  func() bool
-	Metrics  *prometheus.Registry
-	Logger   *slog.Logger
+	Token     string
+	Metadata  *metadataclient.Client
+	Transport *rpc.Client
+	IsReady   func() bool
+	// IsController selects the one node that exports the metrics of the whole cluster.
+	IsController func() bool
+	S3Metrics    prometheus.Gatherer
+	Logger       *slog.Logger
 }
 
 // NewServer returns the admin HTTP server of one node.
 func NewServer(options ServerOptions) *http.Server {
-	options.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), clusterCollector{options})
 	private := http.NewServeMux()
+	addConsole(private, options.Metadata)
 	private.HandleFunc("GET /debug/pprof/", pprof.Index)
 	private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 
 	public := http.NewServeMux()
 	public.Handle("/", requireToken(options.Token, private))
-	public.Handle("GET /metrics", promhttp.HandlerFor(options.Metrics, promhttp.HandlerOpts{}))
+	public.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{registry, options.S3Metrics}, promhttp.HandlerOpts{}))
 	public.Handle("GET /health/live", newProbe(func(context.Context) error { return nil }))
 	public.Handle("GET /health/ready", newProbe(func(context.Context) error {
 		if !options.IsReady() {
@@ -68,7 +75,7 @@ func NewServer(options ServerOptions) *http.Server {
 		for _, check := range response.StopSafety.GetChecks() {
 			message += "\n" + check.Code + ": " + check.Summary
 		}
-		return fmt.Errorf("%s", message)
+		return errors.New(message)
 	}))
 	return &http.Server{Handler: public, ReadHeaderTimeout: headerTimeout, ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug)}
 }

@@ -5,17 +5,24 @@ import (
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // Status is the output of `rangestore status --json`.
 type Status struct {
 	// Healthy means full redundancy everywhere.
-	Healthy    bool         `json:"healthy"`
-	Severity   string       `json:"severity"`
-	Checks     []Check      `json:"checks"`
-	RangeCount uint64       `json:"range_count"`
-	Nodes      []NodeStatus `json:"nodes"`
+	Healthy  bool   `json:"healthy"`
+	Severity string `json:"severity"`
+	// Description states the overall health in words.
+	Description string       `json:"description"`
+	Checks      []Check      `json:"checks"`
+	RangeCount  uint64       `json:"range_count"`
+	Nodes       []NodeStatus `json:"nodes"`
+	Controller  string       `json:"controller"`
+	Volumes     VolumeStatus `json:"volumes"`
+	// Progress has an entry for each node that is being drained or decommissioned.
+	Progress []NodeProgress `json:"progress"`
 	// Cluster is everything that the controller reported.
 	Cluster *pb.ClusterStatus `json:"-"`
 }
@@ -42,12 +49,50 @@ type NodeStatus struct {
 	// StoredBytes is the size of a storage node's shards. MetadataBytes is a metadata node's disk usage.
 	StoredBytes   int64 `json:"stored_bytes"`
 	MetadataBytes int64 `json:"metadata_bytes"`
+	// DiskFill is the used fraction of the node's fullest disk.
+	DiskFill      float64 `json:"disk_fill"`
+	FailureDomain string  `json:"failure_domain,omitempty"`
+	Version       string  `json:"version"`
+}
+
+// VolumeStatus describes the redundancy of object bytes.
+type VolumeStatus struct {
+	Count              uint64 `json:"count"`
+	DegradedCount      uint64 `json:"degraded_count"`
+	UnavailableCount   uint64 `json:"unavailable_count"`
+	RunningRepairCount uint64 `json:"running_repair_count"`
+	RepairedBytes      int64  `json:"repaired_bytes"`
+	BlockingCause      string `json:"blocking_cause,omitempty"`
+}
+
+// NodeProgress describes a drain or a decommission.
+type NodeProgress struct {
+	Name                  string  `json:"name"`
+	State                 string  `json:"state"`
+	RemainingLeaderCount  uint64  `json:"remaining_leader_count"`
+	RemainingReplicaCount uint64  `json:"remaining_replica_count"`
+	RemainingMemberCount  uint64  `json:"remaining_member_count"`
+	MovesPerMinute        float64 `json:"moves_per_minute"`
+	BlockingCause         string  `json:"blocking_cause,omitempty"`
 }
 
 // formatEnum turns NODE_ROLE_STORAGE into "storage".
 func formatEnum(value interface{ String() string }) string {
 	name := value.String()
 	return strings.ToLower(name[strings.LastIndexByte(name, '_')+1:])
+}
+
+func describeHealth(cluster *pb.ClusterStatus) string {
+	switch {
+	case cluster.Severity == pb.Severity_SEVERITY_CRITICAL:
+		return "Critical: some requests fail"
+	case !cluster.IsHealthy:
+		return "Degraded: serving without full redundancy"
+	case len(cluster.Checks) > 0:
+		return "Healthy, with warnings"
+	default:
+		return "Healthy"
+	}
 }
 
 // GetStatus asks the controller for the state of the cluster.
@@ -58,17 +103,59 @@ func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, e
 	}
 	cluster := response.Status
 	status := &Status{Healthy: cluster.IsHealthy, Severity: formatEnum(cluster.Severity), Checks: []Check{}, RangeCount: cluster.RangeCount, Cluster: cluster}
+	status.Description = describeHealth(cluster)
+	volumes := cluster.Volumes
+	status.Controller, status.Progress = cluster.ControllerName, []NodeProgress{}
+	status.Volumes = VolumeStatus{volumes.GetVolumeCount(), volumes.GetDegradedCount(), volumes.GetUnavailableCount(),
+		volumes.GetRunningRepairCount(), volumes.GetRepairedBytes(), volumes.GetBlockingCause()}
+	for _, progress := range cluster.Progress {
+		status.Progress = append(status.Progress, NodeProgress{progress.Name, formatEnum(progress.State), progress.RemainingLeaderCount,
+			progress.RemainingReplicaCount, progress.RemainingMemberCount, progress.MovesPerMinute, progress.BlockingCause})
+	}
 	for _, check := range cluster.Checks {
 		status.Checks = append(status.Checks, Check{check.Code, formatEnum(check.Severity), check.Summary, check.Remedy, check.Details})
 	}
 	for _, node := range cluster.Nodes {
 		report := node.Report
 		entry := NodeStatus{Name: report.Name, Role: formatEnum(report.Role), State: formatEnum(node.State), Address: report.Address, AdminURL: report.AdminUrl,
-			Live: node.IsLive, ReplicaCount: report.ReplicaCount, LeaderCount: report.LeaderCount, MetadataBytes: report.StoreBytes}
+			Live: node.IsLive, ReplicaCount: report.ReplicaCount, LeaderCount: report.LeaderCount, MetadataBytes: report.StoreBytes,
+			FailureDomain: report.FailureDomain, Version: report.Version}
 		for _, disk := range report.Disks {
 			entry.StoredBytes += disk.StoredBytes
+			if disk.CapacityBytes > 0 {
+				entry.DiskFill = max(entry.DiskFill, 1-float64(disk.AvailableBytes)/float64(disk.CapacityBytes))
+			}
 		}
 		status.Nodes = append(status.Nodes, entry)
 	}
 	return status, nil
+}
+
+// GetNode returns the status of the node with the given name.
+func (s *Status) GetNode(name string) (NodeStatus, error) {
+	for _, node := range s.Nodes {
+		if node.Name == name {
+			return node, nil
+		}
+	}
+	return NodeStatus{}, object.NewError(object.NotFound, "node %q does not exist", name)
+}
+
+// GetNodeProgress reports whether the cluster has finished acting on a node's state.
+func (c *Client) GetNodeProgress(ctx context.Context, name string) (progress NodeProgress, isFinished bool, err error) {
+	status, err := GetStatus(ctx, c.Metadata)
+	if err != nil {
+		return progress, false, err
+	}
+	for _, progress := range status.Progress {
+		if progress.Name == name && progress.State != formatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONED) {
+			return progress, progress.State == formatEnum(pb.NodeState_NODE_STATE_DRAINING) && progress.RemainingLeaderCount == 0, nil
+		}
+	}
+	progress = NodeProgress{Name: name, State: formatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONED)}
+	// The controller forgets a decommissioned node once it has stopped.
+	if node, err := status.GetNode(name); err == nil {
+		progress.State = node.State
+	}
+	return progress, progress.State != formatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONING), nil
 }

@@ -100,3 +100,8 @@ func (s Span) Contains(key RangeKey) bool {
 func (s Span) Overlaps(other Span) bool {
 	return bytes.Compare(s.Start, other.End) < 0 && bytes.Compare(other.Start, s.End) < 0
 }
+
+// GetFullSpan returns the span of all key spaces.
+func GetFullSpan() Span {
+	return Span{Start: SpaceSystem.GetSpan().Start, End: SpaceObject.GetSpan().End}
+}

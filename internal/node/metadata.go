@@ -55,6 +55,10 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		defer cancel()
 		return store.HandOverLeadership(ctx)
 	})
+	n.isController = func() bool {
+		_, isLeader := store.Locate(keys.MakeSystemKey())
+		return isLeader
+	}
 	identity := store.GetIdentity()
 	n.credentials.SetClusterID(identity.ClusterId)
 

@@ -58,6 +58,7 @@ type Node struct {
 	// S3Address is the address of the S3 listener, if the node has one.
 	S3Address string
 
+	isController  func() bool
 	adminListener net.Listener
 	failures      chan error
 	// drainSteps finish the work in progress; stopSteps release resources.
@@ -67,7 +68,8 @@ type Node struct {
 
 // startNode creates the components that all roles share, and calls startRole for the others.
 func startNode(options Options, role pb.NodeRole, startRole func(*Node) error) (*Node, error) {
-	n := &Node{options: options, role: role, bootID: object.NewRandomID(), metrics: prometheus.NewRegistry(), failures: make(chan error, 1)}
+	n := &Node{options: options, role: role, bootID: object.NewRandomID(), metrics: prometheus.NewRegistry(), failures: make(chan error, 1),
+		isController: func() bool { return false }}
 	err := n.startTransport()
 	if err == nil {
 		err = startRole(n)
@@ -125,7 +127,7 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 	options.Metadata, options.Clock, options.Logger = n.metadata, n.options.Clock, n.options.Logger
 	options.Report = func() *pb.NodeReport {
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
-			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version}
+			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: admin.SummarizeTraffic(n.metrics)}
 		addToReport(report)
 		return report
 	}
@@ -145,7 +147,7 @@ func (n *Node) startAdminServer() {
 		return
 	}
 	server := admin.NewServer(admin.ServerOptions{NodeName: n.options.Name, Token: n.credentials.GetAdminToken(),
-		Metadata: n.metadata, IsReady: n.member.IsReady, Metrics: n.metrics, Logger: n.options.Logger})
+		Metadata: n.metadata, Transport: n.client, IsReady: n.member.IsReady, IsController: n.isController, S3Metrics: n.metrics, Logger: n.options.Logger})
 	go func() { _ = server.Serve(n.adminListener) }()
 	n.stopSteps = append(n.stopSteps, server.Close)
 }

@@ -333,8 +333,9 @@ type NodeReport struct {
 	RecoveringCount uint32 `protobuf:"varint,13,opt,name=recovering_count,json=recoveringCount,proto3" json:"recovering_count,omitempty"`
 	StoreBytes      int64  `protobuf:"varint,14,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
 	// Garbage records that await reclaiming in the ranges that the node leads.
-	ReclaimBacklog uint64        `protobuf:"varint,15,opt,name=reclaim_backlog,json=reclaimBacklog,proto3" json:"reclaim_backlog,omitempty"`
-	Disks          []*DiskReport `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
+	ReclaimBacklog uint64         `protobuf:"varint,15,opt,name=reclaim_backlog,json=reclaimBacklog,proto3" json:"reclaim_backlog,omitempty"`
+	Disks          []*DiskReport  `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
+	Traffic        *TrafficReport `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -474,6 +475,75 @@ func (x *NodeReport) GetDisks() []*DiskReport {
 	return nil
 }
 
+func (x *NodeReport) GetTraffic() *TrafficReport {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+// TrafficReport holds a gateway's S3 counters since its start.
+type TrafficReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReceivedBytes uint64                 `protobuf:"varint,1,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	SentBytes     uint64                 `protobuf:"varint,2,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	// Requests by duration bucket; the last bucket has no upper bound.
+	RequestCounts []uint64 `protobuf:"varint,3,rep,packed,name=request_counts,json=requestCounts,proto3" json:"request_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficReport) Reset() {
+	*x = TrafficReport{}
+	mi := &file_system_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficReport) ProtoMessage() {}
+
+func (x *TrafficReport) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
+func (*TrafficReport) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TrafficReport) GetReceivedBytes() uint64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *TrafficReport) GetSentBytes() uint64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *TrafficReport) GetRequestCounts() []uint64 {
+	if x != nil {
+		return x.RequestCounts
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last report, or the stored registration if this controller has had none.
@@ -495,7 +565,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_system_proto_msgTypes[3]
+	mi := &file_system_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +577,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[3]
+	mi := &file_system_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +590,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{3}
+	return file_system_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeStatus) GetReport() *NodeReport {
@@ -598,7 +668,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_system_proto_msgTypes[4]
+	mi := &file_system_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +680,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[4]
+	mi := &file_system_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +693,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{4}
+	return file_system_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Heartbeat) GetNode() *NodeReport {
@@ -679,7 +749,7 @@ type ClusterConfig struct {
 
 func (x *ClusterConfig) Reset() {
 	*x = ClusterConfig{}
-	mi := &file_system_proto_msgTypes[5]
+	mi := &file_system_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +761,7 @@ func (x *ClusterConfig) String() string {
 func (*ClusterConfig) ProtoMessage() {}
 
 func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[5]
+	mi := &file_system_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +774,7 @@ func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterConfig.ProtoReflect.Descriptor instead.
 func (*ClusterConfig) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{5}
+	return file_system_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClusterConfig) GetVersion() uint64 {
@@ -744,7 +814,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_system_proto_msgTypes[6]
+	mi := &file_system_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +826,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[6]
+	mi := &file_system_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +839,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{6}
+	return file_system_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -824,7 +894,7 @@ type LookupRanges struct {
 
 func (x *LookupRanges) Reset() {
 	*x = LookupRanges{}
-	mi := &file_system_proto_msgTypes[7]
+	mi := &file_system_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +906,7 @@ func (x *LookupRanges) String() string {
 func (*LookupRanges) ProtoMessage() {}
 
 func (x *LookupRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[7]
+	mi := &file_system_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +919,7 @@ func (x *LookupRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRanges.ProtoReflect.Descriptor instead.
 func (*LookupRanges) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{7}
+	return file_system_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LookupRanges) GetKey() []byte {
@@ -893,7 +963,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_system_proto_msgTypes[8]
+	mi := &file_system_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +975,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[8]
+	mi := &file_system_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +988,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{8}
+	return file_system_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControlRequest) GetOperation() isControlRequest_Operation {
@@ -1157,7 +1227,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1239,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1252,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{9}
+	return file_system_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Initialize) GetSettings() *Settings {
@@ -1216,7 +1286,7 @@ type AccessKeyChange struct {
 
 func (x *AccessKeyChange) Reset() {
 	*x = AccessKeyChange{}
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1298,7 @@ func (x *AccessKeyChange) String() string {
 func (*AccessKeyChange) ProtoMessage() {}
 
 func (x *AccessKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1311,7 @@ func (x *AccessKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyChange.ProtoReflect.Descriptor instead.
 func (*AccessKeyChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{10}
+	return file_system_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccessKeyChange) GetId() string {
@@ -1337,7 +1407,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1419,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1432,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{11}
+	return file_system_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRanges) GetKey() []byte {
@@ -1390,7 +1460,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1472,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1485,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{12}
+	return file_system_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -1450,7 +1520,7 @@ type HealthCheck struct {
 
 func (x *HealthCheck) Reset() {
 	*x = HealthCheck{}
-	mi := &file_system_proto_msgTypes[13]
+	mi := &file_system_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1532,7 @@ func (x *HealthCheck) String() string {
 func (*HealthCheck) ProtoMessage() {}
 
 func (x *HealthCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[13]
+	mi := &file_system_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1545,7 @@ func (x *HealthCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
 func (*HealthCheck) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{13}
+	return file_system_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HealthCheck) GetCode() string {
@@ -1538,7 +1608,7 @@ type NodeProgress struct {
 
 func (x *NodeProgress) Reset() {
 	*x = NodeProgress{}
-	mi := &file_system_proto_msgTypes[14]
+	mi := &file_system_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1620,7 @@ func (x *NodeProgress) String() string {
 func (*NodeProgress) ProtoMessage() {}
 
 func (x *NodeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[14]
+	mi := &file_system_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1633,7 @@ func (x *NodeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgress.ProtoReflect.Descriptor instead.
 func (*NodeProgress) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{14}
+	return file_system_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeProgress) GetName() string {
@@ -1638,7 +1708,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_system_proto_msgTypes[15]
+	mi := &file_system_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1720,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[15]
+	mi := &file_system_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1733,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{15}
+	return file_system_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClusterStatus) GetIsHealthy() bool {
@@ -1754,7 +1824,7 @@ type StopSafety struct {
 
 func (x *StopSafety) Reset() {
 	*x = StopSafety{}
-	mi := &file_system_proto_msgTypes[16]
+	mi := &file_system_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1836,7 @@ func (x *StopSafety) String() string {
 func (*StopSafety) ProtoMessage() {}
 
 func (x *StopSafety) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[16]
+	mi := &file_system_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1849,7 @@ func (x *StopSafety) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSafety.ProtoReflect.Descriptor instead.
 func (*StopSafety) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{16}
+	return file_system_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StopSafety) GetIsSafe() bool {
@@ -1816,7 +1886,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_system_proto_msgTypes[17]
+	mi := &file_system_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1898,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[17]
+	mi := &file_system_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1911,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{17}
+	return file_system_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ControlResponse) GetError() *Error {
@@ -1937,7 +2007,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2019,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2032,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{18}
+	return file_system_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SystemState) GetSample() *TimeSample {
@@ -2011,7 +2081,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2093,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2106,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{19}
+	return file_system_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeRecord) GetReport() *NodeReport {
@@ -2066,7 +2136,7 @@ type PendingBucketChange struct {
 
 func (x *PendingBucketChange) Reset() {
 	*x = PendingBucketChange{}
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2148,7 @@ func (x *PendingBucketChange) String() string {
 func (*PendingBucketChange) ProtoMessage() {}
 
 func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2161,7 @@ func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingBucketChange.ProtoReflect.Descriptor instead.
 func (*PendingBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{20}
+	return file_system_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PendingBucketChange) GetRequestId() []byte {
@@ -2127,7 +2197,7 @@ type BeginBucketChange struct {
 
 func (x *BeginBucketChange) Reset() {
 	*x = BeginBucketChange{}
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2209,7 @@ func (x *BeginBucketChange) String() string {
 func (*BeginBucketChange) ProtoMessage() {}
 
 func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2222,7 @@ func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBucketChange.ProtoReflect.Descriptor instead.
 func (*BeginBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{21}
+	return file_system_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BeginBucketChange) GetChange() *BucketChange {
@@ -2190,7 +2260,7 @@ type AdvanceBucketChange struct {
 
 func (x *AdvanceBucketChange) Reset() {
 	*x = AdvanceBucketChange{}
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2272,7 @@ func (x *AdvanceBucketChange) String() string {
 func (*AdvanceBucketChange) ProtoMessage() {}
 
 func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2285,7 @@ func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketChange.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{22}
+	return file_system_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdvanceBucketChange) GetName() string {
@@ -2272,7 +2342,7 @@ type SystemCommand struct {
 
 func (x *SystemCommand) Reset() {
 	*x = SystemCommand{}
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2354,7 @@ func (x *SystemCommand) String() string {
 func (*SystemCommand) ProtoMessage() {}
 
 func (x *SystemCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2367,7 @@ func (x *SystemCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemCommand.ProtoReflect.Descriptor instead.
 func (*SystemCommand) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{23}
+	return file_system_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SystemCommand) GetOperation() isSystemCommand_Operation {
@@ -2511,7 +2581,7 @@ type SystemQuery struct {
 
 func (x *SystemQuery) Reset() {
 	*x = SystemQuery{}
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2593,7 @@ func (x *SystemQuery) String() string {
 func (*SystemQuery) ProtoMessage() {}
 
 func (x *SystemQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2606,7 @@ func (x *SystemQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemQuery.ProtoReflect.Descriptor instead.
 func (*SystemQuery) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{24}
+	return file_system_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SystemQuery) GetOperation() isSystemQuery_Operation {
@@ -2608,7 +2678,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2690,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2703,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{25}
+	return file_system_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListBuckets) GetAfterName() string {
@@ -2668,7 +2738,7 @@ type SystemResult struct {
 
 func (x *SystemResult) Reset() {
 	*x = SystemResult{}
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2750,7 @@ func (x *SystemResult) String() string {
 func (*SystemResult) ProtoMessage() {}
 
 func (x *SystemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2763,7 @@ func (x *SystemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemResult.ProtoReflect.Descriptor instead.
 func (*SystemResult) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{26}
+	return file_system_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SystemResult) GetError() *Error {
@@ -2774,7 +2844,7 @@ const file_system_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12)\n" +
 	"\x06grants\x18\x04 \x03(\v2\x11.rangestore.GrantR\x06grants\x12\"\n" +
-	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\"\xfa\x03\n" +
+	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\"\xaf\x04\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -2793,7 +2863,13 @@ const file_system_proto_rawDesc = "" +
 	"\vstore_bytes\x18\x0e \x01(\x03R\n" +
 	"storeBytes\x12'\n" +
 	"\x0freclaim_backlog\x18\x0f \x01(\x04R\x0ereclaimBacklog\x12,\n" +
-	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\"\xbb\x02\n" +
+	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\x123\n" +
+	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\"|\n" +
+	"\rTrafficReport\x12%\n" +
+	"\x0ereceived_bytes\x18\x01 \x01(\x04R\rreceivedBytes\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12%\n" +
+	"\x0erequest_counts\x18\x03 \x03(\x04R\rrequestCounts\"\xbb\x02\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -3018,7 +3094,7 @@ func file_system_proto_rawDescGZIP() []byte {
 }
 
 var file_system_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_system_proto_goTypes = []any{
 	(NodeRole)(0),                 // 0: rangestore.NodeRole
 	(NodeState)(0),                // 1: rangestore.NodeState
@@ -3026,126 +3102,128 @@ var file_system_proto_goTypes = []any{
 	(*Grant)(nil),                 // 3: rangestore.Grant
 	(*AccessKey)(nil),             // 4: rangestore.AccessKey
 	(*NodeReport)(nil),            // 5: rangestore.NodeReport
-	(*NodeStatus)(nil),            // 6: rangestore.NodeStatus
-	(*Heartbeat)(nil),             // 7: rangestore.Heartbeat
-	(*ClusterConfig)(nil),         // 8: rangestore.ClusterConfig
-	(*HeartbeatResponse)(nil),     // 9: rangestore.HeartbeatResponse
-	(*LookupRanges)(nil),          // 10: rangestore.LookupRanges
-	(*ControlRequest)(nil),        // 11: rangestore.ControlRequest
-	(*Initialize)(nil),            // 12: rangestore.Initialize
-	(*AccessKeyChange)(nil),       // 13: rangestore.AccessKeyChange
-	(*ListRanges)(nil),            // 14: rangestore.ListRanges
-	(*SetNodeState)(nil),          // 15: rangestore.SetNodeState
-	(*HealthCheck)(nil),           // 16: rangestore.HealthCheck
-	(*NodeProgress)(nil),          // 17: rangestore.NodeProgress
-	(*ClusterStatus)(nil),         // 18: rangestore.ClusterStatus
-	(*StopSafety)(nil),            // 19: rangestore.StopSafety
-	(*ControlResponse)(nil),       // 20: rangestore.ControlResponse
-	(*SystemState)(nil),           // 21: rangestore.SystemState
-	(*NodeRecord)(nil),            // 22: rangestore.NodeRecord
-	(*PendingBucketChange)(nil),   // 23: rangestore.PendingBucketChange
-	(*BeginBucketChange)(nil),     // 24: rangestore.BeginBucketChange
-	(*AdvanceBucketChange)(nil),   // 25: rangestore.AdvanceBucketChange
-	(*SystemCommand)(nil),         // 26: rangestore.SystemCommand
-	(*SystemQuery)(nil),           // 27: rangestore.SystemQuery
-	(*ListBuckets)(nil),           // 28: rangestore.ListBuckets
-	(*SystemResult)(nil),          // 29: rangestore.SystemResult
-	(*DiskReport)(nil),            // 30: rangestore.DiskReport
-	(*RangeReport)(nil),           // 31: rangestore.RangeReport
-	(*Settings)(nil),              // 32: rangestore.Settings
-	(*TimeSample)(nil),            // 33: rangestore.TimeSample
-	(*BucketChange)(nil),          // 34: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 35: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 36: rangestore.Empty
-	(*VolumeStatus)(nil),          // 37: rangestore.VolumeStatus
-	(*Error)(nil),                 // 38: rangestore.Error
-	(*RangeLocation)(nil),         // 39: rangestore.RangeLocation
-	(*Bucket)(nil),                // 40: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 41: rangestore.VolumeControlResponse
-	(*CommandTime)(nil),           // 42: rangestore.CommandTime
-	(*Volume)(nil),                // 43: rangestore.Volume
+	(*TrafficReport)(nil),         // 6: rangestore.TrafficReport
+	(*NodeStatus)(nil),            // 7: rangestore.NodeStatus
+	(*Heartbeat)(nil),             // 8: rangestore.Heartbeat
+	(*ClusterConfig)(nil),         // 9: rangestore.ClusterConfig
+	(*HeartbeatResponse)(nil),     // 10: rangestore.HeartbeatResponse
+	(*LookupRanges)(nil),          // 11: rangestore.LookupRanges
+	(*ControlRequest)(nil),        // 12: rangestore.ControlRequest
+	(*Initialize)(nil),            // 13: rangestore.Initialize
+	(*AccessKeyChange)(nil),       // 14: rangestore.AccessKeyChange
+	(*ListRanges)(nil),            // 15: rangestore.ListRanges
+	(*SetNodeState)(nil),          // 16: rangestore.SetNodeState
+	(*HealthCheck)(nil),           // 17: rangestore.HealthCheck
+	(*NodeProgress)(nil),          // 18: rangestore.NodeProgress
+	(*ClusterStatus)(nil),         // 19: rangestore.ClusterStatus
+	(*StopSafety)(nil),            // 20: rangestore.StopSafety
+	(*ControlResponse)(nil),       // 21: rangestore.ControlResponse
+	(*SystemState)(nil),           // 22: rangestore.SystemState
+	(*NodeRecord)(nil),            // 23: rangestore.NodeRecord
+	(*PendingBucketChange)(nil),   // 24: rangestore.PendingBucketChange
+	(*BeginBucketChange)(nil),     // 25: rangestore.BeginBucketChange
+	(*AdvanceBucketChange)(nil),   // 26: rangestore.AdvanceBucketChange
+	(*SystemCommand)(nil),         // 27: rangestore.SystemCommand
+	(*SystemQuery)(nil),           // 28: rangestore.SystemQuery
+	(*ListBuckets)(nil),           // 29: rangestore.ListBuckets
+	(*SystemResult)(nil),          // 30: rangestore.SystemResult
+	(*DiskReport)(nil),            // 31: rangestore.DiskReport
+	(*RangeReport)(nil),           // 32: rangestore.RangeReport
+	(*Settings)(nil),              // 33: rangestore.Settings
+	(*TimeSample)(nil),            // 34: rangestore.TimeSample
+	(*BucketChange)(nil),          // 35: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 36: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 37: rangestore.Empty
+	(*VolumeStatus)(nil),          // 38: rangestore.VolumeStatus
+	(*Error)(nil),                 // 39: rangestore.Error
+	(*RangeLocation)(nil),         // 40: rangestore.RangeLocation
+	(*Bucket)(nil),                // 41: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 42: rangestore.VolumeControlResponse
+	(*CommandTime)(nil),           // 43: rangestore.CommandTime
+	(*Volume)(nil),                // 44: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
 	0,  // 1: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	30, // 2: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
-	5,  // 3: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,  // 4: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	5,  // 5: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	31, // 6: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	32, // 7: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,  // 8: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	33, // 9: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	8,  // 10: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,  // 11: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	7,  // 12: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	10, // 13: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	34, // 14: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	35, // 15: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	12, // 16: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	36, // 17: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	32, // 18: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	13, // 19: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	36, // 20: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	36, // 21: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	14, // 22: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	15, // 23: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	32, // 24: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 25: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 26: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 27: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 28: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 29: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 30: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 31: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 32: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	16, // 33: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	6,  // 34: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	37, // 35: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	17, // 36: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	33, // 37: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	16, // 38: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	38, // 39: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	9,  // 40: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	39, // 41: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	40, // 42: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	41, // 43: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	32, // 44: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 45: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	18, // 46: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	31, // 47: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	19, // 48: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	33, // 49: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	32, // 50: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 51: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 52: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	40, // 53: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	38, // 54: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	34, // 55: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	42, // 56: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	43, // 57: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	36, // 58: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	33, // 59: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	12, // 60: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	32, // 61: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	13, // 62: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	5,  // 63: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	15, // 64: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	24, // 65: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	25, // 66: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	28, // 67: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	38, // 68: rangestore.SystemResult.error:type_name -> rangestore.Error
-	40, // 69: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	43, // 70: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	21, // 71: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 72: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	22, // 73: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	23, // 74: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	31, // 2: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	6,  // 3: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
+	5,  // 4: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,  // 5: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	5,  // 6: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	32, // 7: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	33, // 8: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,  // 9: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	34, // 10: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	9,  // 11: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,  // 12: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	8,  // 13: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	11, // 14: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	35, // 15: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	36, // 16: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	13, // 17: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	37, // 18: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	33, // 19: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	14, // 20: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	37, // 21: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	37, // 22: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	15, // 23: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	16, // 24: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	33, // 25: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 26: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 27: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 28: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 29: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 30: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 31: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 32: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 33: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	17, // 34: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	7,  // 35: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	38, // 36: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	18, // 37: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	34, // 38: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	17, // 39: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	39, // 40: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	10, // 41: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	40, // 42: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	41, // 43: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	42, // 44: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	33, // 45: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 46: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	19, // 47: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	32, // 48: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	20, // 49: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	34, // 50: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	33, // 51: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 52: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 53: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	41, // 54: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	39, // 55: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	35, // 56: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	43, // 57: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	44, // 58: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	37, // 59: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	34, // 60: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	13, // 61: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	33, // 62: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	14, // 63: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	5,  // 64: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	16, // 65: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	25, // 66: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	26, // 67: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	29, // 68: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	39, // 69: rangestore.SystemResult.error:type_name -> rangestore.Error
+	41, // 70: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	44, // 71: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	22, // 72: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 73: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	23, // 74: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	24, // 75: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3158,7 +3236,7 @@ func file_system_proto_init() {
 	file_range_proto_init()
 	file_storage_proto_init()
 	file_volume_control_proto_init()
-	file_system_proto_msgTypes[8].OneofWrappers = []any{
+	file_system_proto_msgTypes[9].OneofWrappers = []any{
 		(*ControlRequest_Heartbeat)(nil),
 		(*ControlRequest_LookupRanges)(nil),
 		(*ControlRequest_ChangeBucket)(nil),
@@ -3173,13 +3251,13 @@ func file_system_proto_init() {
 		(*ControlRequest_SetNodeState)(nil),
 		(*ControlRequest_CheckSafeToStop)(nil),
 	}
-	file_system_proto_msgTypes[10].OneofWrappers = []any{
+	file_system_proto_msgTypes[11].OneofWrappers = []any{
 		(*AccessKeyChange_Create)(nil),
 		(*AccessKeyChange_Grant)(nil),
 		(*AccessKeyChange_Revoke)(nil),
 		(*AccessKeyChange_Delete)(nil),
 	}
-	file_system_proto_msgTypes[23].OneofWrappers = []any{
+	file_system_proto_msgTypes[24].OneofWrappers = []any{
 		(*SystemCommand_PutVolume)(nil),
 		(*SystemCommand_BeginTerm)(nil),
 		(*SystemCommand_PutSample)(nil),
@@ -3192,7 +3270,7 @@ func file_system_proto_init() {
 		(*SystemCommand_BeginBucketChange)(nil),
 		(*SystemCommand_AdvanceBucketChange)(nil),
 	}
-	file_system_proto_msgTypes[24].OneofWrappers = []any{
+	file_system_proto_msgTypes[25].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),
 		(*SystemQuery_ListBuckets)(nil),
 		(*SystemQuery_ScanVolumes)(nil),
@@ -3203,7 +3281,7 @@ func file_system_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_system_proto_rawDesc), len(file_system_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

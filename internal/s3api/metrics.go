@@ -13,6 +13,18 @@ type metrics struct {
 	receivedBytes, sentBytes prometheus.Counter
 }
 
+// Names of the metrics that heartbeats summarize.
+const (
+	DurationMetric      = "rangestore_s3_request_duration_seconds"
+	ReceivedBytesMetric = "rangestore_s3_received_bytes_total"
+	SentBytesMetric     = "rangestore_s3_sent_bytes_total"
+)
+
+// GetDurationBounds returns the upper bounds, in seconds, of the buckets of DurationMetric.
+func GetDurationBounds() []float64 {
+	return []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10, 60}
+}
+
 // operationMetrics holds the series of one operation, so that a success needs no label lookup.
 type operationMetrics struct {
 	successes prometheus.Counter
@@ -25,14 +37,14 @@ func newMetrics(registerer prometheus.Registerer) (*metrics, error) {
 			Name: "rangestore_s3_requests_total", Help: "S3 requests by operation and result (OK or the S3 error code).",
 		}, []string{"operation", "result"}),
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "rangestore_s3_request_duration_seconds", Help: "Time from the request header to the end of the response.",
-			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10, 60},
+			Name: DurationMetric, Help: "Time from the request header to the end of the response.",
+			Buckets: GetDurationBounds(),
 		}, []string{"operation"}),
 		receivedBytes: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: "rangestore_s3_received_bytes_total", Help: "Object bytes in successful uploads.",
+			Name: ReceivedBytesMetric, Help: "Object bytes in successful uploads.",
 		}),
 		sentBytes: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: "rangestore_s3_sent_bytes_total", Help: "Object bytes sent in downloads.",
+			Name: SentBytesMetric, Help: "Object bytes sent in downloads.",
 		}),
 	}
 	if registerer == nil {

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/term"
+
+	"github.com/rangestore/rangestore/internal/admin"
+)
+
+const progressBarWidth = 30
+
+type verifyCommand struct {
+	Bucket     string `arg:"" help:"Name of the bucket."`
+	adminFlags `embed:""`
+}
+
+func printVerificationProgress(progress admin.Verification, ending string) {
+	fraction := 1.0
+	if progress.CheckedBytes < progress.TotalBytes {
+		fraction = float64(progress.CheckedBytes) / float64(progress.TotalBytes)
+	}
+	fmt.Fprintf(os.Stderr, "[%-*s] %3.0f%%  %s of %s, %d versions, %d damaged  %s", progressBarWidth, strings.Repeat("#", int(fraction*progressBarWidth)),
+		100*fraction, humanize.IBytes(uint64(progress.CheckedBytes)), humanize.IBytes(uint64(progress.TotalBytes)), progress.VersionCount, progress.FailureCount, ending)
+}
+
+func (c *verifyCommand) Run(ctx context.Context) error {
+	client, err := c.connectCluster()
+	if err != nil {
+		return err
+	}
+	ending, interval := "\n", 10*time.Second
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		ending, interval = "\r", 100*time.Millisecond
+	}
+	printedAt := time.Now()
+	result, err := client.VerifyBucket(ctx, c.Bucket, func(progress admin.Verification) {
+		if time.Since(printedAt) >= interval {
+			printedAt = time.Now()
+			printVerificationProgress(progress, ending)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	printVerificationProgress(result, "\n")
+	err = c.printResult(result, func() {
+		for _, failure := range result.Failures {
+			fmt.Printf("%q version %s: %s\n", failure.Key, failure.VersionID, failure.Error)
+		}
+		fmt.Printf("%d of %d versions are intact.\n", result.VersionCount-result.FailureCount, result.VersionCount)
+	})
+	if err == nil && result.FailureCount > 0 {
+		err = fmt.Errorf("%d versions of bucket %q are damaged or unreadable", result.FailureCount, c.Bucket)
+	}
+	return err
+}

@@ -1,0 +1,138 @@
+// The console. Text from the cluster enters the page only as text nodes, never as markup.
+
+import { drawPlot, maxSampleCount } from "./plot.js";
+
+const refreshMilliseconds = 2000;
+const rangeRefreshMilliseconds = 10000;
+const busiestRangeCount = 20;
+const samples = [];
+let previous;
+
+const getElement = (id) => document.getElementById(id);
+const formatCount = (value) => Math.round(value).toLocaleString("en");
+const formatSeconds = (value) => (value >= 1 ? `${value.toFixed(1)} s` : `${(value * 1000).toFixed(1)} ms`);
+
+function formatBytes(value) {
+  const exponent = Math.min(5, Math.floor(Math.log2(Math.max(1, value)) / 10));
+  return `${(value / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][exponent]}`;
+}
+
+function createElement(name, properties, ...children) {
+  const element = Object.assign(document.createElement(name), properties);
+  element.append(...children);
+  return element;
+}
+
+const createBadge = (severity, text) => createElement("span", { className: `badge ${severity}` }, text);
+
+function fillTable(table, headings, rows) {
+  const createRow = (cellName, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(cellName, {}, cell)));
+  table.replaceChildren(createRow("th", headings), ...rows.map((row) => createRow("td", row)));
+}
+
+// estimateQuantile interpolates within the histogram bucket that holds the quantile.
+function estimateQuantile(counts, bounds, quantile) {
+  let remaining = quantile * counts.reduce((sum, count) => sum + count, 0);
+  for (const [index, count] of counts.entries()) {
+    const lower = bounds[index - 1] ?? 0;
+    if (count > 0 && remaining <= count) return lower + (((bounds[index] ?? lower) - lower) * remaining) / count;
+    remaining -= count;
+  }
+  return 0;
+}
+
+function recordTraffic({ traffic, duration_bounds: bounds }) {
+  const now = performance.now();
+  if (previous) {
+    const counts = new Array(bounds.length + 1).fill(0);
+    let received = 0, sent = 0;
+    // A restarted gateway's counters start again from zero.
+    const subtract = (after = 0, before = 0) => Math.max(0, after - before);
+    for (const [name, after] of Object.entries(traffic)) {
+      const before = previous.traffic[name] ?? after;
+      received += subtract(after.received_bytes, before.received_bytes);
+      sent += subtract(after.sent_bytes, before.sent_bytes);
+      after.request_counts.forEach((count, index) => (counts[index] += subtract(count, before.request_counts[index])));
+    }
+    const seconds = (now - previous.time) / 1000;
+    samples.push({
+      requests: counts.reduce((sum, count) => sum + count) / seconds, received: received / seconds, sent: sent / seconds,
+      p50: estimateQuantile(counts, bounds, 0.5), p99: estimateQuantile(counts, bounds, 0.99),
+    });
+    samples.splice(0, samples.length - maxSampleCount);
+  }
+  previous = { traffic, time: now };
+}
+
+function renderPlots() {
+  const getValues = (name) => samples.map((sample) => sample[name]);
+  const period = `${(maxSampleCount * refreshMilliseconds) / 60000} minutes ago`;
+  drawPlot(getElement("request-plot"), { all: getValues("requests") }, formatCount, period);
+  drawPlot(getElement("byte-plot"), { uploads: getValues("received"), downloads: getValues("sent") }, formatBytes, period);
+  drawPlot(getElement("latency-plot"), { p50: getValues("p50"), p99: getValues("p99") }, formatSeconds, period);
+}
+
+function renderHealth(severity, text, summary) {
+  Object.assign(getElement("health"), { className: `badge ${severity}`, textContent: text });
+  getElement("summary").textContent = summary;
+}
+
+function renderRepair({ volumes, progress }) {
+  const intactCount = volumes.count - volumes.degraded_count;
+  const describeCause = (cause) => (cause ? ` Blocked: ${cause}` : "");
+  getElement("repair").replaceChildren(
+    createElement("progress", { max: volumes.count || 1, value: intactCount }),
+    createElement("p", {}, `${formatCount(intactCount)} of ${formatCount(volumes.count)} volumes have full redundancy. ` +
+      `${volumes.running_repair_count} repairs are running; ${formatBytes(volumes.repaired_bytes)} rebuilt.${describeCause(volumes.blocking_cause)}`),
+    ...progress.map((node) => createElement("p", {}, `${node.name} is ${node.state}: ${node.remaining_leader_count} leaders, ` +
+      `${node.remaining_replica_count} replicas and ${node.remaining_member_count} volume members remain.${describeCause(node.blocking_cause)}`)),
+  );
+}
+
+function renderOverview(overview) {
+  renderHealth(overview.severity, overview.description,
+    `${overview.nodes.length} nodes, ${formatCount(overview.range_count)} ranges, controller on ${overview.controller}`);
+  getElement("checks").replaceChildren(...overview.checks.map((check) => createElement("div", { className: "card" },
+    createBadge(check.severity, check.code), ` ${check.summary}`,
+    ...(check.details ?? []).map((detail) => createElement("p", { className: "muted" }, detail)),
+    createElement("p", {}, `Remedy: ${check.remedy}`))));
+  fillTable(getElement("nodes"), ["Name", "Status", "Address", "Failure domain", "Replicas", "Leaders", "Stored", "Disk fill"],
+    overview.nodes.map((node) => [
+      node.name, node.live ? createBadge(node.state === "active" ? "ok" : "warning", node.state) : createBadge("critical", "down"),
+      node.address, node.failure_domain ?? "",
+      ...(node.role === "metadata" ? [formatCount(node.replica_count), formatCount(node.leader_count)] : ["", ""]),
+      formatBytes(node.stored_bytes + node.metadata_bytes), node.role === "storage" ? `${Math.round(100 * node.disk_fill)}%` : "",
+    ]));
+  renderRepair(overview);
+  recordTraffic(overview);
+  renderPlots();
+}
+
+function renderRanges(ranges) {
+  const leaders = [...new Set(ranges.map((range) => range.leader))].sort();
+  const createSquare = (leader, title = "") => {
+    const square = createElement("span", { className: "square", title });
+    square.style.background = leader ? `hsl(${(210 + 137.5 * leaders.indexOf(leader)) % 360} 60% 52%)` : "gray";
+    return square;
+  };
+  getElement("range-legend").replaceChildren(...leaders.map((leader) => createElement("span", {}, createSquare(leader), ` ${leader || "no leader"}`)));
+  getElement("range-map").replaceChildren(...ranges.map((range) => createSquare(range.leader, `${range.bucket} ${range.start_key}\n${range.leader}`)));
+  const busiest = ranges.toSorted((left, right) => right.requests_per_second - left.requests_per_second || right.size - left.size);
+  fillTable(getElement("ranges"), ["Bucket", "First key", "Requests per second", "Size", "Leader", "Replicas"],
+    busiest.slice(0, busiestRangeCount).map((range) =>
+      [range.bucket, range.start_key, formatCount(range.requests_per_second), formatBytes(range.size), range.leader, range.replicas.join(", ")]));
+}
+
+async function pollResource(path, render, interval) {
+  try {
+    const response = await fetch(location.origin + path);
+    if (!response.ok) throw new Error(await response.text());
+    render(await response.json());
+  } catch (error) {
+    renderHealth("critical", "No answer from the controller", error.message);
+  }
+  setTimeout(pollResource, interval, path, render, interval);
+}
+
+pollResource("/api/overview", renderOverview, refreshMilliseconds);
+pollResource("/api/ranges", renderRanges, rangeRefreshMilliseconds);

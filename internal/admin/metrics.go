@@ -1,0 +1,65 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// clusterCollector exports the node's own gauges and, on the controller's node, the cluster status.
+type clusterCollector struct{ options ServerOptions }
+
+// Describe sends nothing, because the set of metrics depends on the node's current role.
+func (clusterCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
+	addGauge := func(name, help string, value float64, labels prometheus.Labels) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("rangestore_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	addGauge("ready", "1 if the node has a recent heartbeat response from the controller.", convertBool(c.options.IsReady()), nil)
+	addGauge("internal_connections", "Outgoing connections to other nodes.", float64(c.options.Transport.GetConnectionCount()), nil)
+	if !c.options.IsController() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	status, err := GetStatus(ctx, c.options.Metadata)
+	if err != nil {
+		c.options.Logger.Warn("collect cluster metrics", "error", err)
+		return
+	}
+	addGauge("cluster_healthy", "1 if every range and volume has full redundancy.", convertBool(status.Healthy), nil)
+	addGauge("cluster_ranges", "Metadata ranges.", float64(status.RangeCount), nil)
+	addGauge("cluster_volumes", "Volumes.", float64(status.Volumes.Count), nil)
+	addGauge("cluster_volumes_degraded", "Volumes without full redundancy.", float64(status.Volumes.DegradedCount), nil)
+	addGauge("cluster_repairs_running", "Volume repairs and moves in progress.", float64(status.Volumes.RunningRepairCount), nil)
+	addGauge("cluster_repaired_bytes", "Bytes rebuilt under the current controller.", float64(status.Volumes.RepairedBytes), nil)
+	for _, check := range status.Cluster.Checks {
+		addGauge("cluster_check_failing", "Items affected by a health check that does not pass.", float64(max(1, check.Count)),
+			prometheus.Labels{"code": check.Code, "severity": formatEnum(check.Severity)})
+	}
+	for index, node := range status.Nodes {
+		labels, reported := prometheus.Labels{"node": node.Name, "role": node.Role}, status.Cluster.Nodes[index]
+		addGauge("node_live", "1 if the controller has a recent heartbeat of the node.", convertBool(node.Live), labels)
+		addGauge("node_clock_skew_seconds", "The node's clock minus the cluster's wall time.", float64(reported.ClockSkewUs)/1e6, labels)
+		switch reported.Report.Role {
+		case pb.NodeRole_NODE_ROLE_METADATA:
+			addGauge("node_replicas", "Range replicas on the node.", float64(node.ReplicaCount), labels)
+			addGauge("node_leaders", "Ranges that the node leads.", float64(node.LeaderCount), labels)
+			addGauge("node_metadata_bytes", "Disk usage of the node's replicas.", float64(node.MetadataBytes), labels)
+			addGauge("node_reclaim_backlog", "Garbage records that await reclaiming.", float64(reported.Report.ReclaimBacklog), labels)
+		case pb.NodeRole_NODE_ROLE_STORAGE:
+			addGauge("node_stored_bytes", "Bytes of the shards on the node.", float64(node.StoredBytes), labels)
+			addGauge("node_disk_fill_ratio", "Used fraction of the node's fullest disk.", node.DiskFill, labels)
+		}
+	}
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}
