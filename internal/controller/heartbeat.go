@@ -53,7 +53,7 @@ func (t *term) confirmState(ctx context.Context) (*confirmedState, error) {
 	}
 	confirmed := t.confirmed.Load()
 	if round.err == nil && confirmed.config == nil {
-		return nil, object.NewError(object.ServiceUnavailable, "the cluster is not initialized: run `rangestore init`")
+		return nil, object.NewError(object.InvalidRequest, "the cluster is not initialized: run `rangestore init`")
 	}
 	return confirmed, round.err
 }

@@ -37,7 +37,9 @@ func (t *term) setNodeState(change *pb.SetNodeState, requestID []byte) error {
 		if rangeplanner.IsLeaving(node) {
 			return nil
 		}
-		if err := t.checkDecommission(node); err != nil {
+		if err := t.checkDecommission(node); errors.Is(err, object.ServiceUnavailable) {
+			return err
+		} else if err != nil {
 			return object.NewError(object.InvalidRequest, "cannot decommission node %q: %s", change.Name, object.EncodeError(err).Message)
 		}
 	default:
@@ -47,6 +49,11 @@ func (t *term) setNodeState(change *pb.SetNodeState, requestID []byte) error {
 }
 
 func (t *term) checkDecommission(node *pb.NodeStatus) error {
+	for _, other := range t.nodes.listNodes(node.Report.Role) {
+		if other.IsLive && !other.HasReported {
+			return object.NewError(object.ServiceUnavailable, "node %q has not reported to the new controller", other.Report.Name)
+		}
+	}
 	switch node.Report.Role {
 	case pb.NodeRole_NODE_ROLE_METADATA:
 		return t.getTopology().CheckDecommission(node.Report.Name)

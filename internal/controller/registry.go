@@ -45,7 +45,7 @@ type node struct {
 // admission is what remains to be done for an accepted heartbeat.
 type admission struct {
 	state pb.NodeState
-	// isLatest is false for a heartbeat that a later one has overtaken.
+	// isLatest is false for a duplicate, and for a heartbeat that a later one has overtaken.
 	isLatest bool
 	// changedIdentity is the registration to store, if it differs from the stored one.
 	changedIdentity *pb.NodeReport
@@ -96,7 +96,7 @@ func (r *registry) admitHeartbeat(heartbeat *pb.Heartbeat) (admission, error) {
 		current = &node{report: report}
 		r.byName[report.Name] = current
 	}
-	result.isLatest = current.report.BootId != report.BootId || heartbeat.Sequence >= current.sequence
+	result.isLatest = current.report.BootId != report.BootId || heartbeat.Sequence > current.sequence
 	if result.isLatest {
 		delete(r.byAddress, current.report.Address)
 		r.byAddress[report.Address] = current

@@ -1,0 +1,289 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/membership"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+const testClusterID = 77
+
+// testCluster runs real controllers, members and state machines on one database that stands in for
+// Raft. It lives in a synctest bubble, so its time is simulated.
+type testCluster struct {
+	*testing.T
+	ctx   context.Context
+	tasks sync.WaitGroup
+	log   bytes.Buffer
+	// logger writes to log, which may be read after stopAll.
+	logger  *slog.Logger
+	stopAll func()
+	nodes   []*testNode
+
+	mutex       sync.Mutex
+	db          *pebble.DB
+	ranges      []*testRange
+	leaderIndex int
+	term        uint64
+	readCount   int
+	// interceptObject runs before each object command, without the mutex. Its error fails the command.
+	interceptObject atomic.Pointer[func(keys.RangeKey, *pb.Command) error]
+}
+
+type testRange struct {
+	descriptor *pb.RangeDescriptor
+	machine    statemachine.Machine
+}
+
+func (r *testRange) getSpan() keys.Span {
+	return keys.Span{Start: r.descriptor.StartKey, End: r.descriptor.EndKey}
+}
+
+type testNode struct {
+	*membership.Member
+	cluster    *testCluster
+	index      int
+	report     *pb.NodeReport
+	clock      clock.Local
+	controller *Controller
+	stop       context.CancelFunc
+	isCutOff   atomic.Bool
+}
+
+// newTestCluster starts three metadata nodes, which hold every range, and initializes the cluster.
+func newTestCluster(t *testing.T) *testCluster {
+	c := newUninitializedCluster(t)
+	c.mustControl(&pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: &pb.Initialize{}}})
+	time.Sleep(time.Second)
+	return c
+}
+
+func newUninitializedCluster(t *testing.T) *testCluster {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &testCluster{T: t, ctx: ctx, db: db}
+	c.logger = slog.New(slog.NewTextHandler(&c.log, nil))
+	c.stopAll = func() { cancel(); c.tasks.Wait() }
+	t.Cleanup(func() { c.stopAll(); require.NoError(t, db.Close()) })
+
+	var replicas []*pb.ReplicaDescriptor
+	for index := range 3 {
+		replicas = append(replicas, &pb.ReplicaDescriptor{StoreId: uint64(index + 1), Address: fmt.Sprintf("metadata-%d:1", index)})
+	}
+	for _, space := range []keys.Space{keys.SpaceSystem, keys.SpaceVolume, keys.SpaceObject} {
+		span := space.GetSpan()
+		c.ranges = append(c.ranges, c.makeRange(&pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End, Replicas: replicas}, nil))
+	}
+	for index, replica := range replicas {
+		node := c.makeNode(&pb.NodeReport{Name: fmt.Sprint("metadata-", index), Role: pb.NodeRole_NODE_ROLE_METADATA, Address: replica.Address, StoreId: replica.StoreId})
+		node.index = index
+		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger})
+		node.controller.proposeObject = c.proposeObject
+		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }
+		node.controller.newVolumePlanner = func(volumeplanner.Cluster) volumePlanner { return emptyVolumePlanner{} }
+		c.nodes = append(c.nodes, node)
+	}
+	for _, node := range c.nodes {
+		c.tasks.Go(func() { node.controller.Run(ctx) })
+		node.startMember(nil)
+	}
+	return c
+}
+
+func (c *testCluster) makeRange(descriptor *pb.RangeDescriptor, state []byte) *testRange {
+	descriptor.RangeId = object.NewRandomID()
+	descriptor.Generation++
+	created, factory := &testRange{descriptor: descriptor}, systemstate.NewMachine
+	if created.getSpan().Start.GetSpace() == keys.SpaceObject {
+		factory = objectstate.NewMachine
+	}
+	var err error
+	created.machine, err = factory(created.getSpan(), state)
+	require.NoError(c, err)
+	return created
+}
+
+func (c *testCluster) makeNode(report *pb.NodeReport) *testNode {
+	report.BootId = object.NewRandomID()
+	return &testNode{cluster: c, report: report}
+}
+
+func (c *testCluster) startGateway(name, address string) *testNode {
+	node := c.makeNode(&pb.NodeReport{Name: name, Address: address})
+	node.startMember(nil)
+	return node
+}
+
+func (n *testNode) startMember(onClusterID func(uint64) error) {
+	options := membership.Options{Metadata: n, Clock: &n.clock, Report: n.report.CloneVT, OnClusterID: onClusterID, Logger: n.cluster.logger}
+	if n.controller != nil {
+		options.ListRanges = n.cluster.listRanges
+	}
+	ctx, cancel := context.WithCancel(n.cluster.ctx)
+	member := membership.New(options)
+	n.Member, n.stop = member, cancel
+	n.cluster.tasks.Go(func() { member.Run(ctx) })
+}
+
+func (c *testCluster) listRanges() (reports []*pb.RangeReport) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, listed := range c.ranges {
+		reports = append(reports, &pb.RangeReport{Location: c.getLocation(listed)})
+	}
+	return reports
+}
+
+func (c *testCluster) getLocation(located *testRange) *pb.RangeLocation {
+	return &pb.RangeLocation{Range: located.descriptor, LeaderStoreId: uint64(c.leaderIndex + 1), Term: c.term}
+}
+
+// setLeader makes a node lead every range; -1 leaves them without a leader.
+func (c *testCluster) setLeader(index int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.leaderIndex = index
+	c.term++
+}
+
+func (c *testCluster) findRange(key keys.RangeKey) int {
+	return slices.IndexFunc(c.ranges, func(candidate *testRange) bool { return candidate.getSpan().Contains(key) })
+}
+
+func (c *testCluster) splitRange(key keys.RangeKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index, batch := c.findRange(key), c.db.NewIndexedBatch()
+	parent := c.ranges[index]
+	require.NoError(c, errors.Join(parent.machine.Split(batch, key), batch.Commit(pebble.NoSync)))
+	left, right, state := parent.descriptor.CloneVT(), parent.descriptor.CloneVT(), parent.machine.EncodeState()
+	left.EndKey, right.StartKey = key, key
+	c.ranges = slices.Replace(c.ranges, index, index+1, c.makeRange(left, state), c.makeRange(right, state))
+}
+
+// applyCommand requires the mutex.
+func (c *testCluster) applyCommand(key keys.RangeKey, command []byte) ([]byte, error) {
+	batch := c.db.NewIndexedBatch()
+	result, err := c.ranges[c.findRange(key)].machine.Apply(batch, key, command, true)
+	return result, errors.Join(err, batch.Commit(pebble.NoSync), batch.Close())
+}
+
+// openView requires the mutex.
+func (c *testCluster) openView(key keys.RangeKey) (statemachine.View, error) {
+	iterator, err := c.db.NewIter(nil)
+	viewed := c.ranges[c.findRange(key)]
+	return statemachine.View{Iterator: iterator, Span: viewed.getSpan(), State: viewed.machine.EncodeState()}, err
+}
+
+func (c *testCluster) proposeObject(_ context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	if intercept := c.interceptObject.Load(); intercept != nil {
+		if err := (*intercept)(key, command); err != nil {
+			return nil, err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	encoded, encodeErr := command.MarshalVT()
+	result, applyErr := c.applyCommand(key, encoded)
+	outcome := &pb.Outcome{}
+	return outcome, errors.Join(encodeErr, applyErr, outcome.UnmarshalVT(result), object.DecodeError(outcome.Error))
+}
+
+func (n *testNode) GetIdentity() *pb.StoreIdentity {
+	return &pb.StoreIdentity{StoreId: uint64(n.index + 1), ClusterId: testClusterID}
+}
+
+func (n *testNode) Locate(keys.RangeKey) (*pb.RangeLocation, bool) {
+	n.cluster.mutex.Lock()
+	defer n.cluster.mutex.Unlock()
+	return n.cluster.getLocation(n.cluster.ranges[0]), n.cluster.leaderIndex == n.index
+}
+
+func (n *testNode) Propose(key keys.RangeKey, command []byte, done func([]byte, error)) {
+	n.cluster.mutex.Lock()
+	defer n.cluster.mutex.Unlock()
+	if n.cluster.leaderIndex != n.index {
+		done(nil, &replica.RedirectError{})
+		return
+	}
+	done(n.cluster.applyCommand(key, command))
+}
+
+func (n *testNode) Read(key keys.RangeKey, done func(statemachine.View, error)) {
+	n.cluster.mutex.Lock()
+	defer n.cluster.mutex.Unlock()
+	if n.cluster.leaderIndex != n.index {
+		done(statemachine.View{}, &replica.RedirectError{})
+		return
+	}
+	n.cluster.readCount++
+	done(n.cluster.openView(key))
+}
+
+func (n *testNode) Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+	if n.isCutOff.Load() {
+		<-ctx.Done()
+		return nil, object.ServiceUnavailable
+	}
+	return n.cluster.control(ctx, request)
+}
+
+// control retries on every controller, deposed ones too, as package metadataclient does.
+func (c *testCluster) control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for _, node := range c.nodes {
+			response, err := node.controller.HandleRequest(ctx, request.CloneVT())
+			if _, isRedirect := errors.AsType[*replica.RedirectError](err); !isRedirect && !errors.Is(err, object.ServiceUnavailable) {
+				return response, err
+			}
+		}
+	}
+	return nil, object.ServiceUnavailable
+}
+
+func (c *testCluster) mustControl(request *pb.ControlRequest) *pb.ControlResponse {
+	c.Helper()
+	response, err := c.control(c.ctx, request)
+	require.NoError(c, err)
+	return response
+}
+
+func (c *testCluster) getStatus() *pb.ClusterStatus {
+	return c.mustControl(&pb.ControlRequest{Operation: &pb.ControlRequest_GetStatus{GetStatus: &pb.Empty{}}}).Status
+}
+
+func (c *testCluster) changeBucket(change *pb.BucketChange) (*pb.Bucket, error) {
+	change.Name, change.RequestId = "bucket", []byte(rand.Text())
+	response, err := c.control(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})
+	return response.GetBucket(), err
+}
+
+// emptyVolumePlanner is the volume planner of a cluster without volumes.
+type emptyVolumePlanner struct{ volumePlanner }
+
+func (emptyVolumePlanner) Run(context.Context)         {}
+func (emptyVolumePlanner) GetStatus() *pb.VolumeStatus { return &pb.VolumeStatus{IsLoaded: true} }

@@ -1,0 +1,49 @@
+package controller
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func TestDirectoryConvergesInAnyReportOrder(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		whole := &pb.RangeDescriptor{StartKey: keys.SpaceSystem.GetSpan().Start, EndKey: keys.SpaceObject.GetSpan().End}
+		current := []*pb.RangeReport{{Location: &pb.RangeLocation{Range: whole, LeaderStoreId: 1}}}
+		history := slices.Clone(current)
+		for _, bucketID := range random.Perm(30) {
+			key := keys.MakeObjectKey(uint64(bucketID), "")
+			index := slices.IndexFunc(current, func(report *pb.RangeReport) bool { return string(key) < string(report.Location.Range.EndKey) })
+			left := current[index].CloneVT()
+			left.Location.Range.Generation++
+			right := left.CloneVT()
+			left.Location.Range.EndKey, right.Location.Range.StartKey = key, key
+			reelected := right.CloneVT()
+			reelected.Location.Term++
+			current, history = slices.Replace(current, index, index+1, left, reelected), append(history, left, right, reelected)
+		}
+		var d directory
+		for _, index := range random.Perm(len(history)) {
+			d.mergeReports(history[index:index+1], 1)
+		}
+		followerReport := current[3].CloneVT()
+		followerReport.Location.LeaderStoreId = 0
+		d.mergeReports([]*pb.RangeReport{followerReport}, 2)
+
+		listed, nextKey := d.listPage(nil, 7)
+		for nextKey != nil {
+			var page []*pb.RangeReport
+			page, nextKey = d.listPage(nextKey, 7)
+			listed = append(listed, page...)
+		}
+		require.True(t, slices.Equal(current, listed), "seed %d", seed)
+		require.Empty(t, findGaps(listed))
+		require.Len(t, findGaps(slices.Delete(listed, 4, 6)), 1)
+	}
+}

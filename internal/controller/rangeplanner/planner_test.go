@@ -1,0 +1,235 @@
+package rangeplanner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func TestLostStoreIsReplacedOnTheSameNodeAtOnce(t *testing.T) {
+	s := newSimulation(t, 1, 3, 60)
+	s.runUntilIdle()
+	s.nodes[1].State = pb.NodeState_NODE_STATE_DRAINING
+	s.wipeStore(s.nodes[1])
+	s.runFor(15 * time.Second)
+	s.requireFullReplication(3)
+	require.Zero(t, s.getTotals(s.nodes[1]).leaderCount)
+}
+
+func TestDeadNodeIsReplacedAfterTheDelay(t *testing.T) {
+	for repairDelay, expectedDelay := range map[time.Duration]time.Duration{time.Hour: 5 * time.Minute, 20 * time.Second: 20 * time.Second} {
+		s := newSimulation(t, 2, 4, 40)
+		s.settings.RepairDelayUs = repairDelay.Microseconds()
+		s.runUntilIdle()
+		replicaCount := s.getTotals(s.nodes[0]).replicaCount
+		s.nodes[0].IsLive = false
+		s.runFor(expectedDelay - time.Second)
+		require.InDelta(t, replicaCount, s.getTotals(s.nodes[0]).replicaCount, 0)
+		s.runFor(15 * time.Second)
+		s.requireFullReplication(3)
+	}
+}
+
+func TestDeadReplicaStaysWithoutAReplacement(t *testing.T) {
+	s := newSimulation(t, 3, 3, 20)
+	s.nodes[0].IsLive = false
+	s.runFor(10 * time.Minute)
+	require.Zero(t, s.moveCount)
+	require.ErrorContains(t, s.getTopology().CheckDecommission("metadata-0"), "only 2 other metadata nodes")
+	health := s.getTopology().AssessRange(s.ranges[1], 0)
+	require.Equal(t, RangeHealth{HasLeader: true, HasQuorum: true, Causes: []string{"metadata-0 is silent"}}, health)
+	require.False(t, s.getTopology().AssessRange(s.ranges[1], s.nodes[1].Report.StoreId).HasQuorum)
+}
+
+func TestReplicaCountFollowsTheNodeCount(t *testing.T) {
+	s := newSimulation(t, 4, 1, 150)
+	for _, step := range []struct{ addedCount, replicaCount int }{{1, 1}, {1, 3}, {3, 3}, {1, 5}, {8, 5}} {
+		s.addNodes(step.addedCount)
+		s.runUntilIdle()
+		s.requireFullReplication(step.replicaCount)
+		s.requireEvenCounts()
+	}
+	for memberCount := 14; memberCount >= 3; memberCount-- {
+		leaving := s.nodes[memberCount]
+		require.NoError(t, s.getTopology().CheckDecommission(leaving.Report.Name))
+		leaving.State = pb.NodeState_NODE_STATE_DECOMMISSIONING
+		s.runUntilIdle()
+		require.Zero(t, s.getTotals(leaving))
+		s.requireFullReplication(map[bool]int{true: 5, false: 3}[memberCount >= 5])
+	}
+	require.Error(t, s.getTopology().CheckDecommission("metadata-0"))
+}
+
+func TestReplicasSpreadOverFailureDomains(t *testing.T) {
+	for nodeCount, maxPerDomain := range map[int]int{6: 1, 12: 2} {
+		s := newSimulation(t, 5, nodeCount, 200)
+		for index, node := range s.nodes {
+			node.Report.FailureDomain = fmt.Sprint("rack-", index%3)
+		}
+		s.runUntilIdle()
+		topology := s.getTopology()
+		for _, report := range s.ranges {
+			counts := map[string]int{}
+			for _, replica := range report.Location.Range.Replicas {
+				domain := topology.byStoreID[replica.StoreId].Report.FailureDomain
+				counts[domain]++
+				require.LessOrEqual(t, counts[domain], maxPerDomain)
+			}
+		}
+		s.requireEvenCounts()
+	}
+}
+
+func TestDrainMovesLeadershipOnly(t *testing.T) {
+	s := newSimulation(t, 6, 3, 90)
+	s.runUntilIdle()
+	drained := s.getTopology().byStoreID[s.ranges[0].Location.LeaderStoreId]
+	drained.State = pb.NodeState_NODE_STATE_DRAINING
+	s.runUntilIdle()
+	require.Equal(t, nodeTotals{replicaCount: 90}, s.getTotals(drained))
+	drained.State = pb.NodeState_NODE_STATE_ACTIVE
+	s.runUntilIdle()
+	s.requireEvenCounts()
+}
+
+func TestBlockedDecommissionNamesItsCause(t *testing.T) {
+	s := newSimulation(t, 7, 4, 40)
+	s.nodes[0].State, s.nodes[1].IsLive = pb.NodeState_NODE_STATE_DECOMMISSIONING, false
+	s.runFor(time.Minute)
+	progress := &pb.NodeProgress{}
+	s.planner.FillProgress(s.getTopology(), s.nodes[0], progress)
+	require.NotZero(t, progress.RemainingReplicaCount)
+	require.Contains(t, progress.BlockingCause, "add a metadata node")
+
+	s.nodes[1].IsLive = true
+	s.runUntilIdle()
+	progress = &pb.NodeProgress{}
+	s.planner.FillProgress(s.getTopology(), s.nodes[0], progress)
+	require.Zero(t, progress.SizeVT())
+}
+
+func TestLoadIsEvenedOutWithoutThrashing(t *testing.T) {
+	for _, size := range []struct{ nodeCount, rangeCount, busyCount int }{{3, 14, 12}, {3, 300, 30}, {15, 1500, 300}} {
+		s := newSimulation(t, 8, size.nodeCount, size.rangeCount)
+		s.runUntilIdle()
+		// Ranges of the first third of the nodes are several times busier than the others.
+		rates := make([]float64, size.rangeCount)
+		for index := 1; index <= size.busyCount; index++ {
+			rates[index] = 500 + 500*s.random.Float64()
+			if int(s.ranges[index].Location.LeaderStoreId) <= size.nodeCount/3 {
+				rates[index] *= 3
+			}
+		}
+		runWithNoise := func(seconds int) {
+			for range seconds {
+				for index := 1; index <= size.busyCount; index++ {
+					s.updateRange(index, func(report *pb.RangeReport) {
+						report.RequestsPerSecond = uint32(rates[index] * (0.9 + 0.2*s.random.Float64()))
+					})
+				}
+				s.runFor(time.Second)
+			}
+		}
+		runWithNoise(20)
+		s.requireEven(func(totals nodeTotals) float64 { return totals.leaderLoad })
+		s.requireEvenCounts()
+		runWithNoise(100)
+		changeCount := s.moveCount + s.transferCount
+		runWithNoise(200)
+		require.LessOrEqual(t, s.moveCount+s.transferCount-changeCount, 2, "size %v", size)
+	}
+}
+
+func TestRandomFailuresEndInABalancedCluster(t *testing.T) {
+	for seed := range uint64(12) {
+		s := newSimulation(t, seed, 4+int(seed%6), 150)
+		s.settings.RepairDelayUs, s.failurePercent = (10 * time.Second).Microseconds(), 20
+		for range 12 {
+			node := s.nodes[s.random.IntN(len(s.nodes))]
+			switch s.random.IntN(5) {
+			case 0:
+				s.addNodes(1)
+			case 1:
+				s.wipeStore(node)
+				s.runUntilIdle()
+			case 2:
+				node.IsLive = false
+				s.runFor(time.Duration(s.random.IntN(20)) * time.Second)
+				node.IsLive = true
+			case 3:
+				if s.getTopology().CheckDecommission(node.Report.Name) == nil {
+					node.State = pb.NodeState_NODE_STATE_DECOMMISSIONING
+				}
+			case 4:
+				s.failOverController()
+			}
+			s.runFor(time.Duration(s.random.IntN(12)) * simulationStep)
+		}
+		s.runUntilIdle()
+		topology := s.getTopology()
+		for _, report := range s.ranges {
+			require.Empty(t, topology.AssessRange(report, 0).Causes, "seed %d", seed)
+			for _, replica := range report.Location.Range.Replicas {
+				require.Equal(t, pb.ReplicaRole_REPLICA_ROLE_VOTER, replica.Role)
+				require.False(t, IsLeaving(topology.byStoreID[replica.StoreId]))
+			}
+		}
+		s.requireEvenCounts()
+	}
+}
+
+func TestConcurrencyIsBoundedPerStore(t *testing.T) {
+	s := newSimulation(t, 9, 3, 500)
+	s.runUntilIdle()
+	s.wipeStore(s.nodes[0])
+	s.electLeaders(s.getTopology())
+	weight := 0
+	for range 3 {
+		for _, change := range s.planner.PlanChanges(s.getTopology(), s.now, true) {
+			weight += change.weight
+		}
+	}
+	require.Equal(t, repairWeightLimit, weight)
+}
+
+func TestChangeIsAbandonedWhenItsTargetFallsSilent(t *testing.T) {
+	s := newSimulation(t, 10, 3, 1)
+	follower := s.getTopology().byStoreID[s.ranges[0].Location.Range.Replicas[1].StoreId]
+	s.wipeStore(follower)
+	changes := s.planner.PlanChanges(s.getTopology(), 0, true)
+	require.Len(t, changes, 1)
+	follower.IsLive = false
+	require.Empty(t, s.planner.PlanChanges(s.getTopology(), time.Second, true))
+	select {
+	case <-changes[0].Abandoned:
+	default:
+		t.Fatal("the change was not abandoned")
+	}
+}
+
+func BenchmarkPlanChanges(b *testing.B) {
+	for _, nodeCount := range []int{15, 200, 1000} {
+		for _, state := range []string{"unbalanced", "balanced"} {
+			b.Run(fmt.Sprintf("nodes=%d/%s", nodeCount, state), func(b *testing.B) {
+				s := newSimulation(b, 11, nodeCount, 15_000)
+				for index := range s.ranges {
+					s.ranges[index].RequestsPerSecond = s.random.Uint32N(100)
+				}
+				if state == "balanced" {
+					b.Logf("balanced after %v, %d moves and %d transfers", s.runUntilIdle(), s.moveCount, s.transferCount)
+					s.requireEvenCounts()
+				}
+				for b.Loop() {
+					s.now += time.Minute
+					for _, change := range s.planner.PlanChanges(s.getTopology(), s.now, true) {
+						s.planner.FinishChange(change, nil, s.now)
+					}
+				}
+			})
+		}
+	}
+}

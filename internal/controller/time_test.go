@@ -1,0 +1,116 @@
+package controller
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const tenYears = 87600 * time.Hour
+
+func TestWallIsTheMedianOfAllVoters(t *testing.T) {
+	const expected = 100
+	for _, test := range []struct {
+		name       string
+		voterCount int
+		readings   []int64
+		wall       int64
+	}{
+		{"sole voter", 1, []int64{900}, 900},
+		{"one clock ahead", 3, []int64{900, 101, 102}, 102},
+		{"one ahead and one missing", 3, []int64{900, 101}, 101},
+		{"one behind and one missing", 3, []int64{-900, 101}, 101},
+		{"majority ahead", 3, []int64{900, 901, 101}, 900},
+		{"after downtime", 3, []int64{500, 501}, 500},
+		{"two of five ahead and two missing", 5, []int64{900, 901, 101}, 101},
+		{"no majority", 5, []int64{900, 901}, expected},
+	} {
+		wall, hasMajority := chooseWall(test.readings, test.voterCount, expected)
+		require.Equal(t, test.wall, wall, test.name)
+		require.Equal(t, test.name != "no majority", hasMajority, test.name)
+	}
+}
+
+func requireWallOffset(t *testing.T, node *testNode, offset time.Duration) {
+	t.Helper()
+	now := node.GetTime()
+	require.WithinDuration(t, time.Now().Add(offset), time.UnixMicro(now.WallUs+now.ElapsedUs), 200*time.Millisecond)
+}
+
+func TestWallFollowsTheMajorityAndUptimeIgnoresIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		gateway := c.startGateway("gateway", "gateway:1")
+		gateway.clock.SetWallOffset(-tenYears)
+		startedAt, startUptime := time.Now(), c.nodes[0].GetTime().UptimeUs
+		for _, step := range []struct {
+			offsets  [3]time.Duration
+			expected time.Duration
+		}{
+			{[3]time.Duration{tenYears, 0, 0}, 0},
+			{[3]time.Duration{tenYears, tenYears, 0}, tenYears},
+			{[3]time.Duration{-tenYears, -tenYears, -tenYears}, -tenYears},
+			{[3]time.Duration{-tenYears, 0, 0}, 0},
+		} {
+			for index, offset := range step.offsets {
+				c.nodes[index].clock.SetWallOffset(offset)
+			}
+			time.Sleep(3 * time.Second)
+			requireWallOffset(t, gateway, step.expected)
+			require.InDelta(t, time.Since(startedAt).Microseconds(), gateway.GetTime().UptimeUs-startUptime, 2e6)
+		}
+		status := c.getStatus()
+		require.Equal(t, []string{checkClockSkew}, listCodes(status.Checks))
+		require.EqualValues(t, 2, status.Checks[0].Count)
+	})
+}
+
+func TestDowntimeAdvancesWallButNotUptime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		before := c.nodes[0].GetTime()
+		c.setLeader(-1)
+		time.Sleep(time.Minute)
+		c.nodes[1].clock.SetWallOffset(tenYears)
+		c.setLeader(1)
+		gateway := c.startGateway("gateway", "gateway:1")
+		require.NoError(t, gateway.WaitUntilReady(c.ctx))
+		require.WithinDuration(t, time.Now(), time.UnixMicro(gateway.GetTime().WallUs), 3*time.Second)
+		require.Less(t, gateway.GetTime().UptimeUs-before.UptimeUs, int64(3e6))
+	})
+}
+
+// A deadline that starts at a stale sample would end early by the sample's age. So for every time
+// that any node hands out, and every later one: later uptime <= uptime + elapsed + real time between
+// them. This must hold across failovers and while a node gets no heartbeat through.
+func TestStaleSampleNeverStartsADeadlineEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, random := newTestCluster(t), rand.New(rand.NewPCG(1, 2))
+		gateway := c.startGateway("gateway", "gateway:1")
+		require.NoError(t, gateway.WaitUntilReady(c.ctx))
+		startedAt, lowestBound := time.Now(), int64(1<<62)
+		previous := map[*testNode]*pb.CommandTime{}
+		for range 3000 {
+			switch random.IntN(50) {
+			case 0:
+				c.setLeader(random.IntN(3))
+			case 1:
+				gateway.isCutOff.Store(!gateway.isCutOff.Load())
+			}
+			time.Sleep(time.Duration(random.IntN(100_000)) * time.Microsecond)
+			for _, node := range []*testNode{gateway, c.nodes[0], c.nodes[1]} {
+				now, realTime := node.GetTime(), time.Since(startedAt).Microseconds()
+				lowestBound = min(lowestBound, now.UptimeUs+now.ElapsedUs-realTime)
+				require.LessOrEqual(t, now.UptimeUs, lowestBound+realTime)
+				require.GreaterOrEqual(t, now.UptimeUs, previous[node].GetUptimeUs())
+				previous[node] = now
+			}
+		}
+		require.Greater(t, c.nodes[0].GetTime().UptimeUs, time.Since(startedAt).Microseconds()/2)
+	})
+}
