@@ -22,7 +22,7 @@ var ConfirmRepair = rpc.NewMethod[pb.MemberID, pb.Empty](121, rpc.LaneBackground
 
 func (s *Service) registerHandlers() {
 	server := s.options.Server
-	rpc.WriteShard.HandleAsync(server, s.writeShard)
+	writeShardPooled.HandleAsync(server, s.writeShard)
 	rpc.ReadShard.HandleAsync(server, s.readShard)
 	volume.ProbeDisk.HandleAsync(server, s.probeDisk)
 	rpc.OpenMember.Handle(server, s.openMember)
@@ -35,7 +35,8 @@ func (s *Service) registerHandlers() {
 	ConfirmRepair.Handle(server, s.confirmRepair)
 }
 
-func (s *Service) writeShard(request *pb.WriteShardRequest, payload buffer.Slice, reply rpc.Reply[*pb.Empty]) {
+func (s *Service) writeShard(request *pooledWriteRequest, payload buffer.Slice, reply rpc.Reply[*pb.Empty]) {
+	defer request.release()
 	size := len(payload.Bytes)
 	d, member, err := s.getMember(request.Member)
 	if err == nil {
@@ -52,10 +53,11 @@ func (s *Service) writeShard(request *pb.WriteShardRequest, payload buffer.Slice
 		d.scheduler.recordActivity(priorityClient)
 		member.WriteShard(request.Header, payload, false, func(err error) { reply.Send(nil, err) })
 	default:
+		header := request.Header.CloneVT()
 		go func() {
 			// After Close the wait ends early, and the member refuses the write.
 			_ = d.scheduler.waitForTurn(s.ctx, priorityRepair, int64(size))
-			member.WriteShard(request.Header, payload, true, func(err error) {
+			member.WriteShard(header, payload, true, func(err error) {
 				d.scheduler.finishRequest(priorityRepair, size)
 				reply.Send(nil, err)
 			})

@@ -265,7 +265,7 @@ func (f *shardFetch) describeFailure() error {
 	var causes []string
 	possibleSlots := map[int]bool{}
 	for _, call := range f.calls {
-		err := error(errNoProgress)
+		err := errNoProgress
 		if call.isAnswered {
 			err = call.err
 		}

@@ -27,7 +27,10 @@ const (
 
 // chunkWrite is the state of one WriteChunk call.
 type chunkWrite struct {
-	client    *Client
+	client *Client
+	// rpc encodes a request before Start returns, so all members share one.
+	request   pb.WriteShardRequest
+	member    pb.MemberID
 	header    pb.ShardHeader
 	data      *buffer.Buffer
 	turn      int64
@@ -166,8 +169,7 @@ func (w *chunkWrite) startAttempt(volume *openVolume, now time.Time) error {
 	attempt.unansweredCount.Store(int32(len(volume.disks)))
 	volume.pendingBytes.Add(int64(w.header.ChunkSize))
 	w.running = append(w.running, attempt)
-	// Start encodes the request before it returns, so all members share one.
-	request := &pb.WriteShardRequest{Member: &pb.MemberID{VolumeId: volume.Id}, Header: &w.header}
+	w.request.Member, w.request.Header, w.member.VolumeId = &w.member, &w.header, volume.Id
 	for slot, disk := range volume.disks {
 		if disk == nil {
 			w.finishShard(attempt)
@@ -177,9 +179,9 @@ func (w *chunkWrite) startAttempt(volume *openVolume, now time.Time) error {
 		if shards != nil {
 			shard = shards[slot]
 		}
-		request.Member.DiskId = disk.diskID
+		w.member.DiskId = disk.diskID
 		disk.writes.started.Add(1)
-		rpc.WriteShard.WithLane(selectLane(int(w.header.ChunkSize))).Start(w.client.options.Client, disk.address, request, shard,
+		rpc.WriteShard.WithLane(selectLane(int(w.header.ChunkSize))).Start(w.client.options.Client, disk.address, &w.request, shard,
 			func(_ *pb.Empty, _ buffer.Slice, err error) {
 				disk.writes.finished.Add(1)
 				if err != nil {

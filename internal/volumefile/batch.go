@@ -4,103 +4,141 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
-	"sync"
+
+	"github.com/rangestore/rangestore/internal/buffer"
 )
 
-// batch encodes records as aligned segments for one write call. It copies headers and small
-// payloads into a staging buffer, and refers to large aligned payloads in place.
+// batch collects records for one write call, before their file offset is known. It copies headers
+// and small payloads into a staging buffer, and refers to large aligned payloads in place.
 type batch struct {
-	seed checksumSeed
-	// start and end are file offsets.
-	start, end int64
-	segments   [][]byte
-	// staging[segmentStart:] is the segment under construction. It ends at file offset end.
-	staging      []byte
-	segmentStart int
-	// entries and descriptor are scratch memory for addShards.
-	entries    []entry
-	descriptor [maxDescriptorSize]byte
+	staging []byte
+	splices []splice
+	// size counts staging and the spliced payloads.
+	size    int64
+	records []stagedRecord
 }
 
-var batchPool = sync.Pool{New: func() any { return &batch{} }}
-
-func newBatch(seed checksumSeed, start int64) *batch {
-	b := batchPool.Get().(*batch)
-	b.seed, b.start, b.end = seed, start, start
-	return b
+// splice is a payload that belongs before staging[position].
+type splice struct {
+	position int
+	payload  buffer.Slice
 }
 
-func (b *batch) release() {
-	clear(b.segments)
-	b.segments, b.staging, b.segmentStart = b.segments[:0], b.staging[:0], 0
-	batchPool.Put(b)
+type stagedRecord struct {
+	// entry has an offset from the start of the batch.
+	entry
+	// position is the index of the header in staging.
+	position int
 }
 
-// reserveBytes appends size bytes with undefined content.
-func (b *batch) reserveBytes(size int) []byte {
-	if len(b.staging)+size > cap(b.staging) {
-		// Finished segments keep the old buffer alive.
-		grown := AllocateBlocks(max(2*cap(b.staging), len(b.staging)+size, 64<<10))
-		b.staging, b.segmentStart = append(grown[:0], b.staging[b.segmentStart:]...), 0
+// reset releases the payloads and keeps the memory.
+func (b *batch) reset() {
+	for _, spliced := range b.splices {
+		spliced.payload.Release()
 	}
-	b.end += int64(size)
-	b.staging = b.staging[:len(b.staging)+size]
-	return b.staging[len(b.staging)-size:]
+	clear(b.splices)
+	*b = batch{staging: b.staging[:0], splices: b.splices[:0], records: b.records[:0]}
 }
 
-func (b *batch) padTo(offset int64) { clear(b.reserveBytes(int(offset - b.end))) }
-
-func (b *batch) finishSegment() {
-	b.segments = append(b.segments, b.staging[b.segmentStart:])
-	b.segmentStart = len(b.staging)
+// reserveCapacity makes room for size more bytes and a trailer, and keeps staging aligned.
+func (b *batch) reserveCapacity(size int) {
+	if required := len(b.staging) + size + 2*BlockSize; required > cap(b.staging) {
+		b.staging = append(AllocateBlocks(max(required, min(4*cap(b.staging), maxStagingCapacity)))[:0], b.staging...)
+	}
 }
 
-// addRecord appends a record. payload must stay unchanged until the batch is written.
-func (b *batch) addRecord(kind recordKind, flags uint8, descriptor, payload []byte) layout {
-	record := newLayout(b.end, len(descriptor), len(payload), flags)
-	header := append(b.reserveBytes(int(record.headerSize))[:0], recordMarker...)
-	header = append(header, 0, 0, 0, 0, byte(kind), flags)
-	header = binary.LittleEndian.AppendUint32(header, uint32(len(payload)))
-	header = binary.LittleEndian.AppendUint16(header, uint16(len(descriptor)))
-	header = append(header, descriptor...)
+func appendChecksums(destination, payload []byte) []byte {
 	for content := range slices.Chunk(payload, checksumBlockSize) {
-		header = binary.LittleEndian.AppendUint32(header, crc32.Checksum(content, castagnoli))
+		destination = binary.LittleEndian.AppendUint32(destination, crc32.Checksum(content, castagnoli))
 	}
-	binary.LittleEndian.PutUint32(header[2:], b.seed.computeChecksum(header[6:], record.offset))
-
-	b.padTo(record.getPayloadOffset())
-	if len(payload) >= alignedPayloadSize && getAddress(payload)%BlockSize == 0 {
-		size := alignDown(len(payload))
-		b.finishSegment()
-		b.segments = append(b.segments, payload[:size])
-		b.end += int64(size)
-		payload = payload[size:]
-	}
-	copy(b.reserveBytes(len(payload)), payload)
-	return record
+	return destination
 }
 
-// addIDs appends records of kindDeletion or kindDamage.
-func (b *batch) addIDs(kind recordKind, ids []ChunkID) {
-	for group := range slices.Chunk(ids, 1024) {
-		payload := make([]byte, 0, len(group)*len(ChunkID{}))
-		for _, id := range group {
-			payload = append(payload, id[:]...)
-		}
-		b.addRecord(kind, 0, nil, payload)
-	}
+// appendHeader appends a header that lacks its checksum and the payload's checksums.
+func appendHeader(destination []byte, kind recordKind, descriptor []byte, payloadSize int) []byte {
+	destination = append(append(destination, recordMarker...), 0, 0, 0, 0, byte(kind), 0)
+	destination = binary.LittleEndian.AppendUint32(destination, uint32(payloadSize))
+	destination = binary.LittleEndian.AppendUint16(destination, uint16(len(descriptor)))
+	return append(destination, descriptor...)
 }
 
-// addTrailer pads the batch to a block boundary and completes it.
-func (b *batch) addTrailer(footerOffset int64, digestBefore, digestAfter uint64) {
-	var descriptor [trailerSize - fixedHeaderSize]byte
-	binary.LittleEndian.PutUint64(descriptor[:], uint64(b.start))
-	binary.LittleEndian.PutUint64(descriptor[8:], uint64(footerOffset))
-	binary.LittleEndian.PutUint64(descriptor[16:], digestBefore)
-	binary.LittleEndian.PutUint64(descriptor[24:], digestAfter)
-	b.padTo(alignUp(b.end+trailerSize) - trailerSize)
-	b.addRecord(kindTrailer, 0, descriptor[:], nil)
-	b.finishSegment()
+func (s checksumSeed) finishHeader(header []byte, offset int64) {
+	binary.LittleEndian.PutUint32(header[2:], s.computeChecksum(header[6:], offset))
+}
+
+func appendZeros(destination []byte, count int64) []byte {
+	return append(destination, make([]byte, count)...)
+}
+
+// addRecord adds a record. checksums is the result of appendChecksums for payload. The caller keeps
+// its reference to payload, whose bytes must not change until reset.
+func (b *batch) addRecord(kind recordKind, id ChunkID, descriptor, checksums []byte, payload buffer.Slice) {
+	record, splicedSize := newLayout(b.size, len(descriptor), len(payload.Bytes), 0), 0
+	if len(payload.Bytes) >= alignedPayloadSize && getAddress(payload.Bytes)%BlockSize == 0 {
+		splicedSize = alignDown(len(payload.Bytes))
+	}
+	b.reserveCapacity(int(record.getEnd()-record.offset) - splicedSize)
+	b.records = append(b.records, stagedRecord{entry{record, id}, len(b.staging)})
+	b.staging = append(appendHeader(b.staging, kind, descriptor, len(payload.Bytes)), checksums...)
+	b.staging = appendZeros(b.staging, record.getPayloadOffset()-record.offset-int64(record.headerSize))
+	if splicedSize > 0 {
+		payload.Owner.Retain()
+		b.splices = append(b.splices, splice{len(b.staging), buffer.Slice{Bytes: payload.Bytes[:splicedSize], Owner: payload.Owner}})
+	}
+	b.staging = append(b.staging, payload.Bytes[splicedSize:]...)
+	b.size = record.getEnd()
+}
+
+// addIDs adds a record whose payload is ids.
+func (b *batch) addIDs(kind recordKind, descriptor []byte, ids []ChunkID) {
+	payload := make([]byte, 0, len(ids)*len(ChunkID{}))
+	for _, id := range ids {
+		payload = append(payload, id[:]...)
+	}
+	b.addRecord(kind, ChunkID{}, descriptor, appendChecksums(nil, payload), buffer.Slice{Bytes: payload})
+}
+
+// encodeSegments returns the aligned segments of the batch at file offset start, and its end. The
+// batch ends with padding, and then with last unless that is nil. It may be encoded again.
+func (b *batch) encodeSegments(seed checksumSeed, start int64, last *trailer) (segments [][]byte, end int64) {
+	b.reserveCapacity(0)
+	for _, record := range b.records {
+		header := b.staging[record.position:][:record.headerSize]
+		header[7] = record.flags
+		seed.finishHeader(header, start+record.offset)
+	}
+	var encoded []byte
+	if last == nil {
+		end = alignUp(start + b.size)
+		encoded = appendZeros(b.staging, end-start-b.size)
+	} else {
+		end = alignUp(start + b.size + trailerSize)
+		encoded = appendHeader(appendZeros(b.staging, end-start-b.size-trailerSize), kindTrailer, last.encode(), 0)
+		seed.finishHeader(encoded[len(encoded)-trailerSize:], end-trailerSize)
+	}
+	position := 0
+	for _, spliced := range b.splices {
+		segments = append(segments, encoded[position:spliced.position], spliced.payload.Bytes)
+		position = spliced.position
+	}
+	return append(segments, encoded[position:]), end
+}
+
+// trailer fills the last bytes of a batch's last block.
+type trailer struct {
+	batchStart int64
+	// footerOffset locates the latest footer record; 0 if there is none.
+	footerOffset int64
+	// These are totals.PresentDigest before and after the batch.
+	digestBefore, digestAfter uint64
+}
+
+func (t *trailer) encode() []byte {
+	descriptor := make([]byte, 0, trailerSize-fixedHeaderSize)
+	for _, field := range [...]uint64{uint64(t.batchStart), uint64(t.footerOffset), t.digestBefore, t.digestAfter} {
+		descriptor = binary.LittleEndian.AppendUint64(descriptor, field)
+	}
+	return descriptor
 }
 
 // parseTrailer verifies the trailer in content, which ends at file offset end.

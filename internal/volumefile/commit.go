@@ -1,9 +1,9 @@
 package volumefile
 
 import (
-	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -15,174 +15,222 @@ import (
 const (
 	// maxBatchSize bounds the time for which one batch occupies the disk.
 	maxBatchSize = 8 << 20
+	// A batch is also full once it has staged maxStagedSize, so that its buffer can be reused.
+	maxStagedSize      = 4 << 20
+	maxStagingCapacity = maxStagedSize + 2*alignedPayloadSize
 	// maxShardCount bounds the in-memory index of an open member whose shards are tiny.
 	maxShardCount = 1 << 21
 	// operationOverhead is charged against the queue limit for each operation.
 	operationOverhead = 256
 )
 
-// operation is a shard write if header is set, and otherwise deletions, damage marks or a barrier.
-type operation struct {
-	header        *pb.ShardHeader
-	id            ChunkID
-	payload       buffer.Slice
-	isClientWrite bool
-	deletedIDs    []ChunkID
-	// damagedEntries are marked only if they are still current.
-	damagedEntries []entry
-	done           func(error)
+// commitGroup holds the operations that share one sync: either shards, or deletions and damage
+// marks. Keeping them apart means that no batch frees the block with its own trailer. A group with
+// neither is a barrier.
+type commitGroup struct {
+	shards          batch
+	hasClientWrites bool
+	deletedIDs      []ChunkID
+	damagedEntries  []entry
+	callbacks       []func(error)
+	// queuedSize is the group's share of Store.queuedBytes.
+	queuedSize int64
 }
 
-func (o *operation) getSize() int64 {
-	return int64(operationOverhead + len(o.payload.Bytes) + len(o.deletedIDs)*len(ChunkID{}))
+func (g *commitGroup) hasShards() bool { return len(g.shards.records) > 0 }
+
+func (g *commitGroup) hasChanges() bool {
+	return g.hasShards() || len(g.deletedIDs)+len(g.damagedEntries) > 0
 }
 
-// WriteShard queues a shard and returns at once. It takes over the caller's reference to payload.
-// done is called once, after the sync or with an error, and must not block. A sealed member accepts
-// only repair writes. A second write of a chunk replaces the first.
+func (g *commitGroup) isFull() bool {
+	return g.queuedSize >= maxBatchSize || len(g.shards.staging) >= maxStagedSize
+}
+
+// headerScratch holds the encoded parts of one shard's header.
+type headerScratch struct {
+	descriptor [maxDescriptorSize]byte
+	checksums  [4 * maxPayloadSize / checksumBlockSize]byte
+}
+
+var headerScratchPool = sync.Pool{New: func() any { return new(headerScratch) }}
+
+// WriteShard queues a shard without waiting for the disk. It takes over the caller's reference to
+// payload, and does not retain header. done is called once, after the sync or with an error, and must
+// not block. A sealed member accepts only repair writes. A second write of a chunk replaces the first.
 func (m *Member) WriteShard(header *pb.ShardHeader, payload buffer.Slice, isRepair bool, done func(error)) {
-	id, err := getChunkID(header)
-	if err == nil && (len(payload.Bytes) > maxPayloadSize || header.SizeVT() > maxDescriptorSize) {
-		err = object.NewError(object.InvalidArgument, "shard %v has a payload of %d bytes and a header of %d bytes; the limits are %d and %d",
-			id, len(payload.Bytes), header.SizeVT(), maxPayloadSize, maxDescriptorSize)
-	}
-	if err == nil {
-		err = m.enqueueOperation(operation{header: header, id: id, payload: payload, isClientWrite: !isRepair, done: done})
-	}
+	err := m.stageShard(header, payload, isRepair, done)
+	payload.Release()
 	if err != nil {
-		payload.Release()
 		done(err)
 	}
 }
 
+// stageShard checksums and copies a payload on the caller's goroutine, while it is in the CPU cache;
+// see journal/group-commit.md.
+func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, isRepair bool, done func(error)) error {
+	id, err := getChunkID(header)
+	if err != nil {
+		return err
+	}
+	descriptorSize := header.SizeVT()
+	if len(payload.Bytes) > maxPayloadSize || descriptorSize > maxDescriptorSize {
+		return object.NewError(object.InvalidArgument, "shard %v has a payload of %d bytes and a header of %d bytes; the limits are %d and %d",
+			id, len(payload.Bytes), descriptorSize, maxPayloadSize, maxDescriptorSize)
+	}
+	scratch := headerScratchPool.Get().(*headerScratch)
+	defer headerScratchPool.Put(scratch)
+	descriptor, checksums := scratch.descriptor[:descriptorSize], appendChecksums(scratch.checksums[:0], payload.Bytes)
+	if _, err := header.MarshalToSizedBufferVT(descriptor); err != nil {
+		return err
+	}
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !isRepair && m.isSealed && m.closeErr == nil {
+		return object.NewError(object.MemberSealed, "member of volume %d is sealed", m.volumeID)
+	}
+	size := int64(operationOverhead + len(payload.Bytes))
+	group, err := m.joinGroup(true, size, done)
+	if err != nil {
+		return err
+	}
+	group.shards.addRecord(kindShard, id, descriptor, checksums, payload)
+	if !isRepair {
+		group.hasClientWrites = true
+		m.acceptedBytes += size
+		m.acceptedCount++
+		m.isSealed = m.acceptedCount >= maxShardCount || m.acceptedBytes >= m.store.getClientWriteLimit()
+	}
+	return nil
+}
+
 // DeleteShards returns once the deletions are durable. Absent shards are no error.
-func (m *Member) DeleteShards(ids []ChunkID) error { return m.runOperation(operation{deletedIDs: ids}) }
+func (m *Member) DeleteShards(ids []ChunkID) error { return m.commitMarks(ids, nil) }
 
 // Seal ends client writes, and returns once every write accepted before has completed.
 func (m *Member) Seal() error {
 	m.mutex.Lock()
 	m.isSealed = true
 	m.mutex.Unlock()
-	return m.runOperation(operation{})
+	return m.commitMarks(nil, nil)
 }
 
-func (m *Member) runOperation(next operation) error {
+// commitMarks returns after every group that is queued, and its own, is committed.
+func (m *Member) commitMarks(deletedIDs []ChunkID, damagedEntries []entry) error {
 	result := make(chan error, 1)
-	next.done = func(err error) { result <- err }
-	if err := m.enqueueOperation(next); err != nil {
+	m.mutex.Lock()
+	group, err := m.joinGroup(false, int64(len(deletedIDs)*operationOverhead), func(err error) { result <- err })
+	if err == nil {
+		group.deletedIDs = append(group.deletedIDs, deletedIDs...)
+		group.damagedEntries = append(group.damagedEntries, damagedEntries...)
+	}
+	m.mutex.Unlock()
+	if err != nil {
 		return err
 	}
 	return <-result
 }
 
-func (m *Member) enqueueOperation(next operation) error {
-	store, size := m.store, next.getSize()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+// joinGroup adds an operation of size bytes to a queued group, which the caller fills before it
+// releases mutex. A shard may overtake queued marks, which are concurrent with it.
+func (m *Member) joinGroup(isShard bool, size int64, done func(error)) (*commitGroup, error) {
 	if m.closeErr != nil {
-		return m.closeErr
+		return nil, m.closeErr
 	}
-	if next.isClientWrite && m.isSealed {
-		return object.NewError(object.MemberSealed, "member of volume %d is sealed", m.volumeID)
-	}
-	isBounded := next.header != nil || len(next.deletedIDs) > 0
-	if store.queuedBytes.Add(size) > store.options.MaxQueuedBytes && isBounded {
+	if store := m.store; size > 0 && store.queuedBytes.Add(size) > store.options.MaxQueuedBytes {
 		store.queuedBytes.Add(-size)
-		return object.NewError(object.SlowDown, "write queue of %q is at its limit of %d bytes", store.options.Directory, store.options.MaxQueuedBytes)
+		return nil, object.NewError(object.SlowDown, "write queue of %q is at its limit of %d bytes", store.options.Directory, store.options.MaxQueuedBytes)
 	}
-	if next.isClientWrite {
-		m.acceptedBytes += size
-		m.acceptedCount++
-		m.isSealed = m.acceptedCount >= maxShardCount || m.acceptedBytes >= store.getClientWriteLimit()
+	index := len(m.queue) - 1
+	for isShard && index >= 0 && !m.queue[index].hasShards() {
+		index--
 	}
-	m.queue = append(m.queue, next)
+	if index < 0 || m.queue[index].hasShards() != isShard || m.queue[index].isFull() {
+		index, m.queue = len(m.queue), append(m.queue, m.store.takeGroup())
+	}
+	group := m.queue[index]
+	group.callbacks, group.queuedSize = append(group.callbacks, done), group.queuedSize+size
 	if !m.isCommitting {
 		m.isCommitting = true
 		go m.drainQueue()
 	}
-	return nil
+	return group, nil
 }
 
-// drainQueue commits one batch after another, each with what was queued during the previous one.
+// drainQueue commits one group after another. The next one fills meanwhile, so no timer is needed.
 func (m *Member) drainQueue() {
-	var operations []operation
 	for hasMore := true; hasMore; {
 		m.commitMutex.Lock()
 		m.lastUse.Store(m.store.useCount.Add(1))
-		err := m.store.GetFailure()
-		if err == nil && m.file == nil && m.hasQueuedChanges() {
-			err = m.loadFile(true)
+		group, err := m.commitNextGroup()
+		m.store.queuedBytes.Add(-group.queuedSize)
+		for _, done := range group.callbacks {
+			done(err)
 		}
-		slot := m.store.acquireCommitSlot()
-		var size int64
-		operations, size = m.takeOperations(operations)
-		if err == nil && slices.ContainsFunc(operations, isChange) {
-			err = m.useLockedFile(func(*memberFile) error { return m.commitOperations(operations) })
-		}
-		m.store.releaseCommitSlot(slot)
-		m.store.queuedBytes.Add(-size)
-		for index := range operations {
-			operations[index].payload.Release()
-			operations[index].done(err)
-		}
-		clear(operations)
+		m.store.recycleGroup(group)
 		m.writeFooterIfDue()
 		m.commitMutex.Unlock()
 
 		m.mutex.Lock()
 		hasMore = len(m.queue) > 0
-		if m.isCommitting = hasMore; !hasMore {
-			m.queue = nil
-			if !m.isSealed {
-				m.queue = operations[:0]
-			}
-		}
+		m.isCommitting = hasMore
 		m.mutex.Unlock()
 	}
 }
 
-func isChange(o operation) bool {
-	return o.header != nil || len(o.deletedIDs)+len(o.damagedEntries) > 0
-}
-
-func (m *Member) hasQueuedChanges() bool {
+func (m *Member) takeNextGroup() *commitGroup {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.ContainsFunc(m.queue, isChange)
+	group := m.queue[0]
+	m.queue = slices.Delete(m.queue, 0, 1)
+	return group
 }
 
-// takeOperations dequeues one batch. The queue continues in the memory of spare.
-func (m *Member) takeOperations(spare []operation) (operations []operation, size int64) {
+func (m *Member) commitNextGroup() (group *commitGroup, err error) {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	count := 0
-	for ; count < len(m.queue) && size < maxBatchSize; count++ {
-		size += m.queue[count].getSize()
+	if !m.queue[0].hasChanges() {
+		defer m.mutex.Unlock()
+		group = m.queue[0]
+		m.queue = slices.Delete(m.queue, 0, 1)
+		return group, m.store.GetFailure()
 	}
-	operations, remaining := m.queue[:count], m.queue[count:]
-	m.queue = append(spare[:0], remaining...)
-	clear(remaining)
-	return operations, size
+	m.mutex.Unlock()
+	// A recovery must not occupy a commit slot, and the group keeps growing until it has one.
+	if err = m.store.GetFailure(); err == nil && m.file == nil {
+		err = m.loadFile(true)
+	}
+	if err != nil {
+		return m.takeNextGroup(), err
+	}
+	defer m.store.releaseCommitSlot(m.store.acquireCommitSlot())
+	group = m.takeNextGroup()
+	return group, m.useLockedFile(func(*memberFile) error { return m.commitGroup(group) })
 }
 
-func (m *Member) commitOperations(operations []operation) error {
+func (m *Member) commitGroup(group *commitGroup) (err error) {
 	if m.changedIDs != nil {
-		for index := range operations {
-			if operations[index].header != nil {
-				m.changedIDs[operations[index].id] = struct{}{}
-				m.changedBytes.Add(operations[index].getSize())
-			}
-			for _, id := range operations[index].deletedIDs {
-				m.changedIDs[id] = struct{}{}
-			}
+		m.changedBytes.Add(group.shards.size)
+		for _, record := range group.shards.records {
+			m.changedIDs[record.id] = struct{}{}
+		}
+		for _, id := range group.deletedIDs {
+			m.changedIDs[id] = struct{}{}
 		}
 	}
 	previousEnd, previousCount := m.file.end, m.file.totals.ShardCount
-	shardCount, err := m.file.appendBatch(operations)
+	if group.hasShards() {
+		err = m.file.appendShards(&group.shards)
+	} else {
+		err = m.file.appendMarks(group.deletedIDs, group.damagedEntries)
+	}
 	if err != nil {
 		return m.discardTail(err)
 	}
-	if m.file.totals.ShardCount != previousCount+shardCount {
+	if m.file.end == previousEnd {
+		return nil
+	}
+	if m.file.totals.ShardCount != previousCount+int64(len(group.shards.records)) {
 		m.hasGarbage.Store(true)
 	}
 	m.store.writtenBytes.Add(m.file.end - previousEnd)
@@ -206,119 +254,4 @@ func (m *Member) discardTail(cause error) error {
 		return m.store.Fail(err)
 	}
 	return m.store.convertWriteError(cause)
-}
-
-// appendBatch makes operations durable with one write and one sync, and then indexes them.
-// Deletions come first, so no batch frees its own blocks. It is idempotent.
-func (f *memberFile) appendBatch(operations []operation) (shardCount int64, err error) {
-	deletedIDs, damagedIDs, err := f.selectCurrentIDs(operations)
-	if err != nil {
-		return 0, err
-	}
-	encoded := newBatch(f.seed, f.end)
-	defer encoded.release()
-	encoded.addIDs(kindDeletion, deletedIDs)
-	encoded.addIDs(kindDamage, damagedIDs)
-	entries, err := encoded.addShards(operations)
-	if err != nil || encoded.end == encoded.start {
-		return 0, err
-	}
-	digest, err := f.predictDigest(deletedIDs, entries)
-	if err != nil {
-		return 0, err
-	}
-	encoded.addTrailer(f.footer.offset, f.totals.PresentDigest, digest)
-	if err := f.writeDurably(encoded.segments, encoded.start); err != nil {
-		return 0, err
-	}
-	f.end = encoded.end
-	for _, id := range deletedIDs {
-		err = errors.Join(err, f.applyID(kindDeletion, id))
-	}
-	for _, id := range damagedIDs {
-		err = errors.Join(err, f.applyID(kindDamage, id))
-	}
-	for _, added := range entries {
-		err = errors.Join(err, f.putEntry(added))
-	}
-	return int64(len(entries)), err
-}
-
-// selectCurrentIDs returns the deletions, sorted, and the damage marks that change the index.
-func (f *memberFile) selectCurrentIDs(operations []operation) (deletedIDs, damagedIDs []ChunkID, err error) {
-	for index := range operations {
-		for _, id := range operations[index].deletedIDs {
-			if _, exists, err := f.findEntry(id); err != nil {
-				return nil, nil, err
-			} else if exists {
-				deletedIDs = append(deletedIDs, id)
-			}
-		}
-		for _, damaged := range operations[index].damagedEntries {
-			if current, exists, err := f.findEntry(damaged.id); err != nil {
-				return nil, nil, err
-			} else if exists && current == damaged && !current.isDamaged() {
-				damagedIDs = append(damagedIDs, damaged.id)
-			}
-		}
-	}
-	slices.SortFunc(deletedIDs, compareIDs)
-	return slices.Compact(deletedIDs), damagedIDs, nil
-}
-
-// predictDigest returns totals.PresentDigest after a batch. It sorts added by chunk ID and offset.
-func (f *memberFile) predictDigest(deletedIDs []ChunkID, added []entry) (uint64, error) {
-	digest := f.totals.PresentDigest
-	for _, id := range deletedIDs {
-		digest ^= id.getHash()
-	}
-	slices.SortFunc(added, func(left, right entry) int {
-		return cmp.Or(compareIDs(left.id, right.id), cmp.Compare(left.offset, right.offset))
-	})
-	for index, next := range added {
-		if index > 0 && added[index-1].id == next.id {
-			continue
-		}
-		_, exists, err := f.findEntry(next.id)
-		if err != nil {
-			return 0, err
-		}
-		if _, isDeleted := slices.BinarySearchFunc(deletedIDs, next.id, compareIDs); !exists || isDeleted {
-			digest ^= next.id.getHash()
-		}
-	}
-	return digest, nil
-}
-
-// addShards appends the shard writes among operations. The result is valid until b is released.
-func (b *batch) addShards(operations []operation) ([]entry, error) {
-	lastIndex := len(operations) - 1
-	for lastIndex >= 0 && operations[lastIndex].header == nil {
-		lastIndex--
-	}
-	b.entries = b.entries[:0]
-	for index := range lastIndex + 1 {
-		write := &operations[index]
-		if write.header == nil {
-			continue
-		}
-		size, err := write.header.MarshalToSizedBufferVT(b.descriptor[:])
-		if err != nil {
-			return nil, err
-		}
-		var flags uint8
-		if index == lastIndex {
-			flags = flagBatchEnd
-		}
-		record := b.addRecord(kindShard, flags, b.descriptor[maxDescriptorSize-size:], write.payload.Bytes)
-		b.entries = append(b.entries, entry{layout: record, id: write.id})
-	}
-	return b.entries, nil
-}
-
-func (f *memberFile) writeDurably(segments [][]byte, offset int64) error {
-	if err := f.file.WriteAt(segments, offset); err != nil {
-		return err
-	}
-	return f.file.Sync()
 }

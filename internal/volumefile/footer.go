@@ -125,24 +125,15 @@ func (f *memberFile) appendFooter() (footer, error) {
 	if err != nil {
 		return footer{}, err
 	}
-	payload := make([]byte, 0, len(next.firstIDs)*len(ChunkID{}))
-	for _, id := range next.firstIDs {
-		payload = append(payload, id[:]...)
-	}
-	encoded := newBatch(f.seed, next.offset)
-	defer encoded.release()
-	encoded.addRecord(kindFooter, 0, descriptor, payload)
-	encoded.padTo(alignUp(encoded.end))
-	encoded.finishSegment()
-	if err := f.writeDurably(append([][]byte{pages}, encoded.segments...), next.offset-int64(len(pages))); err != nil {
+	var record, closing batch
+	record.addIDs(kindFooter, descriptor, next.firstIDs)
+	segments, end := record.encodeSegments(f.seed, next.offset, nil)
+	if err := f.writeDurably(slices.Insert(segments, 0, pages), next.offset-int64(len(pages))); err != nil {
 		return footer{}, err
 	}
 	// The trailer is a batch of its own, so it never refers to a torn footer.
-	closing := newBatch(f.seed, encoded.end)
-	defer closing.release()
-	closing.addTrailer(next.offset, f.totals.PresentDigest, f.totals.PresentDigest)
-	next.end = closing.end
-	return next, f.writeDurably(closing.segments, closing.start)
+	segments, next.end = closing.encodeSegments(f.seed, end, &trailer{end, next.offset, f.totals.PresentDigest, f.totals.PresentDigest})
+	return next, f.writeDurably(segments, end)
 }
 
 func (f *memberFile) appendPage(pages []byte, entries []entry, offset int64) []byte {

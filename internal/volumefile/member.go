@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +41,7 @@ type Member struct {
 	file *memberFile
 
 	mutex sync.Mutex
-	queue []operation
+	queue []*commitGroup
 	// isCommitting means that a goroutine is draining queue.
 	isCommitting bool
 	isSealed     bool
@@ -209,7 +210,7 @@ func (m *Member) replaceFile(next *memberFile) {
 // writeFooterIfDue needs commitMutex. After a failure the index stays in memory and remains valid.
 func (m *Member) writeFooterIfDue() {
 	m.mutex.Lock()
-	isDrained := m.isSealed && (len(m.queue) == 0 || !m.queue[0].isClientWrite)
+	isDrained := m.isSealed && !slices.ContainsFunc(m.queue, func(group *commitGroup) bool { return group.hasClientWrites })
 	m.mutex.Unlock()
 	if !isDrained || m.file == nil || !m.file.isFooterDue() || m.store.GetFailure() != nil {
 		return

@@ -50,7 +50,7 @@ func (m *Member) ReadShard(id ChunkID, offset, length int) (content buffer.Slice
 // markDamaged records damage durably. If that fails, the next read or scrub finds the damage again.
 func (m *Member) markDamaged(entries []entry) {
 	if entries = slices.DeleteFunc(entries, entry.isDamaged); len(entries) > 0 {
-		err := m.runOperation(operation{damagedEntries: entries})
+		err := m.commitMarks(nil, entries)
 		m.store.options.Logger.Warn("Shards fail verification", "path", m.getPath(), "count", len(entries), "first_chunk", entries[0].id, "record_error", err)
 	}
 }
@@ -169,12 +169,12 @@ type Throttle func(ctx context.Context, size int64) error
 
 // Scrub reads every shard and footer page from the disk, and records the damage that it finds.
 func (m *Member) Scrub(ctx context.Context, throttle Throttle) error {
-	return m.visitShards(ctx, throttle, func(entry, recordHeader, []byte) error { return nil })
+	return m.visitShards(ctx, throttle, func(entry, recordHeader, []byte) {})
 }
 
 // visitShards calls visit with each shard that verifies, and marks the others as damaged. Shards
 // that change meanwhile may be skipped. visit must not retain its arguments.
-func (m *Member) visitShards(ctx context.Context, throttle Throttle, visit func(entry, recordHeader, []byte) error) error {
+func (m *Member) visitShards(ctx context.Context, throttle Throttle, visit func(entry, recordHeader, []byte)) error {
 	var reader *sequentialReader
 	for position := (cursor{}); !position.isDone; {
 		var entries []entry
@@ -208,10 +208,10 @@ func (m *Member) visitShards(ctx context.Context, throttle Throttle, visit func(
 				}
 				for ; len(entries) > 0 && size < maxReadSize; entries = entries[1:] {
 					size += entries[0].getStoredSize()
-					if header, payload, ok := reader.readRecord(entries[0].layout); !ok {
+					if header, payload, ok := reader.readRecord(entries[0].layout); ok {
+						visit(entries[0], header, payload)
+					} else {
 						damaged = append(damaged, entries[0])
-					} else if err := visit(entries[0], header, payload); err != nil {
-						return err
 					}
 				}
 				return reader.err

@@ -142,51 +142,46 @@ func (m *Member) checkCatchUpSize() error {
 
 // shardCopier appends verified shards to a new file in large batches.
 type shardCopier struct {
-	target      *memberFile
-	pending     []operation
-	pendingSize int
+	target  *memberFile
+	pending batch
 }
 
-func (c *shardCopier) addShard(source entry, header recordHeader, payload []byte) error {
-	decoded, _, err := header.decodeShardHeader()
-	c.pending = append(c.pending, operation{header: decoded, id: source.id, payload: buffer.Slice{Bytes: bytes.Clone(payload)}})
-	c.pendingSize += operationOverhead + len(payload)
-	return err
+func (c *shardCopier) addShard(source entry, header recordHeader, payload []byte) {
+	if len(payload) >= alignedPayloadSize { // The batch would refer to the reader's window.
+		payload = bytes.Clone(payload)
+	}
+	c.pending.addRecord(kindShard, source.id, header.descriptor, header.checksums, buffer.Slice{Bytes: payload})
 }
 
 func (c *shardCopier) flushIfFull() error {
-	if c.pendingSize < maxBatchSize {
+	if c.pending.size < maxBatchSize {
 		return nil
 	}
 	return c.flushBatch()
 }
 
 func (c *shardCopier) flushBatch() error {
-	_, err := c.target.appendBatch(c.pending)
-	c.pending, c.pendingSize = nil, 0
-	return err
+	defer c.pending.reset()
+	return c.target.appendShards(&c.pending)
 }
 
 // finishCopy applies the changes, and checks that the target has exactly the shards of source.
 func (c *shardCopier) finishCopy(source *memberFile, changedIDs map[ChunkID]struct{}) error {
+	var deletedIDs []ChunkID
+	reader := source.newReader()
+	for id := range changedIDs {
+		if current, exists, err := source.findEntry(id); err != nil {
+			return err
+		} else if !exists {
+			deletedIDs = append(deletedIDs, id)
+		} else if header, payload, ok := reader.readRecord(current.layout); ok {
+			c.addShard(current, header, payload)
+		}
+	}
 	if err := c.flushBatch(); err != nil {
 		return err
 	}
-	reader := source.newReader()
-	for id := range changedIDs {
-		current, exists, err := source.findEntry(id)
-		if err != nil {
-			return err
-		}
-		if !exists {
-			c.pending = append(c.pending, operation{deletedIDs: []ChunkID{id}})
-		} else if header, payload, ok := reader.readRecord(current.layout); ok {
-			if err := errors.Join(c.addShard(current, header, payload), c.flushIfFull()); err != nil {
-				return err
-			}
-		}
-	}
-	if err := c.flushBatch(); err != nil {
+	if err := c.target.appendMarks(deletedIDs, nil); err != nil {
 		return err
 	}
 	if c.target.totals != source.totals {

@@ -2,6 +2,7 @@ package volumefile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -70,7 +71,12 @@ func (id ChunkID) getIndex() uint32 { return binary.BigEndian.Uint32(id[object.I
 
 func (id ChunkID) String() string { return fmt.Sprintf("%x/%d", id[:object.IDSize], id.getIndex()) }
 
-func compareIDs(left, right ChunkID) int { return bytes.Compare(left[:], right[:]) }
+func compareIDs(left, right ChunkID) int {
+	if order := cmp.Compare(binary.BigEndian.Uint64(left[:]), binary.BigEndian.Uint64(right[:])); order != 0 {
+		return order
+	}
+	return bytes.Compare(left[8:], right[8:])
+}
 
 // getHash returns the ID's contribution to an inventory digest. It is nonlinear, so that the XOR
 // of the hashes of related IDs does not cancel.
@@ -205,13 +211,4 @@ func (h recordHeader) decodeShardHeader() (*pb.ShardHeader, ChunkID, error) {
 	}
 	id, err := getChunkID(header)
 	return header, id, err
-}
-
-// trailer fills the last bytes of a batch's last block.
-type trailer struct {
-	batchStart int64
-	// footerOffset locates the latest footer record; 0 if there is none.
-	footerOffset int64
-	// These are totals.PresentDigest before and after the batch.
-	digestBefore, digestAfter uint64
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 )
 
@@ -315,7 +316,7 @@ func FuzzRecovery(f *testing.F) {
 	var shards []testShard
 	for index := range files {
 		fileSystem, member, live, deleted := buildMixedFile(f, index == 1)
-		path, shards = member.getPath(), append(live, deleted...)
+		path, shards = member.getPath(), slices.Concat(live, deleted)
 		files[index] = readFile(f, fileSystem, path)
 	}
 	f.Add(false, uint16(0), []byte{}, uint16(0))
@@ -357,10 +358,10 @@ func FuzzRecordHeader(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind uint8, descriptor, payload []byte) {
 		options := newTestOptions(NewMemoryFS())
 		member := (&Store{options: options}).newMember(testVolumeID, 0, true)
-		encoded := newBatch(member.seed, BlockSize)
-		encoded.addRecord(recordKind(kind), 0, descriptor[:min(len(descriptor), maxDescriptorSize)], payload)
-		encoded.addTrailer(BlockSize, 0, 0)
-		overwriteFile(t, options.FS, member.getPath(), slices.Concat(encodeFileHeader(formatVersion), slices.Concat(encoded.segments...)))
+		var records batch
+		records.addRecord(recordKind(kind), ChunkID{}, descriptor[:min(len(descriptor), maxDescriptorSize)], appendChecksums(nil, payload), buffer.Slice{Bytes: payload})
+		segments, _ := records.encodeSegments(member.seed, BlockSize, &trailer{batchStart: BlockSize, footerOffset: BlockSize})
+		overwriteFile(t, options.FS, member.getPath(), slices.Concat(encodeFileHeader(formatVersion), slices.Concat(segments...)))
 		listed, err := reopenMember(t, options).ListShards(nil, 10)
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(listed.Shards), 1)

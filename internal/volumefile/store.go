@@ -24,6 +24,7 @@ const (
 	// commitSlotCount is the number of batches that one disk writes concurrently. A low count makes
 	// batches large; see journal/group-commit.md.
 	commitSlotCount = 2
+	maxSpareGroups  = 6
 )
 
 // Options configures a Store. A zero limit selects the default.
@@ -56,6 +57,9 @@ type Store struct {
 	// commitStarts holds for each slot the time since openedAt at which it was acquired, or 0.
 	commitStarts [commitSlotCount]atomic.Int64
 
+	// spareGroups keeps staging buffers for reuse.
+	spareGroups chan *commitGroup
+
 	// directoryMutex serializes the creation and removal of members.
 	directoryMutex sync.Mutex
 	isClosed       bool
@@ -72,7 +76,7 @@ func Open(options Options) (*Store, error) {
 	options.MaxLoadedMembers = cmp.Or(options.MaxLoadedMembers, 128)
 	options.IdleDelay = cmp.Or(options.IdleDelay, 5*time.Second)
 	s := &Store{
-		options: options, openedAt: time.Now(), commitSlots: make(chan int, commitSlotCount),
+		options: options, openedAt: time.Now(), commitSlots: make(chan int, commitSlotCount), spareGroups: make(chan *commitGroup, maxSpareGroups),
 		members: map[uint64]*Member{}, loaded: map[*Member]struct{}{},
 	}
 	for slot := range commitSlotCount {
@@ -239,6 +243,27 @@ func (s *Store) setLoaded(member *Member, isLoaded bool) {
 	for _, candidate := range candidates {
 		if excess > 0 && candidate != member && candidate.tryUnload() {
 			excess--
+		}
+	}
+}
+
+func (s *Store) takeGroup() *commitGroup {
+	select {
+	case group := <-s.spareGroups:
+		return group
+	default:
+		return &commitGroup{}
+	}
+}
+
+func (s *Store) recycleGroup(group *commitGroup) {
+	group.shards.reset()
+	clear(group.callbacks)
+	*group = commitGroup{shards: group.shards, callbacks: group.callbacks[:0]}
+	if cap(group.shards.staging) <= maxStagingCapacity {
+		select {
+		case s.spareGroups <- group:
+		default:
 		}
 	}
 }

@@ -1,0 +1,100 @@
+package volumefile
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// maxIDsPerRecord bounds the deletions that one damaged record can lose.
+const maxIDsPerRecord = 1024
+
+func (f *memberFile) writeDurably(segments [][]byte, offset int64) error {
+	if err := f.file.WriteAt(segments, offset); err != nil {
+		return err
+	}
+	return f.file.Sync()
+}
+
+// appendBatch makes records durable with one write and one sync. digest is totals.PresentDigest
+// after they are applied.
+func (f *memberFile) appendBatch(records *batch, digest uint64) error {
+	segments, end := records.encodeSegments(f.seed, f.end, &trailer{f.end, f.footer.offset, f.totals.PresentDigest, digest})
+	err := f.writeDurably(segments, f.end)
+	if err == nil {
+		f.end = end
+	}
+	return err
+}
+
+// appendShards makes a batch of shard records durable, and then indexes them. It is idempotent.
+func (f *memberFile) appendShards(shards *batch) error {
+	records, start, digest := shards.records, f.end, f.totals.PresentDigest
+	if len(records) == 0 {
+		return nil
+	}
+	if last := &records[len(records)-1]; last.getEnd() == shards.size {
+		last.flags = flagBatchEnd
+	}
+	slices.SortFunc(records, func(left, right stagedRecord) int {
+		if order := compareIDs(left.id, right.id); order != 0 {
+			return order
+		}
+		return cmp.Compare(left.offset, right.offset)
+	})
+	for index, record := range records {
+		if _, exists, err := f.findEntry(record.id); err != nil {
+			return err
+		} else if !exists && (index == 0 || records[index-1].id != record.id) {
+			digest ^= record.id.getHash()
+		}
+	}
+	if err := f.appendBatch(shards, digest); err != nil {
+		return err
+	}
+	var err error
+	for _, record := range records {
+		record.offset += start
+		err = errors.Join(err, f.putEntry(record.entry))
+	}
+	return err
+}
+
+// appendMarks durably deletes shards, and marks as damaged the entries that are still current. It
+// writes nothing if that changes nothing.
+func (f *memberFile) appendMarks(deletedIDs []ChunkID, damagedEntries []entry) (err error) {
+	marks, digest := map[recordKind][]ChunkID{}, f.totals.PresentDigest
+	for _, damaged := range damagedEntries {
+		if current, exists, err := f.findEntry(damaged.id); err != nil {
+			return err
+		} else if exists && current == damaged && !current.isDamaged() {
+			marks[kindDamage] = append(marks[kindDamage], damaged.id)
+		}
+	}
+	for _, id := range slices.Compact(slices.SortedFunc(slices.Values(deletedIDs), compareIDs)) {
+		if _, exists, err := f.findEntry(id); err != nil {
+			return err
+		} else if exists {
+			marks[kindDeletion], digest = append(marks[kindDeletion], id), digest^id.getHash()
+		}
+	}
+	if len(marks) == 0 {
+		return nil
+	}
+	var records batch
+	kinds := []recordKind{kindDamage, kindDeletion}
+	for _, kind := range kinds {
+		for group := range slices.Chunk(marks[kind], maxIDsPerRecord) {
+			records.addIDs(kind, nil, group)
+		}
+	}
+	if err := f.appendBatch(&records, digest); err != nil {
+		return err
+	}
+	for _, kind := range kinds {
+		for _, id := range marks[kind] {
+			err = errors.Join(err, f.applyID(kind, id))
+		}
+	}
+	return err
+}
