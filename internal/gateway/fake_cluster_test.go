@@ -1,0 +1,306 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/volume"
+)
+
+const testBucket = "bucket"
+
+var testName = ObjectName{Bucket: testBucket, Key: "key"}
+
+// fakeCluster runs the real object state machine without Raft, and keeps chunks in memory.
+type fakeCluster struct {
+	t      testing.TB
+	uptime atomic.Int64
+	// The hooks, unless nil, run outside the mutex.
+	afterPropose func() error
+	beforeQuery  func(key keys.RangeKey)
+	// staleSpans, unless nil, replaces the true spans in LookupRanges.
+	staleSpans []keys.Span
+
+	mutex   sync.Mutex
+	db      *pebble.DB
+	ranges  []fakeRange
+	buckets map[string]*pb.Bucket
+	chunks  map[volume.ChunkAddress]fakeChunk
+}
+
+type fakeRange struct {
+	span    keys.Span
+	machine statemachine.Machine
+}
+
+type fakeChunk struct {
+	owner *pb.ChunkOwner
+	data  []byte
+}
+
+// newFakeCluster returns a cluster with the versioned bucket testBucket, and a gateway.
+func newFakeCluster(t testing.TB) (*fakeCluster, *Gateway) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	c := &fakeCluster{t: t, db: db, buckets: map[string]*pb.Bucket{}, chunks: map[volume.ChunkAddress]fakeChunk{}}
+	c.uptime.Store(time.Hour.Microseconds())
+	c.ranges = []fakeRange{c.newRange(keys.SpaceObject.GetSpan(), nil)}
+	c.replaceBucket()
+	return c, c.newGateway(0)
+}
+
+// newGateway returns a gateway that must hold no reservation when the test ends.
+func (c *fakeCluster) newGateway(bufferSize int64) *Gateway {
+	g := New(Options{Metadata: c, Volumes: c, Cluster: c, BufferSize: bufferSize, Logger: slog.New(slog.DiscardHandler)})
+	c.t.Cleanup(func() {
+		for _, pool := range []*memoryPool{g.budget.writes.small, g.budget.writes.large, g.budget.reads.small, g.budget.reads.large} {
+			require.Panics(c.t, func() { pool.bytes.Release(1) }, "a reservation was not released")
+		}
+	})
+	return g
+}
+
+func (c *fakeCluster) newRange(span keys.Span, state []byte) fakeRange {
+	machine, err := objectstate.NewMachine(span, state)
+	require.NoError(c.t, err)
+	return fakeRange{span: span, machine: machine}
+}
+
+func (c *fakeCluster) getRangeIndex(key keys.RangeKey) int {
+	return slices.IndexFunc(c.ranges, func(candidate fakeRange) bool { return candidate.span.Contains(key) })
+}
+
+func (c *fakeCluster) makeKey(objectKey string) keys.RangeKey {
+	return keys.MakeObjectKey(c.buckets[testBucket].Id, objectKey)
+}
+
+func (c *fakeCluster) splitRange(objectKey string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := c.makeKey(objectKey)
+	index := c.getRangeIndex(key)
+	parent := c.ranges[index]
+	if bytes.Equal(parent.span.Start, key) {
+		return
+	}
+	batch := c.db.NewIndexedBatch()
+	require.NoError(c.t, parent.machine.Split(batch, key))
+	require.NoError(c.t, batch.Commit(pebble.NoSync))
+	state := parent.machine.EncodeState()
+	c.ranges = slices.Replace(c.ranges, index, index+1,
+		c.newRange(keys.Span{Start: parent.span.Start, End: key}, state), c.newRange(keys.Span{Start: key, End: parent.span.End}, state))
+}
+
+// changeConfig changes the configuration of testBucket in all of its ranges.
+func (c *fakeCluster) changeConfig(change func(*pb.BucketConfig)) {
+	bucket := c.buckets[testBucket]
+	change(bucket.Config)
+	bucket.Config.Generation++
+	for span := keys.GetBucketSpan(bucket.Id); span.Contains(span.Start); {
+		outcome, err := c.Propose(context.Background(), span.Start, &pb.Command{Time: c.GetTime(), Operation: &pb.Command_ConfigureBucket{ConfigureBucket: bucket.Config}})
+		require.NoError(c.t, err)
+		span.Start = outcome.RangeEndKey
+	}
+}
+
+func (c *fakeCluster) deleteBucket() {
+	c.changeConfig(func(config *pb.BucketConfig) { config.State = pb.BucketState_BUCKET_STATE_FROZEN })
+	c.changeConfig(func(config *pb.BucketConfig) { config.State = pb.BucketState_BUCKET_STATE_DELETED })
+	delete(c.buckets, testBucket)
+}
+
+// replaceBucket deletes testBucket, if it exists, and creates it with a new ID.
+func (c *fakeCluster) replaceBucket() {
+	if c.buckets[testBucket] != nil {
+		c.deleteBucket()
+	}
+	c.buckets[testBucket] = &pb.Bucket{Name: testBucket, Id: object.NewRandomID(), Config: &pb.BucketConfig{}}
+	c.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_ENABLED })
+}
+
+func (c *fakeCluster) GetTime() *pb.CommandTime {
+	uptime := c.uptime.Add(1)
+	return &pb.CommandTime{WallUs: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro() + uptime, UptimeUs: uptime}
+}
+
+func (c *fakeCluster) GetSettings() *pb.Settings { return &pb.Settings{MinPartSize: 1} }
+
+func (c *fakeCluster) Propose(_ context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	outcome := c.applyCommand(key, command)
+	if c.afterPropose != nil {
+		if err := c.afterPropose(); err != nil {
+			return nil, err
+		}
+	}
+	return outcome, object.DecodeError(outcome.Error)
+}
+
+func (c *fakeCluster) applyCommand(key keys.RangeKey, command *pb.Command) *pb.Outcome {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	encoded, _ := command.MarshalVT()
+	batch := c.db.NewIndexedBatch()
+	defer batch.Close()
+	result, err := c.ranges[c.getRangeIndex(key)].machine.Apply(batch, key, encoded, true)
+	require.NoError(c.t, err)
+	require.NoError(c.t, batch.Commit(pebble.NoSync))
+	outcome := &pb.Outcome{}
+	require.NoError(c.t, outcome.UnmarshalVT(result))
+	return outcome
+}
+
+func (c *fakeCluster) CheckPrecondition(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	return c.Propose(ctx, key, command)
+}
+
+func (c *fakeCluster) Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error) {
+	if c.beforeQuery != nil {
+		c.beforeQuery(key)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	owner := c.ranges[c.getRangeIndex(key)]
+	iterator, err := c.db.NewIter(nil)
+	require.NoError(c.t, err)
+	defer iterator.Close()
+	encoded, _ := query.MarshalVT()
+	encoded, err = objectstate.RunQuery(statemachine.View{Iterator: iterator, Span: owner.span, State: owner.machine.EncodeState()}, key, encoded)
+	require.NoError(c.t, err)
+	result := &pb.QueryResult{}
+	require.NoError(c.t, result.UnmarshalVT(encoded))
+	return result, object.DecodeError(result.Error)
+}
+
+func (c *fakeCluster) QuerySystem(_ context.Context, _ keys.RangeKey, query *pb.SystemQuery) (*pb.SystemResult, error) {
+	if bucket := c.buckets[query.GetGetBucket()]; bucket != nil {
+		return &pb.SystemResult{Buckets: []*pb.Bucket{bucket}}, nil
+	}
+	return nil, object.NewError(object.NoSuchBucket, "no bucket is named %q", query.GetGetBucket())
+}
+
+func (c *fakeCluster) Control(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error) {
+	return nil, object.NewError(object.NotImplemented, "the fake cluster has no controller")
+}
+
+func (c *fakeCluster) LookupRanges(key keys.RangeKey, limit int) []keys.Span {
+	spans := c.staleSpans
+	if spans == nil {
+		spans = c.listSpans()
+	}
+	spans = spans[slices.IndexFunc(spans, func(span keys.Span) bool { return span.Contains(key) }):]
+	return spans[:min(limit, len(spans))]
+}
+
+func (c *fakeCluster) listSpans() (spans []keys.Span) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, current := range c.ranges {
+		spans = append(spans, current.span)
+	}
+	return spans
+}
+
+func (c *fakeCluster) WriteChunk(_ context.Context, chunk *pb.ChunkReference, data *buffer.Buffer) (uint64, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	address := volume.ChunkAddress{VolumeID: 1 + rand.Uint64N(1000), WriteID: object.WriteID(chunk.WriteId), Index: chunk.ChunkIndex, Size: len(data.Bytes)}
+	c.chunks[address] = fakeChunk{owner: chunk.Owner.CloneVT(), data: bytes.Clone(data.Bytes)}
+	return address.VolumeID, nil
+}
+
+// ReadChunk returns two slices, as a read from two shards does.
+func (c *fakeCluster) ReadChunk(_ context.Context, address volume.ChunkAddress, offset, length int) ([]buffer.Slice, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	chunk, found := c.chunks[address]
+	if !found {
+		return nil, object.NewError(object.NotFound, "no chunk has address %v", address)
+	}
+	data := buffer.Get(length)
+	copy(data.Bytes, chunk.data[offset:])
+	data.Retain()
+	return []buffer.Slice{{Bytes: data.Bytes[:length/2], Owner: data}, {Bytes: data.Bytes[length/2:], Owner: data}}, nil
+}
+
+// sweepChunks deletes every chunk that the range of its owner does not reference.
+func (c *fakeCluster) sweepChunks() {
+	for address, chunk := range c.chunks {
+		reference := &pb.ChunkReference{Owner: chunk.owner, WriteId: address.WriteID[:], ChunkIndex: address.Index}
+		result, err := c.Query(context.Background(), chunk.owner.RangeKey, &pb.Query{Operation: &pb.Query_CheckChunks{
+			CheckChunks: &pb.CheckChunks{VolumeId: address.VolumeID, Chunks: []*pb.ChunkReference{reference}},
+		}})
+		require.NoError(c.t, err)
+		if result.ChunkStates[0] != pb.ChunkState_CHUNK_STATE_REFERENCED {
+			delete(c.chunks, address)
+		}
+	}
+}
+
+func generateBytes(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size), byte(size >> 8)}).Read(data)
+	return data
+}
+
+func makeBody(data []byte) Body { return Body{Reader: bytes.NewReader(data), Size: int64(len(data))} }
+
+func putBytes(t testing.TB, g *Gateway, key string, data []byte) VersionResult {
+	t.Helper()
+	result, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: ObjectName{Bucket: testBucket, Key: key}, Body: makeBody(data)})
+	require.NoError(t, err)
+	return result
+}
+
+func putParts(t testing.TB, g *Gateway, parts [][]byte) {
+	t.Helper()
+	id, err := g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName})
+	require.NoError(t, err)
+	complete := &CompleteUploadRequest{UploadName: UploadName{ObjectName: testName, UploadID: id}}
+	for index, data := range parts {
+		part, err := g.UploadPart(t.Context(), &UploadPartRequest{UploadName: complete.UploadName, PartNumber: uint32(2*index + 1), Body: makeBody(data)})
+		require.NoError(t, err)
+		complete.Parts = append(complete.Parts, CompletedPart{Number: part.Number, ETag: string(object.AppendETag(nil, part.Md5, 0))})
+	}
+	_, err = g.CompleteUpload(t.Context(), complete)
+	require.NoError(t, err)
+}
+
+// requireContent reads a range, or for nil all, of the current version of testName.
+func requireContent(t testing.TB, g *Gateway, byteRange *pb.ByteRange, expected []byte) {
+	t.Helper()
+	result, err := g.GetObject(t.Context(), &GetObjectRequest{VersionName: VersionName{ObjectName: testName}, Range: byteRange})
+	require.NoError(t, err)
+	defer result.Body.Close()
+	var actual bytes.Buffer
+	_, err = result.Body.WriteTo(&actual)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual.Bytes()), "expected %d bytes, read %d different ones", len(expected), actual.Len())
+}
+
+func countVersions(t testing.TB, g *Gateway) int {
+	t.Helper()
+	page, err := g.ListVersions(t.Context(), &ListRequest{Bucket: testBucket, MaxEntries: MaxPageSize})
+	require.NoError(t, err)
+	return len(page.Entries)
+}

@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+var testCaller = Caller{AccessKeyID: "agent", InvocationID: "invocation"}
+
+func TestTokenScopeAndFingerprint(t *testing.T) {
+	_, g := newFakeCluster(t)
+	typeHeader, metadataHeader := &pb.Attribute{Name: "content-type", Value: []byte("a")}, &pb.Attribute{Name: "x-amz-meta-b"}
+	makeCreate := func(nonce uint64, headers ...*pb.Attribute) *pb.Command {
+		return &pb.Command{Operation: &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{Nonce: nonce, Attributes: &pb.ObjectAttributes{Headers: headers}}}}
+	}
+	makeToken := func(caller Caller, itemIndex int, command *pb.Command) *pb.RequestToken {
+		token, err := g.newToken(&caller, itemIndex, command, "")
+		require.NoError(t, err)
+		return token
+	}
+	command := makeCreate(1, typeHeader, metadataHeader)
+	first := makeToken(testCaller, 0, command)
+	require.Equal(t, time.Hour.Microseconds(), first.WindowUs)
+
+	retry := makeToken(Caller{AccessKeyID: "agent", InvocationID: "invocation", SignedAt: 5}, 0, makeCreate(2, metadataHeader, typeHeader))
+	require.Equal(t, first.Id, retry.Id)
+	require.Equal(t, first.Fingerprint, retry.Fingerprint, "date, nonce and header order are not part of the request")
+
+	changed := makeToken(testCaller, 0, makeCreate(1, typeHeader))
+	require.Equal(t, first.Id, changed.Id)
+	require.NotEqual(t, first.Fingerprint, changed.Fingerprint)
+
+	explicit := makeToken(Caller{AccessKeyID: "agent", ClientToken: "invocation", InvocationID: "a"}, 0, command)
+	require.Equal(t, (24 * time.Hour).Microseconds(), explicit.WindowUs)
+	require.Equal(t, explicit.Id, makeToken(Caller{AccessKeyID: "agent", ClientToken: "invocation", InvocationID: "b"}, 0, command).Id)
+
+	ids := map[string]bool{}
+	for index, token := range []*pb.RequestToken{
+		first, explicit,
+		makeToken(Caller{AccessKeyID: "other", InvocationID: "invocation"}, 0, command),
+		makeToken(testCaller, 1, command),
+		makeToken(testCaller, 0, makePutCommand(nil, nil)),
+		makeToken(Caller{}, 0, command), makeToken(Caller{}, 0, command),
+	} {
+		require.False(t, ids[string(token.Id)], "token %d repeats an ID", index)
+		ids[string(token.Id)] = true
+	}
+}
+
+func TestUnknownOutcomeIsServiceUnavailableAndRetryFindsIt(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	cluster.afterPropose = func() error { return context.DeadlineExceeded }
+	_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: makeBody([]byte("a"))})
+	require.ErrorIs(t, err, object.ServiceUnavailable)
+	_, err = g.DeleteObjects(t.Context(), testCaller, testBucket, []DeleteItem{{Key: "other"}})
+	require.ErrorIs(t, err, object.ServiceUnavailable)
+
+	cluster.afterPropose = nil
+	_, err = g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: makeBody([]byte("a"))})
+	require.NoError(t, err)
+	_, err = g.DeleteObjects(t.Context(), testCaller, testBucket, []DeleteItem{{Key: "other"}})
+	require.NoError(t, err)
+	require.Equal(t, 2, countVersions(t, g))
+}
+
+// A retry starts inside its token's window, and then streams until the outcome of the first attempt
+// may have expired. It must get that outcome or a 503; it must not create a second version.
+func TestRetryThatStreamsPastItsWindowIsNotAppliedAgain(t *testing.T) {
+	for _, streamingTime := range []time.Duration{59 * time.Minute, 3 * time.Hour, 100 * time.Hour} {
+		cluster, g := newFakeCluster(t)
+		first, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: makeBody([]byte("a"))})
+		require.NoError(t, err)
+		cluster.uptime.Add((59 * time.Minute).Microseconds())
+
+		body := makeBody([]byte("a"))
+		body.Reader = &hookReader{Reader: body.Reader, hook: func() { cluster.uptime.Add(streamingTime.Microseconds()) }}
+		retry, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: body})
+		if err == nil || streamingTime < time.Hour {
+			require.Equal(t, first.VersionID, retry.VersionID)
+		} else {
+			require.False(t, isRejection(err), "after %v: %v", streamingTime, err)
+		}
+		require.Equal(t, 1, countVersions(t, g))
+	}
+}
+
+func TestSlowBodyWithoutClientTokenCommits(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	body := makeBody([]byte("a"))
+	body.Reader = &hookReader{Reader: body.Reader, hook: func() { cluster.uptime.Add((10 * generatedTokenWindow).Microseconds()) }}
+	_, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: body, Precondition: &pb.Precondition{IfNoneMatch: []string{"*"}}})
+	require.NoError(t, err)
+}
+
+func TestLosingWriterReadsAndStoresNothing(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	putBytes(t, g, testName.Key, []byte("a"))
+	_, err := g.PutObject(t.Context(), &PutObjectRequest{
+		ObjectName: testName, Precondition: &pb.Precondition{IfNoneMatch: []string{"*"}},
+		Body: Body{Reader: iotest.ErrReader(errors.New("the body was read")), Size: 1},
+	})
+	require.ErrorIs(t, err, object.PreconditionFailed)
+	require.Len(t, cluster.chunks, 1)
+}
+
+func TestRetriedCopyKeepsOutcomeAfterSourceChanges(t *testing.T) {
+	_, g := newFakeCluster(t)
+	source := VersionName{ObjectName: ObjectName{Bucket: testBucket, Key: "source"}}
+	request := &CopyObjectRequest{Caller: testCaller, ObjectName: testName, Source: CopySource{VersionName: source}}
+	putBytes(t, g, source.Key, []byte("a"))
+	first, err := g.CopyObject(t.Context(), request)
+	require.NoError(t, err)
+
+	putBytes(t, g, source.Key, []byte("b"))
+	retry, err := g.CopyObject(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, first.VersionID, retry.VersionID)
+
+	_, err = g.DeleteObject(t.Context(), &DeleteObjectRequest{VersionName: source})
+	require.NoError(t, err)
+	retry, err = g.CopyObject(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, first.VersionID, retry.VersionID)
+
+	request.InvocationID = "another"
+	_, err = g.CopyObject(t.Context(), request)
+	require.ErrorIs(t, err, object.NoSuchKey)
+	requireContent(t, g, nil, []byte("a"))
+}
