@@ -1,5 +1,6 @@
-// Package httpserver serves HTTP to a Handler through a request and response interface that needs
-// no maps, and enforces the limits on header size and transfer rate.
+// Package httpserver is the HTTP/1.1 server under the S3 API. A small request costs it one read,
+// one write and one allocation; journal/http-server.md compares it with net/http. It enforces the
+// limits on header size and transfer rate.
 //
 // Invariants:
 //
@@ -12,13 +13,21 @@ package httpserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/url"
 	"strings"
+	"unicode"
 )
 
-// ErrBodyTimeout is returned by Request.Body when the client sends too slowly.
-var ErrBodyTimeout = errors.New("request body timed out")
+var (
+	// ErrBodyTimeout is returned by Request.Body when the client sends too slowly.
+	ErrBodyTimeout = errors.New("request body timed out")
+	// ErrHeaderTooLarge means that a request exceeds MaxHeaderSize or MaxFieldCount.
+	ErrHeaderTooLarge = errors.New("request header too large")
+	// ErrMalformedRequest means that a request is not valid HTTP/1.x.
+	ErrMalformedRequest = errors.New("malformed HTTP request")
+)
 
 // Field is a header field or a decoded query parameter.
 type Field struct {
@@ -71,6 +80,9 @@ func AppendQuery(parameters Fields, rawQuery string) (Fields, error) {
 		if pair == "" {
 			continue
 		}
+		if len(parameters) == MaxFieldCount {
+			return parameters, fmt.Errorf("more than %d parameters", MaxFieldCount)
+		}
 		rawName, rawValue, _ := strings.Cut(pair, "=")
 		name, err := url.QueryUnescape(rawName)
 		if err != nil {
@@ -87,7 +99,8 @@ func AppendQuery(parameters Fields, rawQuery string) (Fields, error) {
 
 // Request is valid until the handler returns; its strings stay valid afterwards.
 type Request struct {
-	// Context is canceled when the server closes the connection.
+	// Context is canceled when Shutdown gives up. A client that disconnects is noticed only by a
+	// read or write, so its request runs to its end.
 	Context context.Context
 	Method  string
 	// Path and RawQuery are still percent-encoded.
@@ -103,7 +116,7 @@ type Request struct {
 
 // ResponseWriter takes header fields, then one call of WriteHeader, then the body.
 type ResponseWriter interface {
-	// AddHeader keeps the letter case of name. Line breaks in value become spaces.
+	// AddHeader keeps the letter case of name. Control characters in value become spaces.
 	AddHeader(name, value string)
 	// WriteHeader ends the header. The body of a response to HEAD is discarded.
 	WriteHeader(status int, contentLength int64)
@@ -116,14 +129,17 @@ type Handler func(ResponseWriter, *Request)
 // IsToken reports whether text is valid as a method or a header name.
 func IsToken(text string) bool {
 	for index := range len(text) {
-		if !isTokenCharacter(text[index]) {
+		if lowerCaseTokens[text[index]] == 0 {
 			return false
 		}
 	}
 	return text != ""
 }
 
-func isTokenCharacter(character byte) bool {
-	return 'a' <= character|0x20 && character|0x20 <= 'z' || character == '-' || '0' <= character && character <= '9' ||
-		strings.IndexByte("!#$%&'*+.^_`|~", character) >= 0
-}
+// lowerCaseTokens maps the characters of tokens to lower case, and all others to 0.
+var lowerCaseTokens = func() (table [256]byte) {
+	for _, character := range []byte("abcdefghijklmnopqrstuvwxyz0123456789!#$%&'*+-.^_`|~") {
+		table[character], table[unicode.ToUpper(rune(character))] = character, character
+	}
+	return table
+}()

@@ -4,40 +4,49 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
-	"net/http"
-	"os"
-	"strconv"
-	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// MaxHeaderSize limits the request line and the header fields together.
 	MaxHeaderSize = 32 << 10
+	// MaxFieldCount limits the header fields, and the query parameters.
+	MaxFieldCount = 256
 	// DefaultTimeout is the default of Options.Timeout.
 	DefaultTimeout = 20 * time.Second
 	// progressSize is the number of body bytes that must be transferred within each timeout.
 	progressSize = 32 << 10
-	idleTimeout  = 2 * time.Minute
+	// idleTimeout exceeds that of the common clients, so that they are the ones to close a connection.
+	idleTimeout      = 2 * time.Minute
+	acceptRetryDelay = 50 * time.Millisecond
 )
 
 // Options configures a Server.
 type Options struct {
 	Handler Handler
+	// RefuseRequest answers a request that is not valid HTTP. err wraps ErrHeaderTooLarge or ErrMalformedRequest.
+	RefuseRequest func(response ResponseWriter, err error)
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
-	// Timeout limits the wait for a request header, and for each 32 KiB of a body.
+	// Timeout limits the wait for a request header, and for each 32 KiB of a body in either direction.
 	Timeout time.Duration
 	Logger  *slog.Logger
 }
 
-// Server serves HTTP/1.1.
+// Server serves HTTP/1.1 with one goroutine per connection.
 type Server struct {
-	options Options
-	server  http.Server
+	options    Options
+	isStopping atomic.Bool
+
+	mutex       sync.Mutex
+	listeners   []net.Listener
+	connections map[*connection]struct{}
+	// running counts the goroutines of connections.
+	running sync.WaitGroup
 }
 
 // New returns a server that is ready for Serve.
@@ -45,100 +54,77 @@ func New(options Options) *Server {
 	if options.Timeout == 0 {
 		options.Timeout = DefaultTimeout
 	}
-	s := &Server{options: options}
-	s.server = http.Server{
-		Handler:           http.HandlerFunc(s.serveRequest),
-		MaxHeaderBytes:    MaxHeaderSize,
-		ReadHeaderTimeout: options.Timeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
-	}
-	return s
+	return &Server{options: options, connections: map[*connection]struct{}{}}
 }
 
-// Serve accepts connections until Shutdown, and then returns nil.
+// Serve accepts connections until Shutdown, and then returns nil. It closes listener.
 func (s *Server) Serve(listener net.Listener) error {
-	if s.options.TLS != nil {
-		listener = tls.NewListener(listener, s.options.TLS)
-	}
-	if err := s.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	defer listener.Close()
+	s.mutex.Lock()
+	s.listeners = append(s.listeners, listener)
+	s.mutex.Unlock()
+	for !s.isStopping.Load() {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(socket)
+		case s.isStopping.Load():
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			// The usual cause is the limit on open files, which passes as connections end.
+			s.options.Logger.Warn("cannot accept a connection", "address", listener.Addr().String(), "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
 	}
 	return nil
 }
 
-// Shutdown stops accepting requests and waits for those in progress. When ctx ends, it closes
-// their connections.
-func (s *Server) Shutdown(ctx context.Context) error {
-	err := s.server.Shutdown(ctx)
-	if err != nil {
-		_ = s.server.Close()
+func (s *Server) startConnection(socket net.Conn) {
+	c := newConnection(s, socket)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isStopping.Load() {
+		c.abort()
+		return
 	}
-	return err
+	s.connections[c] = struct{}{}
+	s.running.Go(func() {
+		c.serve()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c)
+	})
 }
 
-type exchange struct {
-	request    Request
-	fields     [16]Field
-	writer     http.ResponseWriter
-	controller *http.ResponseController
-	body       io.Reader
-	timeout    time.Duration
-	// readCredit is the number of bytes until the read deadline is renewed.
-	readCredit int
-}
-
-func (s *Server) serveRequest(writer http.ResponseWriter, incoming *http.Request) {
-	e := &exchange{writer: writer, controller: http.NewResponseController(writer), body: incoming.Body, timeout: s.options.Timeout}
-	header := append(e.fields[:0], Field{"host", incoming.Host})
-	for name, values := range incoming.Header {
-		name = strings.ToLower(name)
-		for _, value := range values {
-			header = append(header, Field{name, value})
+// Shutdown stops accepting requests and waits for those in progress. When ctx ends, it closes
+// their connections and cancels their contexts.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mutex.Lock()
+	s.isStopping.Store(true)
+	for _, listener := range s.listeners {
+		_ = listener.Close()
+	}
+	for c := range s.connections {
+		if c.isIdle.CompareAndSwap(true, false) {
+			c.abort()
 		}
 	}
-	for _, encoding := range incoming.TransferEncoding {
-		header = append(header, Field{"transfer-encoding", encoding})
+	s.mutex.Unlock()
+	stopped := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+		return nil
+	case <-ctx.Done():
 	}
-	path, rawQuery, _ := strings.Cut(incoming.RequestURI, "?")
-	if !strings.HasPrefix(path, "/") {
-		path = incoming.URL.EscapedPath()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.connections {
+		c.abort()
 	}
-	e.request = Request{
-		Context: incoming.Context(), Method: incoming.Method, Path: path, RawQuery: rawQuery, Header: header,
-		ContentLength: incoming.ContentLength, Body: e, RemoteAddress: incoming.RemoteAddr,
-	}
-	s.options.Handler(e, &e.request)
-}
-
-func (e *exchange) Read(destination []byte) (int, error) {
-	if e.readCredit <= 0 && e.request.ContentLength != 0 {
-		e.readCredit = progressSize
-		_ = e.controller.SetReadDeadline(time.Now().Add(e.timeout))
-	}
-	count, err := e.body.Read(destination)
-	e.readCredit -= count
-	if errors.Is(err, io.EOF) {
-		_ = e.controller.SetReadDeadline(time.Time{})
-	} else if errors.Is(err, os.ErrDeadlineExceeded) {
-		err = ErrBodyTimeout
-	}
-	return count, err
-}
-
-func (e *exchange) AddHeader(name, value string) {
-	header := e.writer.Header()
-	header[name] = append(header[name], value)
-}
-
-func (e *exchange) WriteHeader(status int, contentLength int64) {
-	if status != http.StatusNoContent && status != http.StatusNotModified {
-		e.AddHeader("Content-Length", strconv.FormatInt(contentLength, 10))
-	}
-	e.writer.WriteHeader(status)
-}
-
-func (e *exchange) Write(data []byte) (int, error) {
-	_ = e.controller.SetWriteDeadline(time.Now().Add(e.timeout * time.Duration(1+len(data)/progressSize)))
-	return e.writer.Write(data)
+	return ctx.Err()
 }

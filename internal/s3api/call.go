@@ -60,7 +60,7 @@ func (c *call) parseTarget() error {
 		return object.NewError(invalidURI, "The path must be absolute, percent-encoded UTF-8.")
 	}
 	if c.Query, err = httpserver.AppendQuery(c.queryStorage[:0], c.RawQuery); err != nil {
-		return object.NewError(invalidURI, "The query is not correctly percent-encoded.")
+		return object.NewError(invalidURI, "The query is invalid: %v.", err)
 	}
 	if c.HostBucket = c.server.findHostBucket(c.Header.Get("host")); c.HostBucket != "" {
 		c.bucket, c.key = c.HostBucket, c.DecodedPath[1:]

@@ -6,11 +6,14 @@ import (
 	"net/http"
 
 	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
 )
 
 // Codes that only this package produces.
 const (
+	badRequest                object.Code = "BadRequest"
+	headerTooLarge            object.Code = "RequestHeaderSectionTooLarge"
 	invalidBucketName         object.Code = "InvalidBucketName"
 	invalidDigest             object.Code = "InvalidDigest"
 	invalidLocationConstraint object.Code = "InvalidLocationConstraint"
@@ -33,7 +36,7 @@ func getStatus(code object.Code) int {
 	case object.BadDigest, object.EntityTooLarge, object.EntityTooSmall, object.IdempotentParameterMismatch,
 		object.IncompleteBody, object.InvalidArgument, object.InvalidPart, object.InvalidPartOrder, object.InvalidRequest,
 		auth.AuthorizationHeaderMalformed, auth.AuthorizationQueryParametersError, auth.ContentSHA256Mismatch,
-		auth.MalformedTrailer, auth.RequestTimeout, invalidBucketName, invalidDigest, invalidLocationConstraint,
+		auth.MalformedTrailer, auth.RequestTimeout, badRequest, headerTooLarge, invalidBucketName, invalidDigest, invalidLocationConstraint,
 		invalidRetentionPeriod, invalidTag, invalidURI, keyTooLong, malformedXML, maxMessageLengthExceeded, metadataTooLarge:
 		return http.StatusBadRequest
 	case object.AccessDenied, auth.InvalidAccessKeyID, auth.RequestTimeTooSkewed, auth.SignatureDoesNotMatch:
@@ -116,4 +119,17 @@ func (c *call) sendError(err error) {
 		c.response.AddHeader("Retry-After", "1")
 	}
 	c.sendDocumentWithStatus(status)
+}
+
+// refuseRequest answers a request that is not valid HTTP.
+func (s *Server) refuseRequest(response httpserver.ResponseWriter, cause error) {
+	code := badRequest
+	if errors.Is(cause, httpserver.ErrHeaderTooLarge) {
+		code = headerTooLarge
+	}
+	err := object.NewError(code, "%v", cause)
+	var c call
+	c.initialize(s, response, nil)
+	c.sendError(err)
+	s.metrics.recordRequest(c.operation, err, 0)
 }

@@ -90,7 +90,7 @@ func NewServer(options Options) (*Server, error) {
 		return nil, err
 	}
 	s.router = newRouter(s.metrics)
-	httpOptions := httpserver.Options{Handler: s.serveRequest, Timeout: options.Timeout, Logger: s.logger}
+	httpOptions := httpserver.Options{Handler: s.serveRequest, RefuseRequest: s.refuseRequest, Timeout: options.Timeout, Logger: s.logger}
 	if options.CertificateFile != "" || options.KeyFile != "" {
 		certificate, err := loadCertificate(options.CertificateFile, options.KeyFile, s.logger)
 		if err != nil {

@@ -1,0 +1,94 @@
+package httpserver
+
+import (
+	"errors"
+	"io"
+	"net/http/httputil"
+	"os"
+)
+
+const (
+	// maxDiscardSize is the largest unread body that is discarded to keep the connection.
+	maxDiscardSize   = 256 << 10
+	continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
+)
+
+type requestBody struct {
+	connection *connection
+	// chunks is nil unless the body has chunked transfer encoding.
+	chunks        io.Reader
+	remainingSize int64
+	// awaitsContinue means that the client does not send the body before it gets 100 Continue.
+	awaitsContinue bool
+	// err is io.EOF once the body has been read to its end.
+	err error
+}
+
+func (b *requestBody) reset(c *connection, expectsContinue bool) {
+	*b = requestBody{connection: c, remainingSize: c.request.ContentLength, awaitsContinue: expectsContinue}
+	if b.remainingSize == 0 {
+		b.err = io.EOF
+	} else if b.remainingSize < 0 {
+		b.chunks = httputil.NewChunkedReader(c.reader)
+	}
+}
+
+func (b *requestBody) Read(destination []byte) (count int, err error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	if b.awaitsContinue {
+		b.awaitsContinue = false
+		if b.err = b.connection.writeBuffers([]byte(continueResponse), nil); b.err != nil {
+			return 0, b.err
+		}
+	}
+	if b.chunks != nil {
+		if count, err = b.chunks.Read(destination); errors.Is(err, io.EOF) {
+			err = b.skipTrailer()
+		}
+	} else {
+		count, err = b.connection.reader.Read(destination[:min(int64(len(destination)), b.remainingSize)])
+		if b.remainingSize -= int64(count); b.remainingSize == 0 {
+			err = io.EOF
+		} else if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+	}
+	if b.err = err; err != nil && isTimeout(err) {
+		b.err = ErrBodyTimeout
+	}
+	return count, b.err
+}
+
+// skipTrailer reads the blank line that ends a chunked body, and returns io.EOF. S3 has its trailers
+// inside the body, so a field here is refused rather than ignored.
+func (b *requestBody) skipTrailer() error {
+	line, err := b.connection.reader.ReadSlice('\n')
+	switch {
+	case errors.Is(err, io.EOF):
+		return io.ErrUnexpectedEOF
+	case err != nil:
+		return err
+	case string(line) != "\r\n":
+		return newSyntaxError("HTTP trailer fields are not supported")
+	}
+	return io.EOF
+}
+
+// canDiscardRest reports whether the next request can be reached cheaply.
+func (b *requestBody) canDiscardRest() bool {
+	if b.err != nil {
+		return errors.Is(b.err, io.EOF)
+	}
+	return !b.awaitsContinue && b.chunks == nil && b.remainingSize <= maxDiscardSize
+}
+
+func (b *requestBody) discardRest() bool {
+	if b.err == nil {
+		_, _ = io.Copy(io.Discard, b)
+	}
+	return errors.Is(b.err, io.EOF)
+}
+
+func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }

@@ -1,0 +1,249 @@
+package s3api
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"encoding/xml"
+	"io"
+	"log/slog"
+	"math/big"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// The servers in this file have no gateway, so a request that reached it would get no response.
+// That shows that a refused request changes nothing.
+
+const testSecret = "secret-of-the-test-key"
+
+// testCluster has the key "root", which may do anything, and gives any other key no grant.
+type testCluster struct{ now time.Time }
+
+func (testCluster) GetAccessKey(_ context.Context, id string) (*pb.AccessKey, error) {
+	key := &pb.AccessKey{Id: id, Secret: testSecret}
+	if id == "root" {
+		key.Grants = []*pb.Grant{{Bucket: "*", Actions: []string{"*"}}}
+	}
+	return key, nil
+}
+
+func (c testCluster) GetTime() *pb.CommandTime { return &pb.CommandTime{WallUs: c.now.UnixMicro()} }
+func (testCluster) GetSettings() *pb.Settings  { return &pb.Settings{} }
+
+type testServer struct {
+	*Server
+	t       *testing.T
+	address string
+	now     time.Time
+}
+
+func startServer(t *testing.T, options Options) *testServer {
+	now := time.Date(2040, 1, 2, 3, 4, 5, 0, time.UTC)
+	options.Cluster, options.Logger = testCluster{now}, slog.New(slog.NewTextHandler(t.Output(), nil))
+	server, err := NewServer(options)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { require.NoError(t, server.Shutdown(context.Background())) })
+	return &testServer{server, t, listener.Addr().String(), now}
+}
+
+type errorResponse struct {
+	status                                    int
+	header                                    http.Header
+	Code, Message, BucketName, Key, RequestId string //nolint:revive // S3 spells it so.
+}
+
+// sendRequest sends "METHOD TARGET" with headers in the form "name: value".
+func (s *testServer) sendRequest(accessKeyID, requestLine string, body io.Reader, headers ...string) errorResponse {
+	method, target, _ := strings.Cut(requestLine, " ")
+	request, err := http.NewRequest(method, "http://"+s.address+target, body)
+	require.NoError(s.t, err)
+	request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+	for _, header := range headers {
+		if name, value, _ := strings.Cut(header, ": "); name == "host" {
+			request.Host = value
+		} else {
+			request.Header.Set(name, value)
+		}
+	}
+	require.NoError(s.t, v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }).SignHTTP(s.t.Context(),
+		aws.Credentials{AccessKeyID: accessKeyID, SecretAccessKey: testSecret}, request, request.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", s.now))
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(s.t, err, requestLine)
+	defer response.Body.Close()
+	result := errorResponse{status: response.StatusCode, header: response.Header}
+	if method != http.MethodHead {
+		require.NoError(s.t, xml.NewDecoder(response.Body).Decode(&result), requestLine)
+		require.Equal(s.t, response.Header.Get("X-Amz-Request-Id"), result.RequestId)
+	}
+	return result
+}
+
+func TestEveryOperationIsDeniedWithoutAGrant(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	server := startServer(t, Options{Metrics: registry, AuditLogger: slog.New(slog.DiscardHandler)})
+	var expectedNames, deniedNames []string
+	for _, candidate := range listOperations() {
+		if candidate.action == anyKey {
+			continue
+		}
+		var headers []string
+		if candidate.isCopy {
+			headers = []string{"x-amz-copy-source: bucket/source"}
+		}
+		require.Equal(t, http.StatusForbidden, server.sendRequest("stranger", candidate.route, nil, headers...).status, candidate.name)
+		expectedNames = append(expectedNames, candidate.name)
+	}
+	// The metrics show that each route selected its own operation.
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		for _, series := range family.Metric {
+			if labels := series.Label; len(labels) == 2 && labels[1].GetValue() == "AccessDenied" && series.Counter.GetValue() == 1 {
+				deniedNames = append(deniedNames, labels[0].GetValue())
+			}
+		}
+	}
+	require.ElementsMatch(t, expectedNames, deniedNames)
+}
+
+func TestUnsupportedAndInvalidRequestsAreRefused(t *testing.T) {
+	server := startServer(t, Options{AuditLogger: slog.New(slog.DiscardHandler)})
+	const versioning = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+	for _, test := range []struct {
+		status                          int
+		code, requestLine, header, body string
+	}{
+		{501, "NotImplemented", "PUT /bucket?policy", "", ""},
+		{501, "NotImplemented", "DELETE /bucket?cors", "", ""},
+		{501, "NotImplemented", "PUT /bucket/key?renameObject", "", ""},
+		{501, "NotImplemented", "DELETE /bucket/key?retention", "", ""},
+		{501, "NotImplemented", "PUT /bucket/key?partNumber=1", "", ""},
+		{501, "NotImplemented", "POST /bucket/key?restore", "", ""},
+		{501, "NotImplemented", "PUT /bucket/key", "x-amz-server-side-encryption: AES256", ""},
+		{501, "NotImplemented", "PUT /bucket/key?x-amz-acl=public-read", "", ""},
+		{501, "NotImplemented", "PUT /bucket/key", "x-amz-grant-read: id=other", ""},
+		{501, "NotImplemented", "PUT /bucket/key", "x-amz-storage-class: GLACIER", ""},
+		{501, "NotImplemented", "PUT /bucket/key", "x-amz-object-lock-event-hold: ON", ""},
+		{501, "NotImplemented", "PUT /bucket/key", "x-amz-checksum-sha512: AAAA", ""},
+		{501, "NotImplemented", "POST /bucket/key?uploadId=1", "x-amz-object-lock-mode: COMPLIANCE", ""},
+		{501, "NotImplemented", "DELETE /bucket/key", "x-amz-if-match-size: 1", ""},
+		{501, "NotImplemented", "PUT /bucket/key?retention", "", "<Retention><EventHold>ON</EventHold></Retention>"},
+		{501, "NotImplemented", "PUT /bucket/key?acl", "", "<AccessControlPolicy><AccessControlList/></AccessControlPolicy>"},
+		{405, "MethodNotAllowed", "PATCH /bucket/key", "", ""},
+		{400, "InvalidBucketName", "PUT /Bucket", "", ""},
+		{400, "InvalidBucketName", "PUT /10.0.0.1", "", ""},
+		{400, "InvalidURI", "GET /bucket/%ff", "", ""},
+		{400, "KeyTooLongError", "PUT /bucket/" + strings.Repeat("k", 1025), "", ""},
+		{400, "MetadataTooLarge", "PUT /bucket/key", "x-amz-meta-a: " + strings.Repeat("v", 2048), ""},
+		{400, "RequestHeaderSectionTooLarge", "GET /", "padding: " + strings.Repeat("v", 32<<10), ""},
+		{400, "InvalidArgument", "PUT /bucket/key?x-amz-meta-a%0D%0Ab=c", "", ""},
+		{400, "InvalidArgument", "PUT /bucket/key?uploadId=1&partNumber=10001", "", ""},
+		{400, "InvalidArgument", "PUT /bucket/key", "x-amz-object-lock-mode: COMPLIANCE", ""},
+		{400, "InvalidArgument", "PUT /bucket/key", "x-amz-client-token: " + strings.Repeat("t", 65), ""},
+		{400, "InvalidArgument", "DELETE /bucket/key?versionId=", "", ""},
+		{400, "InvalidArgument", "GET /bucket?prefix=a&prefix=b", "", ""},
+		{400, "InvalidArgument", "GET /bucket?max-keys=-1", "", ""},
+		{400, "InvalidDigest", "PUT /bucket/key", "content-md5: AAAA", ""},
+		{400, "InvalidTag", "PUT /bucket/key", "x-amz-tagging: a=1&a=2", ""},
+		{400, "BadDigest", "PUT /bucket?versioning", "content-md5: 1B2M2Y8AsgTpgAmY7PhCfg==", versioning},
+		{400, "BadDigest", "PUT /bucket?versioning", "x-amz-checksum-crc32: AAAAAA==", versioning},
+		{400, "XAmzContentSHA256Mismatch", "PUT /bucket?versioning", "x-amz-content-sha256: " + strings.Repeat("0", 64), versioning},
+		{400, "MaxMessageLengthExceeded", "PUT /bucket?versioning", "", versioning + strings.Repeat(" ", maxDocumentSize)},
+		{400, "MalformedXML", "POST /bucket?delete", "", "<Delete>" + strings.Repeat("<Object><Key>k</Key></Object>", 1001) + "</Delete>"},
+	} {
+		var headers []string
+		if test.header != "" {
+			headers = []string{test.header}
+		}
+		response := server.sendRequest("root", test.requestLine, strings.NewReader(test.body), headers...)
+		require.Equal(t, []any{test.status, test.code}, []any{response.status, response.Code}, "%.80s, %.80s: %s", test.requestLine, test.header, response.Message)
+	}
+}
+
+func TestStalledBodyGetsRequestTimeout(t *testing.T) {
+	server := startServer(t, Options{Timeout: time.Second})
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	go func() { _, _ = writer.Write([]byte("<Tagging>")) }()
+	require.Equal(t, "RequestTimeout", server.sendRequest("root", "PUT /bucket?tagging", reader).Code)
+}
+
+func TestSkewErrorCarriesTheClusterTime(t *testing.T) {
+	server := startServer(t, Options{})
+	server.now = server.now.Add(time.Hour)
+	response := server.sendRequest("root", "GET /", nil)
+	require.Equal(t, []string{"RequestTimeTooSkewed", "Mon, 02 Jan 2040 03:04:05 GMT"}, []string{response.Code, response.header.Get("Date")})
+}
+
+func TestHostSelectsBucket(t *testing.T) {
+	server := startServer(t, Options{Domains: []string{"store.test", "S3.Store.Test:9000"}})
+	for host, expected := range map[string][]string{
+		"acme.store.test":           {"acme", "a/<b>"},
+		"my.acme.S3.store.test:443": {"my.acme", "a/<b>"},
+		"s3.store.test":             {"a", "<b>"},
+		"acmestore.test":            {"a", "<b>"},
+		"[::1]:9000":                {"a", "<b>"},
+	} {
+		response := server.sendRequest("stranger", "GET /a/%3Cb%3E", nil, "host: "+host)
+		require.Equal(t, expected, []string{response.BucketName, response.Key}, host)
+	}
+}
+
+func TestRefusedDeletionIsAudited(t *testing.T) {
+	var log bytes.Buffer
+	server := startServer(t, Options{AuditLogger: slog.New(slog.NewTextHandler(&log, nil))})
+	server.sendRequest("stranger", "GET /bucket/key", nil)
+	response := server.sendRequest("stranger", "DELETE /bucket/line%0Abreak?versionId=7", nil)
+	require.NoError(t, server.Shutdown(t.Context()))
+	require.Regexp(t, `^[^\n]*msg=DeleteObject request_id=`+response.RequestId+
+		` access_key=stranger .* bucket=bucket key="line\\nbreak" version_id=7 bypass_governance=false result=AccessDenied .*\n$`, log.String())
+	require.NotContains(t, log.String(), testSecret)
+}
+
+func TestCertificateIsReloaded(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "certificate-and-key.pem")
+	writeCertificate := func(serialNumber int64) {
+		publicKey, privateKey, err := ed25519.GenerateKey(nil)
+		require.NoError(t, err)
+		template := &x509.Certificate{SerialNumber: big.NewInt(serialNumber)}
+		certificate, err := x509.CreateCertificate(nil, template, template, publicKey, privateKey)
+		require.NoError(t, err)
+		key, err := x509.MarshalPKCS8PrivateKey(privateKey)
+		require.NoError(t, err)
+		content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+		require.NoError(t, os.WriteFile(file, content, 0o600))
+	}
+	writeCertificate(1)
+	server := startServer(t, Options{CertificateFile: file, KeyFile: file})
+	getSerialNumber := func() int64 {
+		time.Sleep(certificateReloadInterval)
+		connection, err := tls.Dial("tcp", server.address, &tls.Config{InsecureSkipVerify: true})
+		require.NoError(t, err)
+		defer connection.Close()
+		return connection.ConnectionState().PeerCertificates[0].SerialNumber.Int64()
+	}
+	require.NoError(t, os.WriteFile(file, []byte("incomplete"), 0o600))
+	require.EqualValues(t, 1, getSerialNumber())
+	writeCertificate(2)
+	require.EqualValues(t, 2, getSerialNumber())
+	require.Contains(t, server.sendRequest("root", "GET /", nil).Message, "requires HTTPS")
+}
