@@ -462,8 +462,11 @@ type ReadShardRequest struct {
 	Chunk  *ChunkID               `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	Offset uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// 0 selects the rest of the shard.
-	Length        uint32 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
-	IsRepair      bool   `protobuf:"varint,5,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	Length   uint32 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	IsRepair bool   `protobuf:"varint,5,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	// If set, a member in another slot answers NoSuchMember. A disk can leave a coded volume and return
+	// in another slot, and a stale record would then take its shard for the former one.
+	Slot          *uint32 `protobuf:"varint,6,opt,name=slot,proto3,oneof" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +534,13 @@ func (x *ReadShardRequest) GetIsRepair() bool {
 		return x.IsRepair
 	}
 	return false
+}
+
+func (x *ReadShardRequest) GetSlot() uint32 {
+	if x != nil && x.Slot != nil {
+		return *x.Slot
+	}
+	return 0
 }
 
 // DeleteShardsRequest is answered once the deletions are durable. Absent shards are no error.
@@ -1153,13 +1163,15 @@ const file_storage_proto_rawDesc = "" +
 	"\x11WriteShardRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12/\n" +
 	"\x06header\x18\x02 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1b\n" +
-	"\tis_repair\x18\x03 \x01(\bR\bisRepair\"\xb8\x01\n" +
+	"\tis_repair\x18\x03 \x01(\bR\bisRepair\"\xda\x01\n" +
 	"\x10ReadShardRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12)\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x13.rangestore.ChunkIDR\x05chunk\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x1b\n" +
-	"\tis_repair\x18\x05 \x01(\bR\bisRepair\"p\n" +
+	"\tis_repair\x18\x05 \x01(\bR\bisRepair\x12\x17\n" +
+	"\x04slot\x18\x06 \x01(\rH\x00R\x04slot\x88\x01\x01B\a\n" +
+	"\x05_slot\"p\n" +
 	"\x13DeleteShardsRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12+\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x13.rangestore.ChunkIDR\x06chunks\"\x82\x01\n" +
@@ -1270,6 +1282,7 @@ func file_storage_proto_init() {
 	}
 	file_common_proto_init()
 	file_object_proto_init()
+	file_storage_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -174,6 +174,10 @@ func (m *ReadShardRequest) CloneVT() *ReadShardRequest {
 	r.Offset = m.Offset
 	r.Length = m.Length
 	r.IsRepair = m.IsRepair
+	if rhs := m.Slot; rhs != nil {
+		tmpVal := *rhs
+		r.Slot = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -594,6 +598,9 @@ func (this *ReadShardRequest) EqualVT(that *ReadShardRequest) bool {
 		return false
 	}
 	if this.IsRepair != that.IsRepair {
+		return false
+	}
+	if p, q := this.Slot, that.Slot; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1320,6 +1327,11 @@ func (m *ReadShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Slot != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Slot))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsRepair {
 		i--
@@ -2092,6 +2104,9 @@ func (m *ReadShardRequest) SizeVT() (n int) {
 	}
 	if m.IsRepair {
 		n += 2
+	}
+	if m.Slot != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Slot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3331,6 +3346,26 @@ func (m *ReadShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRepair = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slot = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5651,6 +5686,26 @@ func (m *ReadShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRepair = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slot = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -70,6 +70,9 @@ func (s *Service) readShard(request *pb.ReadShardRequest, payload buffer.Slice, 
 	level := selectPriority(request.IsRepair)
 	var id volumefile.ChunkID
 	d, member, err := s.getMember(request.Member)
+	if err == nil && request.Slot != nil && *request.Slot != member.GetSlot() {
+		err = object.NewError(object.NoSuchMember, "the member of volume %d has slot %d, expected %d", member.GetVolumeID(), member.GetSlot(), *request.Slot)
+	}
 	if err == nil {
 		id, err = convertChunkID(request.Chunk)
 	}

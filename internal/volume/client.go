@@ -8,7 +8,8 @@
 //     bytes. A missing shard is damage, never a missing object.
 //  3. Cached and coalesced reads are keyed by the whole chunk address. It contains a random write
 //     ID, so it never names other bytes, even if volume IDs repeat after a restore.
-//  4. Volume records and open volumes are hints: a member refuses a request that they misroute.
+//  4. Volume records and open volumes are hints: a member refuses a request that they misroute,
+//     also if its disk now holds another slot of the same volume.
 package volume
 
 import (

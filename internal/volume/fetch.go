@@ -123,6 +123,9 @@ func (f *shardFetch) startCall(target shardRange) {
 	request := &pb.ReadShardRequest{
 		Member: f.record.getMemberID(target.slot), Chunk: f.chunk, Offset: uint32(target.start), Length: uint32(length), IsRepair: f.isRepair,
 	}
+	if f.record.Code.DataCount > 1 {
+		request.Slot = new(uint32(target.slot))
+	}
 	disk.reads.started.Add(1)
 	rpc.ReadShard.WithLane(lane).Start(f.client.options.Client, disk.address, request, buffer.Slice{}, func(_ *pb.Empty, content buffer.Slice, err error) {
 		disk.reads.finished.Add(1)

@@ -153,6 +153,23 @@ func TestStaleRecordIsRefreshedAfterMembersMove(t *testing.T) {
 	require.Zero(t, cluster.countShards(moved, 0))
 }
 
+// Repair can return a disk to a coded volume in another slot. Its shard has valid checksums, but a
+// reader with the former record must not use it.
+func TestShardOfAnotherSlotIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 4)
+	record := cluster.openVolume(2, 0, 1, 2, 3)
+	client := cluster.newClient(0)
+	chunk := writeChunk(t, client, 200_000)
+	_, err := rpc.DropMember.Call(t.Context(), cluster.nodes[0].Client, cluster.nodes[0].Address, cluster.getMemberID(record, 0))
+	require.NoError(t, err)
+	moved := record.CloneVT()
+	moved.Members[0], moved.Members[3] = &pb.VolumeMember{}, record.Members[0]
+	cluster.nodes[0].OpenMember(t, 0, record.Id, 3, true)
+	cluster.repairShard(client, moved, moved, 3, chunk)
+	requireReadable(t, client, chunk)
+}
+
 // After a restore, volume IDs and file offsets can repeat (H19). The cache must not serve one chunk's
 // bytes for another that differs in any part of the address.
 func TestCacheIsKeyedByTheWholeAddress(t *testing.T) {
