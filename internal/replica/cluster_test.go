@@ -1,0 +1,309 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+const testTimeout = 90 * time.Second
+
+var shouldLog = flag.Bool("replica.log", false, "print the stores' debug logs")
+
+func newTestLogger(address string) *slog.Logger {
+	if !*shouldLog {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("store", address)
+}
+
+// testCluster runs stores with their goroutines, over loopback RPC.
+type testCluster struct {
+	t     testing.TB
+	nodes []*testNode
+	// chooseFault, if set, decides the fate of each request.
+	chooseFault atomic.Pointer[func(from, to *testNode) rpc.Fault]
+}
+
+type testNode struct {
+	cluster            *testCluster
+	index              int
+	address, directory string
+	fs                 vfs.FS
+	// listener stays open across restarts, so that no other process can take the port.
+	listener *net.TCPListener
+	server   *rpc.Server
+	client   *rpc.Client
+	// store keeps its last value while the node is down.
+	store atomic.Pointer[Store]
+}
+
+// newTestCluster starts nodeCount empty stores. newFS returns nil for the real disk.
+func newTestCluster(t testing.TB, nodeCount int, newFS func() vfs.FS) *testCluster {
+	c := &testCluster{t: t}
+	for index := range nodeCount {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		require.NoError(t, err)
+		node := &testNode{cluster: c, index: index, address: listener.Addr().String(), listener: listener, fs: newFS(), directory: "/store"}
+		if node.fs == nil {
+			node.directory = t.TempDir()
+		}
+		c.nodes = append(c.nodes, node)
+	}
+	t.Cleanup(func() {
+		for _, node := range c.nodes {
+			node.stop()
+			node.listener.Close()
+		}
+	})
+	for _, node := range c.nodes {
+		node.start()
+	}
+	return c
+}
+
+func newMemoryFS() vfs.FS { return vfs.NewCrashableMem() }
+
+// startTestCluster bootstraps rangeCount ranges of 100 keys on the first three stores.
+func startTestCluster(t testing.TB, nodeCount, rangeCount int) *testCluster {
+	c := newTestCluster(t, nodeCount, newMemoryFS)
+	c.bootstrap(rangeCount, 100)
+	return c
+}
+
+func (c *testCluster) bootstrap(rangeCount, keysPerRange int) {
+	plan := makeTestPlan(c.getStores()[:min(3, len(c.nodes))], rangeCount, keysPerRange)
+	for _, s := range c.getStores() {
+		require.NoError(c.t, s.Bootstrap(plan))
+	}
+}
+
+func (c *testCluster) getStores() (stores []*Store) {
+	for _, node := range c.nodes {
+		stores = append(stores, node.getStore())
+	}
+	return stores
+}
+
+func (n *testNode) getStore() *Store { return n.store.Load() }
+
+func (n *testNode) start() {
+	t := n.cluster.t
+	credentials, err := rpc.NewCredentials([]byte("the secret of the test cluster"))
+	require.NoError(t, err)
+	n.server = rpc.NewServer(n.address, credentials, slog.New(slog.DiscardHandler))
+	n.client = rpc.NewClient(rpc.ClientOptions{Credentials: credentials, ChooseFault: func(address string, _ rpc.MethodID) rpc.Fault {
+		for _, recipient := range n.cluster.nodes {
+			if choose := n.cluster.chooseFault.Load(); choose != nil && recipient.address == address {
+				return (*choose)(n, recipient)
+			}
+		}
+		return rpc.Fault{}
+	}})
+	s, err := Open(Options{
+		Directory: n.directory, FS: n.fs, Address: n.address, Server: n.server, Client: n.client, Clock: &clock.Local{},
+		NewMachine: newAppendMachine, Logger: newTestLogger(n.address), OnFatal: func(err error) { t.Errorf("store %d failed: %v", n.index, err) },
+	})
+	require.NoError(t, err)
+	n.store.Store(s)
+	file, err := n.listener.File()
+	require.NoError(t, err)
+	defer file.Close()
+	listener, err := net.FileListener(file)
+	require.NoError(t, err)
+	n.server.Start(listener)
+}
+
+func (n *testNode) stop() {
+	if n.server != nil {
+		n.client.Close()
+		if s := n.getStore(); s != nil {
+			require.NoError(n.cluster.t, s.Close())
+		}
+		n.server.Close()
+		n.server = nil
+	}
+}
+
+// crash stops the node as in a power loss, which keeps keptPercent of the unsynced blocks.
+func (n *testNode) crash(keptPercent int, random *rand.Rand) {
+	n.getStore().stopped.Store(true) // Nothing that becomes durable after the clone may be acknowledged.
+	image := n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: random})
+	n.stop()
+	n.fs = image
+}
+
+func (c *testCluster) setFaults(choose func(from, to *testNode) rpc.Fault) { c.chooseFault.Store(&choose) }
+
+func (c *testCluster) clearFaults() { c.chooseFault.Store(nil) }
+
+// waitUntil fails the test unless check returns nil within testTimeout.
+func waitUntil(t testing.TB, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(5 * time.Millisecond) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout: %v", err)
+		}
+	}
+}
+
+func (c *testCluster) waitForLeader(key keys.RangeKey) (leader *testNode) {
+	c.t.Helper()
+	waitUntil(c.t, func() error {
+		for _, leader = range c.nodes {
+			if _, err := readKey(leader.getStore(), key); err == nil {
+				return nil
+			}
+		}
+		return fmt.Errorf("key %v has no leader", key)
+	})
+	return leader
+}
+
+// listResult is the length of a key's list, as a command or a read returned it.
+type listResult struct {
+	length uint64
+	err    error
+}
+
+func startProposal(s *Store, key keys.RangeKey, command []byte, done func(listResult)) {
+	s.Propose(key, command, func(result []byte, err error) {
+		if err != nil {
+			done(listResult{err: err})
+		} else {
+			done(listResult{length: binary.BigEndian.Uint64(result)})
+		}
+	})
+}
+
+func startRead(s *Store, key keys.RangeKey, done func(listResult)) {
+	s.Read(key, func(view statemachine.View, err error) {
+		result := listResult{err: err}
+		if err == nil {
+			result.length, result.err = readListLength(view, key)
+		}
+		done(result)
+	})
+}
+
+func proposeCommand(s *Store, key keys.RangeKey, command []byte) (uint64, error) {
+	results := make(chan listResult, 1)
+	startProposal(s, key, command, func(result listResult) { results <- result })
+	result := <-results
+	return result.length, result.err
+}
+
+func readKey(s *Store, key keys.RangeKey) (uint64, error) {
+	results := make(chan listResult, 1)
+	startRead(s, key, func(result listResult) { results <- result })
+	result := <-results
+	return result.length, result.err
+}
+
+// appendToKey retries until some store acknowledges the command, which may then be applied twice.
+func (c *testCluster) appendToKey(key keys.RangeKey, command []byte) (length uint64) {
+	c.t.Helper()
+	waitUntil(c.t, func() (err error) {
+		for _, s := range c.getStores() {
+			if length, err = proposeCommand(s, key, command); err == nil {
+				return nil
+			}
+		}
+		return err
+	})
+	return length
+}
+
+// changeRange retries a change of the range that contains key.
+func (c *testCluster) changeRange(key keys.RangeKey, request *pb.ChangeRangeRequest) (location *pb.RangeLocation) {
+	c.t.Helper()
+	waitUntil(c.t, func() (err error) {
+		s := c.waitForLeader(key).getStore()
+		if location, _ = s.Locate(key); location == nil {
+			return errors.New("the leader was removed")
+		}
+		request.RangeId, request.Generation = location.Range.RangeId, location.Range.Generation
+		ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+		defer cancel()
+		location, err = s.ChangeRange(ctx, request)
+		return err
+	})
+	return location
+}
+
+// checkConvergence returns an error unless the ranges tile the object space, every listed store has
+// an equal replica, and no store has any other record.
+func checkConvergence(stores []*Store) error {
+	expectedCounts, nextKey := map[uint64]int{}, keys.SpaceObject.GetSpan().Start
+	for string(nextKey) != string(keys.SpaceObject.GetSpan().End) {
+		var leader *Store
+		for _, s := range stores {
+			if _, isLeader := s.Locate(nextKey); isLeader {
+				leader = s
+			}
+		}
+		if leader == nil {
+			return fmt.Errorf("key %v has no leader", nextKey)
+		}
+		r := leader.registry.findByKey(nextKey)
+		if r == nil {
+			return fmt.Errorf("the leader of key %v was removed", nextKey)
+		}
+		expected := r.getStatus()
+		expectedRecords, err := dumpRecords(leader, getSpan(expected.descriptor))
+		if err != nil {
+			return err
+		}
+		for _, s := range stores {
+			if findStoreReplica(expected.descriptor, s.storeID) == nil {
+				continue
+			}
+			local := s.registry.findByID(r.rangeID)
+			if local == nil {
+				return fmt.Errorf("store %s lacks range %x", s.options.Address, r.rangeID)
+			}
+			actual := local.getStatus()
+			records, err := dumpRecords(s, getSpan(expected.descriptor))
+			if err != nil || actual.isRecovering || !actual.descriptor.EqualVT(expected.descriptor) ||
+				string(actual.machineState) != string(expected.machineState) || !maps.Equal(records, expectedRecords) {
+				return errors.Join(err, fmt.Errorf("store %s differs from the leader in range %x: %+v, expected %+v", s.options.Address, r.rangeID, actual, expected))
+			}
+			expectedCounts[s.storeID] += len(records)
+		}
+		nextKey = expected.descriptor.EndKey
+	}
+	for _, s := range stores {
+		if records, err := dumpRecords(s, keys.SpaceObject.GetSpan()); err != nil || len(records) != expectedCounts[s.storeID] {
+			return errors.Join(err, fmt.Errorf("store %s has %d records, expected %d", s.options.Address, len(records), expectedCounts[s.storeID]))
+		}
+	}
+	return nil
+}
+
+func (c *testCluster) waitForConvergence() {
+	c.t.Helper()
+	waitUntil(c.t, func() error { return checkConvergence(c.getStores()) })
+}

@@ -1,0 +1,23 @@
+// Package replica replicates many ranges per node: one etcd Raft group per range, over one Pebble
+// instance, behind statemachine.Machine. docs/replication.md describes the protocols and the format.
+//
+// Invariants:
+//
+//  1. No message that depends on a log entry, a term or a vote leaves the store before that state
+//     is durable. Applied state is not synced: the log replays it.
+//  2. A range boundary falls only between range keys, and a split is one atomic batch.
+//  3. The spans of a store's replicas are disjoint, and the store has no record outside them.
+//  4. A read is confirmed by a quorum after it arrived. Its bounds check and the opening of its
+//     iterator are atomic with respect to splits, snapshots and removal.
+//  5. A replica that can have existed in an earlier boot handles no Raft message until it has
+//     recovered, because its disk may have been restored from an old image.
+//  6. There are no uninitialized replicas. A replica is created with its data, by bootstrap, split
+//     or snapshot. Until then the store persists only a term floor for it, and never votes.
+//  7. Timers affect only liveness. They count the store's ticks, so a paused process sees no time pass.
+//
+// Lock order: Store.installMutex, replica.mutex, logWriter.flushMutex, registry.mutex, then the
+// leaf locks (inbox, status, peer, queue).
+//
+// All work runs in functions that do one step and return (tick, process, flush, ...). Store.start
+// calls them from goroutines; the model check calls them in a seeded order.
+package replica

@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// campaignStaggerTicks separates the first campaigns of a range's replicas.
+	campaignStaggerTicks = 2
+	campaignRetryTicks   = 3
+	maxCampaignBackoff   = 2
+	// idleCampaignsPerTick spreads the failover of idle ranges, so that the others go first.
+	idleCampaignsPerTick = 400
+)
+
+// electionState decides when a follower campaigns.
+type electionState struct {
+	leaderContactTick uint64
+	// campaignTick is the time of the next campaign, or 0 if none is planned.
+	campaignTick     uint64
+	lastCampaignTick uint64
+	attemptCount     int
+	// shouldCampaign requests a campaign without delay, if there is no usable leader.
+	shouldCampaign bool
+	// transferMessage is a MsgTimeoutNow that waits until the log is applied.
+	transferMessage *raftpb.Message
+}
+
+// hasUsableLeader reports whether the known leader is another replica that seems to work.
+func (r *replica) hasUsableLeader() bool {
+	leader := r.findMember(r.leaderID)
+	if leader == nil || leader.peer == nil || leader.peer.isSilent() {
+		return false
+	}
+	return r.isQuiescent || r.store.getTick() < r.election.leaderContactTick+leaderTimeoutTicks
+}
+
+func (r *replica) isLeaderSuspect() bool {
+	leader := r.findMember(r.leaderID)
+	return leader != nil && leader.peer.isSuspect()
+}
+
+func (r *replica) hasLiveQuorum() bool {
+	return hasQuorum(r.record.Range, func(replicaID uint64) bool { return !r.findMember(replicaID).peer.isSilent() })
+}
+
+// getRank orders the live voters, differently for each range, so that leaders spread evenly.
+func (r *replica) getRank() (rank uint64) {
+	replicas := r.record.Range.Replicas
+	for offset := range replicas {
+		listed := replicas[(r.rangeID%uint64(len(replicas))+uint64(offset))%uint64(len(replicas))]
+		if listed.ReplicaId == r.replicaID {
+			break
+		}
+		if listed.Role != roleLearner && !r.findMember(listed.ReplicaId).peer.isSuspect() {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (r *replica) getJitter(limit uint64) uint64 {
+	return rand.NewPCG(r.store.bootID^r.rangeID, r.store.getTick()).Uint64() % limit
+}
+
+func (r *replica) forgetLeader() { _ = r.node.ForgetLeader() }
+
+// follow takes the decisions of a replica that does not lead, and reports whether it stepped Raft.
+func (r *replica) follow() (hasStepped bool) {
+	tick := r.store.getTick()
+	if leader := r.findMember(r.leaderID); r.owesAppliedReport && leader != nil && r.applied.Index == r.log.commit {
+		r.owesAppliedReport = false
+		r.send(leader, newRaftMessage(raftpb.MsgHeartbeatResp, r.replicaID, r.leaderID, r.log.term), 0)
+	}
+	if m := r.election.transferMessage; m != nil && r.applied.Index == r.log.commit {
+		r.election.transferMessage = nil
+		if r.canLead() {
+			r.step(m)
+			r.postponeCampaign()
+			return true
+		}
+	}
+	isFailingOver := !r.hasUsableLeader() || r.requests.hasQueued() && r.isLeaderSuspect()
+	if !isFailingOver || r.recovery.isBlocking {
+		r.election.campaignTick, r.election.attemptCount, r.election.shouldCampaign = 0, 0, false
+		r.redirectQueuedRequests(tick)
+		return false
+	}
+	// An isolated store keeps its leaders, so that nothing has to wake when it is reachable again.
+	if !r.hasLiveQuorum() {
+		r.election.campaignTick, r.election.attemptCount = 0, 0
+		r.redirectQueuedRequests(tick)
+		return false
+	}
+	r.redirectQueuedRequests(tick - min(tick, requestHoldTicks))
+	return r.campaignIfDue(tick)
+}
+
+func (r *replica) canLead() bool {
+	role := r.record.Range.Replicas[findReplicaIndex(r.record.Range, r.replicaID)].Role
+	return role != roleLearner && !r.isBehindRecoveredPosition() && !r.store.isHandingOver.Load()
+}
+
+func (r *replica) campaignIfDue(tick uint64) bool {
+	e := &r.election
+	hasLeader := r.leaderID != raft.None
+	if e.campaignTick == 0 {
+		e.campaignTick = tick + r.getRank()*campaignStaggerTicks
+		switch {
+		case !hasLeader && len(r.members) > 1:
+			// A deposed leader, or the leader of a split's left side, is probably campaigning.
+			e.campaignTick += campaignStaggerTicks
+		case r.isQuiescent:
+			e.campaignTick += r.getJitter(1 + uint64(len(r.store.registry.listRoutes())/idleCampaignsPerTick))
+		}
+	}
+	isUrgent := e.shouldCampaign || hasLeader && r.requests.hasQueued() && e.attemptCount == 0
+	// A candidate's vote may still be on its way to the disk, and Raft refuses to campaign with an
+	// unapplied membership change.
+	if !isUrgent && tick < e.campaignTick || r.role == raft.StateCandidate && r.pendingWriteCount > 0 || r.applied.Index < r.log.commit {
+		return false
+	}
+	if e.attemptCount > 0 || !r.canLead() {
+		r.queryDescriptor()
+	}
+	r.postponeCampaign()
+	if !r.canLead() {
+		return false
+	}
+	e.lastCampaignTick = tick
+	_ = r.node.Campaign()
+	return true
+}
+
+// postponeCampaign gives the running election time to finish.
+func (r *replica) postponeCampaign() {
+	e := &r.election
+	delay := uint64(campaignRetryTicks << min(e.attemptCount/2, maxCampaignBackoff))
+	e.campaignTick, e.shouldCampaign = r.store.getTick()+delay+r.getJitter(delay), false
+	e.attemptCount++
+}
+
+func (r *replica) handleVoteRequest(m *raftpb.Message) {
+	e, candidate := &r.election, getCandidatePosition(m)
+	if m.GetType() == raftpb.MsgPreVote {
+		if r.isLeader() {
+			r.wakeLeader() // The sender has missed a heartbeat.
+		} else if m.GetFrom() == r.leaderID || !r.hasUsableLeader() || r.isLeaderSuspect() {
+			r.forgetLeader()
+			e.shouldCampaign = e.shouldCampaign || candidate.isBehind(r.log.last) && e.attemptCount == 0
+		}
+		// Of two simultaneous pre-candidates only one proceeds, or they would split the vote.
+		isSimultaneous := r.role == raft.StatePreCandidate && r.store.getTick() <= e.lastCampaignTick+1 && m.GetTerm() == r.log.term+1
+		if isSimultaneous && candidate == r.log.last && m.GetFrom() > r.replicaID {
+			return
+		}
+	}
+	if r.isBlockedVoteRequest(m) || m.GetType() == raftpb.MsgVote && m.GetTerm() <= r.recovery.abstentionTerm {
+		return
+	}
+	if m.GetType() == raftpb.MsgPreVote {
+		// This bounds the term of any vote that a restored disk can have forgotten.
+		r.raiseTerm(m.GetTerm() - 1)
+	}
+	if !candidate.isBehind(r.log.last) && m.GetTerm() > r.log.term {
+		e.shouldCampaign = false
+		e.campaignTick = max(e.campaignTick, r.store.getTick()+campaignRetryTicks+r.getJitter(campaignRetryTicks))
+	}
+	r.step(m)
+}
+
+// handleLivenessChange reacts to peers that restarted or became reachable. It wakes only the ranges
+// that need it; takeDecisions then handles peers that became silent.
+func (r *replica) handleLivenessChange() {
+	hasPeerReturned := false
+	for _, m := range r.members {
+		if m.peer == nil {
+			continue
+		}
+		bootID, isSilent := m.peer.bootID.Load(), m.peer.isSilent()
+		hasRestarted := m.bootID != 0 && m.bootID != bootID
+		hasPeerReturned = hasPeerReturned || hasRestarted || m.wasSilent && !isSilent
+		m.bootID, m.wasSilent = bootID, isSilent
+		if hasRestarted && r.isLeader() {
+			r.wakeLeader()
+		} else if hasRestarted && m.replicaID == r.leaderID && r.isQuiescent {
+			r.forgetLeader()
+		}
+	}
+	if hasPeerReturned {
+		r.recovery.retryTick = 0
+		if !r.isLeader() {
+			r.queryDescriptor()
+		}
+	}
+}

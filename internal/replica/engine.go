@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// formatVersion covers the local records, the log entries and the directory layout.
+	formatVersion = 1
+	pebbleFormat  = pebble.FormatTableFormatV6
+
+	pebbleDirectory   = "pebble"
+	snapshotDirectory = "snapshots"
+	// corruptionMarker, inside pebbleDirectory, makes the next Open set that directory aside.
+	corruptionMarker = "CORRUPT"
+
+	defaultCacheSize = 256 << 20
+	memTableSize     = 64 << 20
+)
+
+var errCorrupt = errors.New("store is corrupt")
+
+// engine is a store's Pebble instance and directory.
+type engine struct {
+	db        *pebble.DB
+	options   *pebble.Options
+	fs        vfs.FS
+	directory string
+	lock      io.Closer
+}
+
+// pebbleLogger adapts slog to Pebble.
+type pebbleLogger struct {
+	logger *slog.Logger
+	fail   func(error)
+}
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble would continue as if the failed write had succeeded.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	err := fmt.Errorf("pebble: %s", fmt.Sprintf(format, arguments...))
+	l.fail(err)
+	panic(err)
+}
+
+// lockEngine creates and locks the directory. It does not open Pebble.
+func lockEngine(options Options, fail func(error)) (*engine, error) {
+	e := &engine{fs: options.FS, directory: options.Directory}
+	if err := e.fs.MkdirAll(e.directory, 0o700); err != nil {
+		return nil, err
+	}
+	var err error
+	if e.lock, err = e.fs.Lock(e.getPath("LOCK")); err != nil {
+		return nil, fmt.Errorf("lock directory (is another node using it?): %w", err)
+	}
+	e.options = &pebble.Options{
+		FS:                 e.fs,
+		FormatMajorVersion: pebbleFormat,
+		Logger:             pebbleLogger{options.Logger, fail},
+		// Pebble charges memtables to the cache: normally the active one and one recycled.
+		CacheSize:                   options.CacheSize + 2*memTableSize,
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       200,
+		LBaseMaxBytes:               256 << 20,
+		MaxOpenFiles:                16384,
+		// Every new iterator pays for the range tombstones in the memtable.
+		FlushDelayDeleteRange:      10 * time.Second,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(6, max(2, runtime.GOMAXPROCS(0)/2)) },
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { options.Logger.Error("pebble background error", "error", err) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				fail(fmt.Errorf("%w: file %s: %w", errCorrupt, info.Path, info.Details))
+			},
+		},
+	}
+	e.options.TargetFileSizes[0] = 8 << 20
+	for level := range e.options.Levels {
+		e.options.Levels[level] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+		if level > 0 {
+			e.options.TargetFileSizes[level] = min(128<<20, 2*e.options.TargetFileSizes[level-1])
+		}
+	}
+	e.options.Levels[len(e.options.Levels)-1].BlockSize = 16 << 10
+	e.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionBalanced })
+	return e, nil
+}
+
+func (e *engine) getPath(elements ...string) string {
+	return e.fs.PathJoin(append([]string{e.directory}, elements...)...)
+}
+
+// open opens or creates the Pebble instance. Damage is reported as errCorrupt.
+func (e *engine) open() error {
+	if err := e.fs.RemoveAll(e.getPath(snapshotDirectory)); err != nil {
+		return err
+	}
+	for _, name := range []string{snapshotDirectory, pebbleDirectory} {
+		if err := e.fs.MkdirAll(e.getPath(name), 0o700); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(e.syncDirectory(e.directory), e.syncDirectory(e.fs.PathDir(e.directory))); err != nil {
+		return err
+	}
+	path := e.getPath(pebbleDirectory)
+	names, err := e.fs.List(path)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, corruptionMarker) {
+		return fmt.Errorf("%w: an earlier run detected a damaged file", errCorrupt)
+	}
+	description, err := pebble.Peek(path, e.fs)
+	switch {
+	case err != nil && strings.Contains(err.Error(), "format major version"):
+		return fmt.Errorf("another release wrote this store: %w", err)
+	case err != nil:
+		return classifyOpenError(err)
+	case description.FormatMajorVersion > pebbleFormat:
+		return fmt.Errorf("a newer release wrote this store: Pebble format %d, supported %d", description.FormatMajorVersion, pebbleFormat)
+	case !description.Exists && slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") }):
+		return fmt.Errorf("%w: data files without a manifest", errCorrupt)
+	}
+	e.db, err = pebble.Open(path, e.options.Clone())
+	return classifyOpenError(err)
+}
+
+// classifyOpenError treats every failure as damage, except those of the operating system. Pebble
+// marks only some of its parse errors as corruption.
+func classifyOpenError(err error) error {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); err == nil || isSystemError && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errCorrupt, err)
+}
+
+func (e *engine) markCorrupt() error {
+	file, err := e.fs.Create(e.getPath(pebbleDirectory, corruptionMarker), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), e.syncDirectory(e.getPath(pebbleDirectory)))
+}
+
+// setAside renames the Pebble directory, so that open creates an empty one, and returns the new path.
+func (e *engine) setAside(now time.Time) (string, error) {
+	if e.db != nil {
+		_ = e.db.Close() // A damaged instance may fail to close; its files are abandoned.
+		e.db = nil
+	}
+	path := e.getPath("corrupt-" + now.UTC().Format("20060102T150405.000000"))
+	return path, e.fs.Rename(e.getPath(pebbleDirectory), path)
+}
+
+func (e *engine) syncDirectory(path string) error {
+	directory, err := e.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// loadStoreRecord returns nil for a store that has not been formatted.
+func (e *engine) loadStoreRecord() (*pb.StoreRecord, error) {
+	record := &pb.StoreRecord{}
+	isFound, err := getRecord(e.db, []byte{prefixStore}, record)
+	switch {
+	case err != nil:
+		return nil, err
+	case record.FormatVersion > formatVersion:
+		return nil, fmt.Errorf("a newer release wrote this store: format version %d, supported %d", record.FormatVersion, formatVersion)
+	case isFound:
+		return record, nil
+	}
+	return nil, scanRecords(e.db, nil, nil, func(key, _ []byte) error {
+		return fmt.Errorf("%w: record %x exists, but no store record", errCorrupt, key)
+	})
+}
+
+func (e *engine) close() (err error) {
+	if e.db != nil {
+		err = e.db.Close()
+	}
+	return errors.Join(err, e.lock.Close())
+}

@@ -1,0 +1,291 @@
+package replica
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// A silent follower keeps the log from being truncated up to these limits, then needs a
+	// snapshot. A live one may use liveLogFactor times as much.
+	maxLogSize    = 32 << 20
+	maxLogCount   = 50_000
+	liveLogFactor = 4
+	// maxFollowerLag is the number of entries by which a follower that keeps up may be behind.
+	maxFollowerLag = 256
+)
+
+// errBusy means that a control entry cannot be proposed yet.
+var errBusy = errors.New("the range is electing a leader or applying another change")
+
+// leadershipState lasts for one term of leadership.
+type leadershipState struct {
+	activityTick uint64
+	control      *pendingControl
+	transfer     *leaderTransfer
+}
+
+type pendingControl struct {
+	id uint64
+	// done runs under the replica's mutex.
+	done func(error)
+}
+
+// leaderTransfer hands leadership to a follower in three steps: the follower applies the log up to
+// index while commands continue; commands are held until it has every entry; Raft transfers.
+type leaderTransfer struct {
+	target              *member
+	index, deadlineTick uint64
+	isHolding, isSent   bool
+}
+
+func (r *replica) handleLeadershipChange() {
+	control := r.leadership.control
+	r.leadership = leadershipState{activityTick: r.store.getTick()}
+	r.election = electionState{leaderContactTick: r.store.getTick()}
+	r.load, r.isQuiescent = loadState{}, false
+	for _, m := range r.members {
+		m.follower = follower{}
+	}
+	r.publishStatus()
+	r.abortProposedEntries()
+	r.requests.requeueReads()
+	if control != nil {
+		control.done(r.makeRedirectError())
+	}
+	if notify := r.store.options.OnLeadershipChange; notify != nil {
+		notify(r.span, r.isLeader())
+	}
+}
+
+// refreshFollowers copies Raft's progress, and derives how far every replica may truncate its log.
+func (r *replica) refreshFollowers() {
+	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if m := r.findMember(replicaID); m != nil {
+			m.match, m.state = progress.Match, progress.State
+		}
+	})
+	r.truncationIndex = r.applied.Index
+	for _, m := range r.members {
+		factor := int64(liveLogFactor)
+		if m.peer.isSilent() {
+			factor = 1
+		}
+		needsSnapshot := m.match != 0 && m.match < r.applied.TruncatedIndex
+		if m.isListed && !needsSnapshot && r.log.size <= factor*maxLogSize && int64(r.log.getEntryCount()) <= factor*maxLogCount {
+			r.truncationIndex = min(r.truncationIndex, m.match)
+		}
+	}
+}
+
+// getEvictionIndex returns the last entry that neither apply nor a follower that keeps up needs.
+func (r *replica) getEvictionIndex() uint64 {
+	index := r.applied.Index
+	for _, m := range r.members {
+		if r.isLeader() && m.state == tracker.StateReplicate && !m.peer.isSilent() {
+			index = min(index, m.match)
+		}
+	}
+	return index
+}
+
+func (r *replica) isKeepingUp(m *member) bool {
+	return m.peer == nil || !m.peer.isSilent() && m.state == tracker.StateReplicate && m.match+maxFollowerLag >= r.log.commit
+}
+
+func (r *replica) listLaggingStores() (storeIDs []uint64) {
+	for _, m := range r.members {
+		if m.isListed && !r.isKeepingUp(m) {
+			storeIDs = append(storeIDs, m.peer.storeID)
+		}
+	}
+	return storeIDs
+}
+
+// lead takes the decisions of a leader, and reports whether it stepped Raft.
+func (r *replica) lead() (hasStepped bool) {
+	r.refreshFollowers() // An acknowledgment that commits nothing produces no Ready.
+	r.election.transferMessage = nil
+	if r.requests.hasQueued() && !r.hasLiveQuorum() {
+		r.redirectQueuedRequests(r.store.getTick())
+	}
+	hasStepped = r.serveReads()
+	if transfer := r.leadership.transfer; transfer != nil {
+		hasStepped = r.continueTransfer(transfer) || hasStepped
+	}
+	if transfer := r.leadership.transfer; transfer == nil || !transfer.isHolding {
+		hasStepped = r.proposeCommands() || hasStepped
+	}
+	r.splitIfNeeded()
+	if r.isQuiescent && !r.canQuiesce() {
+		r.wakeLeader()
+	}
+	return hasStepped
+}
+
+func (r *replica) tickLeader() {
+	tick := r.store.getTick()
+	if transfer := r.leadership.transfer; transfer != nil && tick >= transfer.deadlineTick {
+		r.leadership.transfer = nil
+		r.node.TransferLeader(r.replicaID) // This aborts Raft's transfer.
+	} else if transfer != nil && !transfer.isHolding {
+		r.sendHeartbeat(transfer.target, flagReportApplied)
+	}
+	for _, m := range r.members {
+		m.needsProbe = m.match == m.matchAtTick && m.match < r.log.last.index
+		m.matchAtTick = m.match
+	}
+	if r.isQuiescent {
+		return
+	}
+	if tick < r.leadership.activityTick+quiesceTicks || r.node.HasReady() || !r.canQuiesce() {
+		r.node.Tick()
+		return
+	}
+	r.isQuiescent = true
+	for _, m := range r.members {
+		if m.isListed && m.peer != nil && m.match == r.log.last.index {
+			r.sendHeartbeat(m, flagQuiesce)
+		}
+	}
+}
+
+// canQuiesce reports whether the leader has nothing to do. A silent follower does not count: the
+// range wakes when that follower returns, and only if it lags.
+func (r *replica) canQuiesce() bool {
+	if !r.requests.isIdle() || r.applied.Index != r.log.last.index || r.leadership.transfer != nil || r.needsMeasurement() {
+		return false
+	}
+	for _, m := range r.members {
+		if m.isListed && m.match != r.log.last.index && !m.peer.isSilent() {
+			return false
+		}
+	}
+	return r.hasLiveQuorum()
+}
+
+// wakeLeader resumes the heartbeats for at least one round.
+func (r *replica) wakeLeader() {
+	r.isQuiescent, r.leadership.activityTick = false, r.store.getTick()+1
+}
+
+// sendHeartbeat sends a heartbeat outside Raft's schedule. It confirms no read.
+func (r *replica) sendHeartbeat(recipient *member, flags messageFlags) {
+	heartbeat := newRaftMessage(raftpb.MsgHeartbeat, r.replicaID, recipient.replicaID, r.log.term)
+	heartbeat.Commit = new(min(recipient.match, r.log.commit))
+	r.send(recipient, heartbeat, flags)
+}
+
+// chooseSuccessor returns the voter that is best prepared to lead, or nil. It prefers preferredStoreID.
+func (r *replica) chooseSuccessor(preferredStoreID uint64) (best *member) {
+	replicas := r.record.Range.Replicas
+	for offset := range replicas {
+		listed := replicas[(r.rangeID/7%uint64(len(replicas))+uint64(offset))%uint64(len(replicas))]
+		m := r.findMember(listed.ReplicaId)
+		if m.peer == nil || listed.Role == roleLearner || listed.Role == roleOutgoing || !r.isKeepingUp(m) || m.peer.isSuspect() {
+			continue
+		}
+		if listed.StoreId == preferredStoreID {
+			return m
+		}
+		if best == nil || m.match > best.match {
+			best = m
+		}
+	}
+	return best
+}
+
+// beginTransfer does nothing while another transfer runs.
+func (r *replica) beginTransfer(target *member) {
+	if r.leadership.transfer == nil {
+		r.leadership.transfer = &leaderTransfer{target: target, index: r.log.commit, deadlineTick: r.store.getTick() + transferTimeoutTicks}
+		r.wakeLeader()
+		r.sendHeartbeat(target, flagReportApplied)
+	}
+}
+
+func (r *replica) continueTransfer(transfer *leaderTransfer) bool {
+	transfer.isHolding = transfer.target.applied >= transfer.index
+	if !transfer.isHolding || transfer.isSent || r.applied.Index != r.log.last.index || transfer.target.match != r.log.last.index {
+		return false
+	}
+	// The heartbeat carries the final commit index, up to which the target applies before it campaigns.
+	transfer.isSent = true
+	r.sendHeartbeat(transfer.target, 0)
+	r.node.TransferLeader(transfer.target.replicaID)
+	return true
+}
+
+// proposeControl proposes a size entry or, if isMembershipChange, a membership change. Unless it
+// returns an error, done is called later under the replica's mutex.
+func (r *replica) proposeControl(control *pb.RangeControl, isMembershipChange bool, done func(error)) error {
+	switch {
+	case !r.isLeader():
+		return r.makeRedirectError()
+	case control.Generation != r.record.Range.Generation:
+		return r.makeGenerationError(control.Generation)
+	case r.leadership.control != nil || r.leadership.transfer != nil || r.applied.Term != r.log.term || r.node.HasReady():
+		// Raft would silently replace a membership change by an empty entry.
+		return errBusy
+	}
+	r.requests.lastID++
+	control.ProposalId = r.requests.lastID
+	data, err := control.MarshalVT()
+	if err != nil {
+		return err
+	}
+	if isMembershipChange {
+		change := makeConfChange(r.record.Range, control.Record.Range)
+		change.Context = data
+		err = r.node.ProposeConfChange(change)
+	} else {
+		err = r.node.Propose(append([]byte{entryKindSize}, data...))
+	}
+	if err != nil {
+		return errBusy
+	}
+	r.leadership.control = &pendingControl{control.ProposalId, done}
+	return nil
+}
+
+// notifyChangedMembers starts the snapshot of a new learner, and informs a removed one.
+func (r *replica) notifyChangedMembers(previous *pb.RangeDescriptor) {
+	for _, listed := range r.record.Range.Replicas {
+		if findReplicaIndex(previous, listed.ReplicaId) < 0 {
+			r.requestSnapshot(r.findMember(listed.ReplicaId), true)
+		}
+	}
+	for _, listed := range previous.Replicas {
+		if wasRemoved(r.record.Range, listed.ReplicaId) {
+			r.store.getPeer(listed).sendDescriptor(r.record.Range)
+		}
+	}
+}
+
+// handleMissingNotice answers a store that lacks its replica. A candidate sends a snapshot too,
+// because the range may need that replica's vote to elect any leader.
+func (r *replica) handleMissingNotice(sender *member, term uint64) {
+	tick := r.store.getTick()
+	switch {
+	case !sender.isListed:
+	case !r.isLeader():
+		// The first campaign of a split's right side normally arrives before the split is applied.
+		if r.election.attemptCount > 1 {
+			r.requestSnapshot(sender, true)
+		}
+	case term != r.log.term:
+	case sender.match == 0:
+		r.requestSnapshot(sender, true)
+	case sender.missingTick == 0 || tick > sender.missingTick+leaderTimeoutTicks:
+		sender.missingTick = tick // One notice may have been overtaken by the snapshot's response.
+		r.wakeLeader()
+	case tick > sender.missingTick+1:
+		// The store was restored to a time before the replica. Only a new term resets its progress.
+		r.raiseTerm(r.log.term + 1)
+	}
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// logWrite is one range's part of a group commit.
+type logWrite struct {
+	rangeID uint64
+	state   logState
+	// entries replace the log from their first index. previousLastIndex is the end of the old log.
+	entries           []*raftpb.Entry
+	previousLastIndex uint64
+	// isTermFloor marks a write of state.term alone, for a replica that does not exist.
+	isTermFloor bool
+}
+
+// logState is the in-memory form of pb.LogRecord.
+type logState struct {
+	term, vote, commit uint64
+	last               position
+}
+
+// position identifies a log entry.
+type position struct{ term, index uint64 }
+
+func (p position) isBehind(other position) bool {
+	return p.term < other.term || p.term == other.term && p.index < other.index
+}
+
+// logStore keeps the Raft logs of all ranges. The methods with a batch take effect when the caller
+// commits it, atomically with the applied state.
+type logStore interface {
+	// loadAll returns the state of every log, and the term floors, by range ID.
+	loadAll() (states map[uint64]logState, termFloors map[uint64]uint64, err error)
+	// write returns once all writes are durable.
+	write(writes []logWrite) error
+	// readEntries returns a nonempty prefix of [low, high) that exceeds maxSize by at most one entry.
+	readEntries(rangeID, low, high, maxSize uint64) ([]*raftpb.Entry, error)
+	// deleteEntries deletes [low, high).
+	deleteEntries(batch *pebble.Batch, rangeID, low, high uint64) error
+	// putState replaces the state of a log.
+	putState(batch *pebble.Batch, rangeID uint64, state logState) error
+	// deleteState deletes the state and the term floor of a log.
+	deleteState(batch *pebble.Batch, rangeID uint64) error
+}
+
+// pebbleLog keeps the logs in the Pebble instance of the applied state. They share one WAL, so
+// applied state never becomes durable before its entries, nor a truncation before the applied state.
+type pebbleLog struct{ db *pebble.DB }
+
+func (l pebbleLog) loadAll() (map[uint64]logState, map[uint64]uint64, error) {
+	records, recordErr := loadLocalRecords[pb.LogRecord](l.db, prefixLog)
+	floors, floorErr := loadLocalRecords[pb.LogRecord](l.db, prefixTermFloor)
+	states, termFloors := map[uint64]logState{}, map[uint64]uint64{}
+	for rangeID, record := range records {
+		states[rangeID] = logState{record.Term, record.Vote, record.Commit, position{record.LastTerm, record.LastIndex}}
+	}
+	for rangeID, record := range floors {
+		termFloors[rangeID] = record.Term
+	}
+	return states, termFloors, errors.Join(recordErr, floorErr)
+}
+
+func (l pebbleLog) write(writes []logWrite) error {
+	batch := l.db.NewBatch()
+	defer batch.Close()
+	for index := range writes {
+		if err := l.addWrite(batch, &writes[index]); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+func (l pebbleLog) addWrite(batch *pebble.Batch, write *logWrite) error {
+	if write.isTermFloor {
+		return putRecord(batch, makeLocalKey(prefixTermFloor, write.rangeID), &pb.LogRecord{Term: write.state.term})
+	}
+	for _, entry := range write.entries {
+		var storage [2 * binary.MaxVarintLen64]byte
+		header := binary.AppendUvarint(binary.AppendUvarint(storage[:0], entry.GetTerm()), uint64(entry.GetType()))
+		key := makeEntryKey(write.rangeID, entry.GetIndex())
+		operation := batch.SetDeferred(len(key), len(header)+len(entry.Data))
+		copy(operation.Key, key)
+		copy(operation.Value[copy(operation.Value, header):], entry.Data)
+		if err := operation.Finish(); err != nil {
+			return err
+		}
+	}
+	if err := l.deleteEntries(batch, write.rangeID, write.state.last.index+1, write.previousLastIndex+1); err != nil {
+		return err
+	}
+	return l.putState(batch, write.rangeID, write.state)
+}
+
+func (l pebbleLog) readEntries(rangeID, low, high, maxSize uint64) (entries []*raftpb.Entry, err error) {
+	size := uint64(0)
+	err = scanRecords(l.db, makeEntryKey(rangeID, low), makeEntryKey(rangeID, high), func(key, value []byte) error {
+		input := decoder{data: value}
+		index, term, entryType := binary.BigEndian.Uint64(key[9:]), input.readVarint(), raftpb.EntryType(input.readVarint())
+		if input.isInvalid || index != low+uint64(len(entries)) {
+			return errStopScan
+		}
+		entries = append(entries, newEntry(term, index, entryType, bytes.Clone(input.data)))
+		if size += uint64(len(value)); size >= maxSize {
+			return errStopScan
+		}
+		return nil
+	})
+	if err == nil && len(entries) == 0 {
+		err = fmt.Errorf("%w: range %x lacks log entry %d", errCorrupt, rangeID, low)
+	}
+	return entries, err
+}
+
+func (pebbleLog) deleteEntries(batch *pebble.Batch, rangeID, low, high uint64) error {
+	if high > low+maxPointDeletes {
+		return batch.DeleteRange(makeEntryKey(rangeID, low), makeEntryKey(rangeID, high), nil)
+	}
+	for index := low; index < high; index++ {
+		if err := batch.Delete(makeEntryKey(rangeID, index), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (pebbleLog) putState(batch *pebble.Batch, rangeID uint64, state logState) error {
+	return putRecord(batch, makeLocalKey(prefixLog, rangeID),
+		&pb.LogRecord{Term: state.term, Vote: state.vote, Commit: state.commit, LastIndex: state.last.index, LastTerm: state.last.term})
+}
+
+func (pebbleLog) deleteState(batch *pebble.Batch, rangeID uint64) error {
+	return errors.Join(batch.Delete(makeLocalKey(prefixLog, rangeID), nil), batch.Delete(makeLocalKey(prefixTermFloor, rangeID), nil))
+}

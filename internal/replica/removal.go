@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// checkRecipient reports whether replicaID is this replica. A store has at most one replica of a
+// range, so a higher ID proves that this one has been removed.
+func (r *replica) checkRecipient(replicaID uint64) bool {
+	if replicaID > r.replicaID && r.removal == nil {
+		r.removal = &pb.TombstoneRecord{ReplicaId: r.replicaID, Range: r.newest}
+	}
+	return replicaID == r.replicaID
+}
+
+// learnDescriptor takes note of a descriptor that some replica has applied.
+func (r *replica) learnDescriptor(descriptor *pb.RangeDescriptor) {
+	if descriptor.Generation > r.newest.Generation {
+		r.setNewestDescriptor(descriptor)
+		if wasRemoved(descriptor, r.replicaID) {
+			r.removal = &pb.TombstoneRecord{ReplicaId: r.replicaID, Range: descriptor}
+		}
+	}
+}
+
+func (r *replica) setNewestDescriptor(descriptor *pb.RangeDescriptor) {
+	if r.newest != nil && !hasSameVoters(r.newest, descriptor) {
+		r.recovery.restartRecoveryRound()
+	}
+	r.newest = descriptor
+}
+
+// queryDescriptor asks the other members for a newer descriptor, which is how a replica that missed
+// its removal learns of it. The members' stores answer without waking the range.
+func (r *replica) queryDescriptor() {
+	for _, listed := range r.newest.Replicas {
+		if p := r.store.getPeer(listed); p != nil && !p.isSilent() {
+			r.sendDescriptorQuery(p)
+		}
+	}
+}
+
+func (r *replica) sendDescriptorQuery(recipient *peer) {
+	query := &pb.DescriptorQuery{RangeId: r.rangeID, Generation: r.newest.Generation}
+	recipient.queue(func(outbox *pb.RaftBatch) { outbox.DescriptorQueries = append(outbox.DescriptorQueries, query) })
+}
+
+// destroy atomically replaces the replica and its records by the tombstone r.removal.
+func (r *replica) destroy() error {
+	s := r.store
+	r.stop()
+	r.finishLogWrites()
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	err := errors.Join(
+		clearBounds(s.db, batch, getColumnBounds(r.span)...),
+		s.logs.deleteEntries(batch, r.rangeID, r.applied.TruncatedIndex+1, r.log.last.index+1),
+		s.logs.deleteState(batch, r.rangeID),
+		batch.Delete(makeLocalKey(prefixRange, r.rangeID), nil),
+		batch.Delete(makeLocalKey(prefixApplied, r.rangeID), nil),
+		putRecord(batch, makeLocalKey(prefixTombstone, r.rangeID), r.removal))
+	if err != nil || s.isStopped() {
+		return err
+	}
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	s.registry.unregister(r, r.removal)
+	s.logger.Debug("removed replica", "range", r.rangeID, "replica", r.replicaID)
+	return nil
+}
+
+// finishLogWrites waits until the log writer holds nothing of this replica. Raft's local responses
+// stay in the inbox.
+func (r *replica) finishLogWrites() {
+	if r.pendingWriteCount > 0 {
+		r.store.logWriter.flush()
+	}
+}

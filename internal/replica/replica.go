@@ -1,0 +1,466 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+const (
+	maxAppendSize       = 1 << 20
+	maxInflightAppends  = 256
+	maxInflightSize     = 8 << 20
+	maxApplyBatchSize   = 2 << 20
+	maxReadiesPerWakeup = 8
+)
+
+// inbox is the work that other goroutines have queued for a replica.
+type inbox struct {
+	messages           []message
+	localResponses     []*raftpb.Message
+	finishedWriteCount int
+	proposals          []proposal
+	reads              []read
+	// calls run under the replica's mutex.
+	calls                                   []func()
+	hasTick, isQueryDue, hasLivenessChanged bool
+}
+
+// member is a replica of the range as this replica sees it.
+type member struct {
+	replicaID uint64
+	// peer is nil for the local replica.
+	peer *peer
+	// isListed is false for a sender that the local descriptor does not contain yet.
+	isListed bool
+	// The peer's state at the last liveness change.
+	bootID    uint64
+	wasSilent bool
+
+	// snapshotIndex, if not 0, keeps the log from being truncated past a snapshot in progress.
+	snapshotIndex    uint64
+	isSnapshotQueued bool
+	follower
+}
+
+// follower is what a leader knows about a member, in the current term.
+type follower struct {
+	match, matchAtTick, applied uint64
+	state                       tracker.StateType
+	// needsProbe lets one empty append through, which detects lost ones.
+	needsProbe  bool
+	missingTick uint64
+}
+
+// replica is one range on one store. One scheduler worker at a time processes it.
+type replica struct {
+	store              *Store
+	rangeID, replicaID uint64
+	// isAwake is set while the replica needs ticks.
+	isAwake atomic.Bool
+	// requestCount is the number of accepted requests without an answer.
+	requestCount atomic.Int32
+
+	inboxMutex  sync.Mutex
+	inbox       inbox
+	isScheduled bool
+	hasNewWork  bool
+
+	statusMutex sync.RWMutex
+	status      status
+
+	// mutex guards the remaining fields.
+	mutex      sync.Mutex
+	spareInbox inbox
+	node       *raft.RawNode
+	log        raftLog
+	record     *pb.RangeRecord
+	span       keys.Span
+	applied    *pb.AppliedRecord
+	machine    statemachine.Machine
+	members    []*member
+	// newest is the newest committed descriptor that any store has reported.
+	newest *pb.RangeDescriptor
+
+	// role and leaderID are those of the last Ready.
+	role     raft.StateType
+	leaderID uint64
+	// pendingWriteCount is the number of this replica's completions in the log writer.
+	pendingWriteCount int
+	// controlIndex is at least the index of the last split or membership change in the log.
+	controlIndex uint64
+	// truncationIndex is how far the leader allows the log to be truncated.
+	truncationIndex uint64
+	// isQuiescent is set while the leader sends no heartbeats.
+	isQuiescent       bool
+	owesAppliedReport bool
+	// removal, if set, is the tombstone that replaces the replica at the end of this wakeup.
+	removal   *pb.TombstoneRecord
+	isStopped bool
+
+	requests   requestState
+	applying   applyState
+	election   electionState
+	leadership leadershipState
+	recovery   recoveryState
+	splitting  splitState
+	load       loadState
+	// isChanging is set during ChangeRange.
+	isChanging bool
+}
+
+func newReplica(s *Store, record *pb.RangeRecord, applied *pb.AppliedRecord, state logState) (*replica, error) {
+	local := findStoreReplica(record.Range, s.storeID)
+	r := &replica{store: s, rangeID: record.Range.RangeId, replicaID: local.ReplicaId}
+	if err := r.reset(record, applied, state); err != nil {
+		return nil, err
+	}
+	r.recovery.isBlocking = !s.isDiskTrusted.Load() && record.CreationBootIds[findReplicaIndex(record.Range, r.replicaID)] != s.bootID
+	r.publishStatus()
+	return r, nil
+}
+
+// reset builds the Raft node and the state machine from stored state. The log writer must have no
+// write of this replica.
+func (r *replica) reset(record *pb.RangeRecord, applied *pb.AppliedRecord, state logState) (err error) {
+	// A new range has no log record, and a commit index alone is never written.
+	state.term, state.commit = max(state.term, applied.Term), max(state.commit, applied.Index)
+	if state.last.index <= applied.TruncatedIndex {
+		state.last = position{applied.TruncatedTerm, applied.TruncatedIndex}
+	}
+	r.log.evictEntries(r.log.last.index)
+	r.log = raftLog{replica: r, logState: state, lastTermStart: state.last.index}
+	r.applied, r.controlIndex = applied, state.last.index
+	r.role, r.leaderID, r.isQuiescent = raft.StateFollower, raft.None, false
+	r.setRecord(record)
+	if err := r.resetMachine(); err != nil {
+		return err
+	}
+	// Followers are never ticked: election.go decides when they campaign. So ElectionTick only
+	// sets the period of CheckQuorum, and Raft's unseeded random timeouts have no effect.
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID: r.replicaID, Storage: &r.log, Applied: applied.Index, ElectionTick: checkQuorumTicks, HeartbeatTick: heartbeatTicks,
+		MaxSizePerMsg: maxAppendSize, MaxCommittedSizePerReady: maxApplyBatchSize, MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightSize,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	return err
+}
+
+func (r *replica) resetMachine() (err error) {
+	if r.machine, err = r.store.options.NewMachine(r.span, r.applied.MachineState); err != nil {
+		return fmt.Errorf("create state machine of range %x: %w", r.rangeID, err)
+	}
+	return nil
+}
+
+// setRecord installs a descriptor and keeps the state of the members that remain.
+func (r *replica) setRecord(record *pb.RangeRecord) {
+	r.record, r.span = record, getSpan(record.Range)
+	if r.newest == nil || record.Range.Generation > r.newest.Generation {
+		r.setNewestDescriptor(record.Range)
+	}
+	r.releaseMembers()
+	r.members = slices.DeleteFunc(r.members, func(m *member) bool { return wasRemoved(record.Range, m.replicaID) })
+	for _, listed := range record.Range.Replicas {
+		m := r.findMember(listed.ReplicaId)
+		if m == nil {
+			m = r.addMember(listed.ReplicaId, r.store.getPeer(listed))
+		}
+		if m.isListed = true; m.peer != nil {
+			m.peer.referenceCount.Add(1)
+		}
+	}
+}
+
+func (r *replica) releaseMembers() {
+	for _, m := range r.members {
+		if m.isListed && m.peer != nil {
+			m.peer.referenceCount.Add(-1)
+		}
+		m.isListed = false
+	}
+}
+
+func (r *replica) addMember(replicaID uint64, p *peer) *member {
+	m := &member{replicaID: replicaID, peer: p, wasSilent: p.isSilent()}
+	if p != nil {
+		m.bootID = p.bootID.Load()
+	}
+	r.members = append(r.members, m)
+	return m
+}
+
+func (r *replica) findMember(replicaID uint64) *member {
+	for _, m := range r.members {
+		if m.replicaID == replicaID {
+			return m
+		}
+	}
+	return nil
+}
+
+// getPeer returns the store of a replica, or nil for the local store.
+func (s *Store) getPeer(listed *pb.ReplicaDescriptor) *peer {
+	if listed.StoreId == s.storeID {
+		return nil
+	}
+	return s.transport.getPeer(listed.StoreId, listed.Address)
+}
+
+// getBootID returns the last known boot of a replica's store, or 0.
+func (s *Store) getBootID(listed *pb.ReplicaDescriptor) uint64 {
+	if p := s.getPeer(listed); p != nil {
+		return p.bootID.Load()
+	}
+	return s.bootID
+}
+
+func (r *replica) isLeader() bool { return r.role == raft.StateLeader }
+
+// post changes the inbox and schedules the replica.
+func (r *replica) post(change func(*inbox)) {
+	r.inboxMutex.Lock()
+	change(&r.inbox)
+	wasScheduled := r.isScheduled
+	r.isScheduled, r.hasNewWork = true, true
+	r.inboxMutex.Unlock()
+	if !wasScheduled {
+		r.store.scheduler.push(r)
+	}
+}
+
+func (r *replica) schedule() { r.post(func(*inbox) {}) }
+
+// postCall runs call under the replica's mutex, unless the inbox is full or the replica has stopped.
+func (r *replica) postCall(call func()) {
+	r.post(func(in *inbox) {
+		if len(in.calls) < maxInboxCount {
+			in.calls = append(in.calls, call)
+		}
+	})
+}
+
+// process handles the inbox. Only the scheduler calls it.
+func (r *replica) process() {
+	r.mutex.Lock()
+	r.inboxMutex.Lock()
+	in := r.inbox
+	r.inbox, r.hasNewWork = r.spareInbox, false
+	r.inboxMutex.Unlock()
+
+	if size := getMessageDataSize(in.messages); size > 0 {
+		r.store.inboxSize.Add(-size)
+	}
+	r.queueRequests(in.proposals, in.reads)
+	if r.store.isStopped() || r.isStopped {
+		r.stop()
+	} else {
+		r.handleInbox(&in)
+		r.advance()
+	}
+	r.spareInbox = inbox{
+		messages: recycleSlice(in.messages), localResponses: recycleSlice(in.localResponses),
+		proposals: recycleSlice(in.proposals), reads: recycleSlice(in.reads),
+	}
+	r.mutex.Unlock()
+
+	r.inboxMutex.Lock()
+	hasNewWork := r.hasNewWork
+	r.isScheduled = hasNewWork
+	r.inboxMutex.Unlock()
+	if hasNewWork {
+		r.store.scheduler.push(r)
+	}
+}
+
+// recycleSlice empties a slice for reuse, unless it is too large for thousands of replicas to keep.
+func recycleSlice[Item any](items []Item) []Item {
+	if cap(items) > 128 {
+		return nil
+	}
+	clear(items)
+	return items[:0]
+}
+
+// update runs change on the caller's goroutine, under the mutex. It returns false, without
+// calling change, if the replica has stopped. The caller keeps the engine open.
+func (r *replica) update(change func()) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped || r.store.isStopped() {
+		return false
+	}
+	change()
+	r.advance()
+	return true
+}
+
+func (r *replica) handleInbox(in *inbox) {
+	r.pendingWriteCount -= in.finishedWriteCount
+	for _, response := range in.localResponses {
+		r.step(response)
+	}
+	for _, m := range in.messages {
+		r.handleMessage(m)
+	}
+	for _, call := range in.calls {
+		call()
+	}
+	if in.hasLivenessChanged {
+		r.handleLivenessChange()
+	}
+	if in.isQueryDue {
+		r.queryDescriptor()
+	}
+	if in.hasTick && r.isLeader() {
+		r.tickLeader()
+	}
+}
+
+// step passes m to Raft, which returns an error only for messages that it ignores.
+func (r *replica) step(m *raftpb.Message) { _ = r.node.Step(m) }
+
+func (r *replica) handleMessage(m message) {
+	if !r.checkRecipient(m.GetTo()) {
+		return
+	}
+	sender := r.findMember(m.GetFrom())
+	if sender == nil {
+		if wasRemoved(r.record.Range, m.GetFrom()) {
+			m.peer.sendDescriptor(r.record.Range)
+			return
+		}
+		sender = r.addMember(m.GetFrom(), m.peer)
+	}
+	if sender.bootID == 0 {
+		sender.bootID = m.peer.bootID.Load()
+	}
+	switch {
+	case r.recovery.isBlocking:
+		r.recovery.contact = m.peer
+	case m.flags&flagMissing != 0:
+		r.handleMissingNotice(sender, m.GetTerm())
+	case isFromLeader(m.Message):
+		r.handleLeaderMessage(m)
+	case isVoteRequest(m.Message):
+		r.handleVoteRequest(m.Message)
+	case m.GetType() == raftpb.MsgTimeoutNow:
+		r.election.transferMessage = m.Message
+	default:
+		if m.GetTerm() == r.log.term {
+			sender.applied = max(sender.applied, m.progress)
+		}
+		r.step(m.Message)
+	}
+}
+
+func (r *replica) handleLeaderMessage(m message) {
+	if m.GetTerm() >= r.log.term {
+		if m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > r.log.last.index {
+			// Raft would panic. A new term makes the leader forget the lost acknowledgments.
+			r.store.logger.Error("the log lacks acknowledged entries; the disk was restored", "range", r.rangeID)
+			r.raiseTerm(m.GetTerm() + 1)
+			return
+		}
+		r.election.leaderContactTick = r.store.getTick()
+		r.isQuiescent = m.flags&flagQuiesce != 0 && m.GetCommit() == r.log.last.index
+		r.truncationIndex = m.progress
+		r.owesAppliedReport = r.owesAppliedReport || m.flags&flagReportApplied != 0
+	}
+	r.step(m.Message)
+}
+
+// raiseTerm makes the replica a follower in term, if that is above its own.
+func (r *replica) raiseTerm(term uint64) {
+	if term > r.log.term && term > r.node.BasicStatus().GetTerm() {
+		r.step(newRaftMessage(raftpb.MsgAppResp, r.replicaID, r.replicaID, term))
+	}
+}
+
+// advance runs the replica until it has to wait for the disk, the network or a tick.
+func (r *replica) advance() {
+	if err := r.runReadyLoop(); err != nil {
+		r.store.fail(fmt.Errorf("range %x: %w", r.rangeID, err))
+		r.stop()
+	}
+}
+
+func (r *replica) runReadyLoop() error {
+	// Decisions are taken only when no Ready is pending, because they rely on the state of the last one.
+	for readyCount := 0; r.removal == nil; readyCount++ {
+		if !r.node.HasReady() && !r.takeDecisions() {
+			break
+		}
+		if readyCount == maxReadiesPerWakeup {
+			r.schedule()
+			break
+		}
+		if err := r.handleReady(); err != nil {
+			return err
+		}
+	}
+	if r.removal != nil {
+		return r.destroy()
+	}
+	r.isAwake.Store(r.needsTicks())
+	r.publishStatus()
+	return r.trimLog()
+}
+
+// takeDecisions starts whatever the current state allows, and reports whether that produced a Ready.
+func (r *replica) takeDecisions() bool {
+	r.sendRecoveryReports()
+	switch {
+	case r.continueRecovery():
+		return r.node.HasReady()
+	case r.isLeader():
+		return r.lead() && r.node.HasReady()
+	default:
+		return r.follow() && r.node.HasReady()
+	}
+}
+
+func (r *replica) needsTicks() bool {
+	switch {
+	case r.requests.hasQueued() || r.needsRecoveryRound():
+		return true
+	case r.isLeader():
+		return !r.isQuiescent
+	default:
+		return r.election.campaignTick != 0 || r.hasUsableLeader() && !r.isQuiescent
+	}
+}
+
+// stop makes the replica refuse everything. It is idempotent.
+func (r *replica) stop() {
+	if !r.isStopped {
+		r.isStopped = true
+		r.isAwake.Store(false)
+		r.abandonLeadership()
+		r.releaseMembers()
+		r.log.evictEntries(r.log.last.index)
+	}
+	r.redirectQueuedRequests(^uint64(0))
+}
+
+// abandonLeadership is for a Raft node that is about to be discarded. Afterward no view can be opened.
+func (r *replica) abandonLeadership() {
+	wasLeader := r.isLeader()
+	r.role, r.leaderID = raft.StateFollower, raft.None
+	if wasLeader {
+		r.handleLeadershipChange()
+	}
+	r.publishStatus()
+}

@@ -1,0 +1,326 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	maxIncomingSnapshots = 8
+	snapshotIdleTicks    = 100
+)
+
+// snapshotReceiver holds the transfers in progress.
+type snapshotReceiver struct {
+	store     *Store
+	mutex     sync.Mutex
+	transfers map[uint64]*incomingSnapshot
+}
+
+// incomingSnapshot is one transfer. A snapshot of one chunk becomes a batch; a larger one is staged
+// in tables and ingested.
+type incomingSnapshot struct {
+	id           uint64
+	header       *pb.SnapshotHeader
+	activityTick atomic.Uint64
+	// replica is the replica to be replaced, or nil. span is what the snapshot overwrites: a
+	// replica that has missed splits is wider than the snapshot.
+	replica *replica
+	span    keys.Span
+
+	mutex       sync.Mutex
+	sequence    uint64
+	tables      *tableWriter
+	isDiscarded bool
+}
+
+func (v *snapshotReceiver) handleRequest(request *pb.SnapshotRequest) (*pb.SnapshotResponse, error) {
+	s := v.store
+	if err := s.beginUse(); err != nil {
+		return nil, err
+	}
+	defer s.endUse()
+	if request.ToStoreId != s.storeID || request.ClusterId != s.clusterID.Load() {
+		return nil, object.NewError(object.NotFound, "store %x of cluster %x is not at %s", request.ToStoreId, request.ClusterId, s.options.Address)
+	}
+	if request.Header != nil {
+		isComplete, err := v.beginTransfer(request)
+		return &pb.SnapshotResponse{IsComplete: isComplete}, err
+	}
+	v.mutex.Lock()
+	transfer := v.transfers[request.TransferId]
+	v.mutex.Unlock()
+	if transfer == nil {
+		return nil, object.NewError(object.NotFound, "snapshot transfer %x has expired", request.TransferId)
+	}
+	transfer.mutex.Lock()
+	defer transfer.mutex.Unlock()
+	if transfer.isDiscarded || request.Sequence != transfer.sequence+1 {
+		return nil, object.NewError(object.Conflict, "snapshot transfer %x: unexpected chunk %d", request.TransferId, request.Sequence)
+	}
+	transfer.sequence++
+	err := v.receiveChunk(transfer, request)
+	transfer.activityTick.Store(s.getTick())
+	if err != nil || request.IsLast {
+		v.discard(transfer)
+	}
+	return &pb.SnapshotResponse{IsComplete: request.IsLast}, err
+}
+
+// beginTransfer refuses an unusable snapshot before any record is sent.
+func (v *snapshotReceiver) beginTransfer(request *pb.SnapshotRequest) (isComplete bool, err error) {
+	s, header := v.store, request.Header
+	descriptor := header.GetRecord().GetRange()
+	if header.Applied == nil || header.ReplicaId == 0 || findStoreReplica(descriptor, s.storeID).GetReplicaId() != header.ReplicaId ||
+		len(header.Record.CreationBootIds) != len(descriptor.Replicas) {
+		return false, object.NewError(object.InvalidArgument, "the snapshot header does not describe replica %d on store %x", header.ReplicaId, s.storeID)
+	}
+	transfer := &incomingSnapshot{id: request.TransferId, header: header, span: getSpan(descriptor)}
+	transfer.activityTick.Store(s.getTick())
+	if r := s.registry.findByID(descriptor.RangeId); r != nil {
+		r.update(func() {
+			if r.checkRecipient(header.ReplicaId) {
+				transfer.replica, transfer.span = r, r.span
+				isComplete, err = r.hasDurableEntry(header)
+			}
+		})
+	}
+	switch {
+	case err != nil || isComplete:
+		return isComplete, err
+	case transfer.replica == nil:
+		err = s.checkCreation(header)
+	case header.OnlyIfMissing:
+		err = object.NewError(object.Conflict, "the replica of range %x exists", descriptor.RangeId)
+	}
+	if err != nil {
+		return false, err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.transfers[transfer.id] != nil {
+		return false, nil
+	}
+	if len(v.transfers) >= maxIncomingSnapshots {
+		return false, object.NewError(object.SlowDown, "store %x is receiving %d snapshots", s.storeID, len(v.transfers))
+	}
+	v.transfers[transfer.id] = transfer
+	return false, nil
+}
+
+// checkCreation returns why a snapshot cannot create its replica. An overlapping replica either has
+// a split to apply, which creates this replica without a snapshot, or has missed its removal.
+func (s *Store) checkCreation(header *pb.SnapshotHeader) error {
+	descriptor := header.Record.Range
+	if overlapping := s.registry.findOverlap(getSpan(descriptor)); overlapping != nil {
+		overlapping.post(func(in *inbox) { in.isQueryDue = true })
+		return object.NewError(object.Conflict, "range %x overlaps the local replica of range %x", descriptor.RangeId, overlapping.rangeID)
+	}
+	if s.registry.isTombstoned(descriptor.RangeId, header.ReplicaId) {
+		return object.NewError(object.Conflict, "replica %d of range %x has been removed", header.ReplicaId, descriptor.RangeId)
+	}
+	return nil
+}
+
+// hasDurableEntry reports whether the log makes the snapshot unnecessary. Such a log must be kept:
+// it may hold later entries that the replica has acknowledged.
+func (r *replica) hasDurableEntry(header *pb.SnapshotHeader) (bool, error) {
+	r.finishLogWrites()
+	index := header.Applied.Index
+	switch {
+	case r.store.isStopped():
+		return false, &RedirectError{}
+	case index <= r.applied.Index:
+		return true, r.store.db.LogData(nil, pebble.Sync) // The replica may come from an unsynced split.
+	case index > r.log.last.index:
+		return false, nil
+	}
+	term, err := r.log.Term(index)
+	return term == header.Applied.Term, err
+}
+
+func (v *snapshotReceiver) receiveChunk(transfer *incomingSnapshot, request *pb.SnapshotRequest) error {
+	s := v.store
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	put := func(key, value []byte) error { return batch.Set(key, value, nil) }
+	if transfer.tables == nil && !request.IsLast {
+		transfer.tables = newTableWriter(s.engine, fmt.Sprintf("%016x", transfer.id), getColumnBounds(transfer.span))
+	}
+	if transfer.tables != nil {
+		put = transfer.tables.put
+	} else if transfer.replica != nil {
+		put = nil // The deletions must precede the records, and are known only under the replica's mutex.
+	}
+	if put != nil {
+		if err := decodeSnapshotChunk(transfer.header, request.Records, put); err != nil {
+			return err
+		}
+	}
+	if !request.IsLast {
+		return nil
+	}
+	if transfer.tables != nil {
+		if err := transfer.tables.finishBounds(); err != nil {
+			return err
+		}
+	}
+
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	if transfer.replica == nil {
+		return s.createFromSnapshot(transfer, batch)
+	}
+	var err error = object.NewError(object.Conflict, "the replica was removed during the snapshot")
+	transfer.replica.update(func() { err = transfer.replica.replaceFromSnapshot(transfer, batch, request.Records) })
+	return err
+}
+
+func decodeSnapshotChunk(header *pb.SnapshotHeader, records []byte, put func(key, value []byte) error) error {
+	bounds := getColumnBounds(getSpan(header.Record.Range))
+	for input := (decoder{data: records}); len(input.data) > 0; {
+		key, value := input.readField(), input.readField()
+		for len(bounds) > 0 && bytes.Compare(key, bounds[0].End) >= 0 {
+			bounds = bounds[1:]
+		}
+		if input.isInvalid || len(bounds) == 0 || bytes.Compare(key, bounds[0].Start) < 0 {
+			return object.NewError(object.InvalidArgument, "snapshot record %x is malformed or outside range %x", key, header.Record.Range.RangeId)
+		}
+		if err := put(key, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) createFromSnapshot(transfer *incomingSnapshot, batch *pebble.Batch) error {
+	if err := s.checkCreation(transfer.header); err != nil {
+		return err
+	}
+	applied, state := makeSnapshotState(transfer.header, logState{})
+	err := s.commitSnapshot(transfer, batch, applied, state)
+	if err == nil {
+		var r *replica
+		if r, err = newReplica(s, transfer.header.Record, applied, state); err == nil {
+			s.registry.register(nil, r)
+			return nil
+		}
+	}
+	s.fail(fmt.Errorf("create range %x from a snapshot: %w", transfer.header.Record.Range.RangeId, err))
+	return err
+}
+
+func (r *replica) replaceFromSnapshot(transfer *incomingSnapshot, batch *pebble.Batch, lastChunk []byte) error {
+	s := r.store
+	if isComplete, err := r.hasDurableEntry(transfer.header); isComplete || err != nil {
+		return err
+	}
+	if !bytes.Equal(r.span.End, transfer.span.End) {
+		return object.NewError(object.Conflict, "range %x split during the snapshot", r.rangeID)
+	}
+	if transfer.tables == nil {
+		err := errors.Join(clearBounds(s.db, batch, getColumnBounds(r.span)...),
+			decodeSnapshotChunk(transfer.header, lastChunk, func(key, value []byte) error { return batch.Set(key, value, nil) }))
+		if err != nil {
+			return err
+		}
+	}
+	hardState := r.node.BasicStatus().HardState
+	applied, state := makeSnapshotState(transfer.header, logState{term: hardState.GetTerm(), vote: hardState.GetVote()})
+	r.abandonLeadership()
+	// The responses to finished log writes belong to the old Raft node.
+	r.post(func(in *inbox) { in.localResponses, in.finishedWriteCount = nil, 0 })
+	r.pendingWriteCount = 0
+
+	oldLow, oldHigh := r.applied.TruncatedIndex+1, r.log.last.index+1
+	err := s.commitSnapshot(transfer, batch, applied, state)
+	if err == nil {
+		err = errors.Join(r.reset(transfer.header.Record, applied, state), s.deleteObsoleteEntries(r.rangeID, oldLow, oldHigh))
+	}
+	if err != nil {
+		s.fail(fmt.Errorf("replace range %x by a snapshot: %w", r.rangeID, err))
+		return err
+	}
+	r.publishStatus()
+	s.registry.register(r)
+	return nil
+}
+
+// deleteObsoleteEntries need not be atomic with the snapshot: entries outside the log's bounds are
+// never read, and are overwritten if the log reaches them.
+func (s *Store) deleteObsoleteEntries(rangeID, low, high uint64) error {
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	if err := s.logs.deleteEntries(batch, rangeID, low, high); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// makeSnapshotState returns the local state after a snapshot. The replica takes the sender's term,
+// or it could acknowledge the snapshot's index to an older leader that has another entry there.
+func makeSnapshotState(header *pb.SnapshotHeader, state logState) (*pb.AppliedRecord, logState) {
+	applied := header.Applied.CloneVT()
+	applied.TruncatedIndex, applied.TruncatedTerm = applied.Index, applied.Term
+	if header.SenderTerm > state.term {
+		state = logState{term: header.SenderTerm}
+	}
+	state.commit, state.last = applied.Index, position{applied.Term, applied.Index}
+	return applied, state
+}
+
+// commitSnapshot makes the records and the local state durable in one atomic step.
+func (s *Store) commitSnapshot(transfer *incomingSnapshot, batch *pebble.Batch, applied *pb.AppliedRecord, state logState) error {
+	record := transfer.header.Record
+	if err := errors.Join(putRangeRecords(batch, record, applied), s.logs.putState(batch, record.Range.RangeId, state)); err != nil {
+		return err
+	}
+	if transfer.tables == nil {
+		return batch.Commit(pebble.Sync)
+	}
+	// An ingestion can become durable before earlier unsynced batches, such as the split that made room for it.
+	if err := errors.Join(transfer.tables.putBatch(batch), s.db.LogData(nil, pebble.Sync)); err != nil {
+		return err
+	}
+	return transfer.tables.ingest()
+}
+
+// discard requires the transfer's mutex.
+func (v *snapshotReceiver) discard(transfer *incomingSnapshot) {
+	if transfer.tables != nil && !transfer.isDiscarded {
+		transfer.tables.removeFiles()
+	}
+	transfer.isDiscarded = true
+	v.mutex.Lock()
+	delete(v.transfers, transfer.id)
+	v.mutex.Unlock()
+}
+
+// expireTransfers discards the transfers that were idle for snapshotIdleTicks before tick.
+func (v *snapshotReceiver) expireTransfers(tick uint64) {
+	var expired []*incomingSnapshot
+	v.mutex.Lock()
+	for _, transfer := range v.transfers {
+		if tick > transfer.activityTick.Load()+snapshotIdleTicks {
+			expired = append(expired, transfer)
+		}
+	}
+	v.mutex.Unlock()
+	for _, transfer := range expired {
+		if transfer.mutex.TryLock() {
+			v.discard(transfer)
+			transfer.mutex.Unlock()
+		}
+	}
+}
+
+func (v *snapshotReceiver) discardAll() { v.expireTransfers(^uint64(0)) }

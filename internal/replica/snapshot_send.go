@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	maxOutgoingSnapshots = 4
+	snapshotChunkSize    = 2 << 20
+	// snapshotRate limits the bytes per second of all outgoing snapshots of a store.
+	snapshotRate = 128 << 20
+)
+
+// snapshotJob sends a replica's applied state to a member. Snapshots bypass Raft's MsgSnap, so that
+// they stream in bounded memory and so that a replica without leadership can send one.
+type snapshotJob struct {
+	replica       *replica
+	recipient     *member
+	onlyIfMissing bool
+}
+
+// pacer spaces out transfers of bytes.
+type pacer struct {
+	mutex sync.Mutex
+	next  time.Time
+}
+
+// waitForTurn reserves the time for size bytes, and waits until earlier reservations have passed.
+func (p *pacer) waitForTurn(ctx context.Context, size int) error {
+	p.mutex.Lock()
+	delay := max(0, time.Until(p.next))
+	p.next = time.Now().Add(delay + time.Duration(size)*time.Second/snapshotRate)
+	p.mutex.Unlock()
+	return sleep(ctx, delay)
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *replica) requestSnapshot(recipient *member, onlyIfMissing bool) {
+	if !recipient.isSnapshotQueued {
+		recipient.isSnapshotQueued = true
+		r.store.snapshotQueue.push(snapshotJob{r, recipient, onlyIfMissing})
+	}
+}
+
+func (s *Store) sendSnapshot(job snapshotJob) {
+	r, recipient := job.replica, job.recipient
+	var header *pb.SnapshotHeader
+	var view *pebble.EventuallyFileOnlySnapshot
+	var wasLeader bool
+	r.update(func() {
+		if !recipient.isListed || recipient.peer.isSilent() || job.onlyIfMissing && recipient.match != 0 {
+			return
+		}
+		header = &pb.SnapshotHeader{
+			Record: r.record, Applied: r.applied.CloneVT(), ReplicaId: recipient.replicaID, SenderTerm: r.log.term, OnlyIfMissing: job.onlyIfMissing,
+		}
+		// Unlike an iterator, this view releases its memtables once they are flushed.
+		view = s.db.NewEventuallyFileOnlySnapshot(getColumnBounds(r.span))
+		recipient.snapshotIndex, wasLeader = r.applied.Index, r.isLeader()
+	})
+	isComplete := false
+	if header != nil {
+		var err error
+		if isComplete, err = s.streamSnapshot(recipient.peer, header, view); err != nil {
+			s.logger.Debug("snapshot failed", "range", r.rangeID, "peer", recipient.peer.address, "error", err)
+		}
+		if err := view.Close(); err != nil {
+			s.fail(err)
+		}
+	}
+	r.update(func() {
+		recipient.snapshotIndex, recipient.isSnapshotQueued = 0, false
+		if isComplete && wasLeader {
+			// Raft ignores the acknowledgment if the term has changed since the snapshot began.
+			acknowledgment := newRaftMessage(raftpb.MsgAppResp, recipient.replicaID, r.replicaID, header.SenderTerm)
+			acknowledgment.Index = new(header.Applied.Index)
+			r.step(acknowledgment)
+			r.truncationIndex = min(r.truncationIndex, header.Applied.Index)
+		}
+		// This does nothing after a success. Otherwise the next heartbeat leads to another attempt.
+		r.node.ReportSnapshot(recipient.replicaID, raft.SnapshotFailure)
+	})
+}
+
+// streamSnapshot reports whether the recipient durably has the snapshot's last entry.
+func (s *Store) streamSnapshot(recipient *peer, header *pb.SnapshotHeader, view pebble.Reader) (isComplete bool, err error) {
+	request := &pb.SnapshotRequest{ToStoreId: recipient.storeID, ClusterId: s.clusterID.Load(), TransferId: s.newID(), Header: header}
+	remaining := getColumnBounds(getSpan(header.Record.Range))
+	for {
+		response, err := s.network.sendSnapshotRequest(s.ctx, recipient.address, request)
+		if err != nil || response.IsComplete || request.IsLast {
+			return err == nil && response.IsComplete, err
+		}
+		request.Header = nil
+		request.Sequence++
+		if request.Records, remaining, err = readSnapshotChunk(view, request.Records[:0], remaining); err != nil {
+			return false, err
+		}
+		request.IsLast = len(remaining) == 0
+		if err := s.snapshotPacer.waitForTurn(s.ctx, len(request.Records)); err != nil {
+			return false, err
+		}
+	}
+}
+
+// readSnapshotChunk appends the first records in bounds to chunk, and returns the bounds of the rest.
+func readSnapshotChunk(view pebble.Reader, chunk []byte, bounds []pebble.KeyRange) ([]byte, []pebble.KeyRange, error) {
+	for ; len(bounds) > 0; bounds = bounds[1:] {
+		isFull := false
+		err := scanRecords(view, bounds[0].Start, bounds[0].End, func(key, value []byte) error {
+			if isFull = len(chunk) >= snapshotChunkSize; isFull {
+				bounds[0].Start = bytes.Clone(key)
+				return errStopScan
+			}
+			chunk = appendField(appendField(chunk, key), value)
+			return nil
+		})
+		if err != nil || isFull {
+			return chunk, bounds, err
+		}
+	}
+	return chunk, nil, nil
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"runtime"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// status is the part of a replica's state that other goroutines read.
+type status struct {
+	descriptor             *pb.RangeDescriptor
+	term                   uint64
+	isLeader, isRecovering bool
+	// leaderPeer is nil if the leader is local or unknown.
+	leaderPeer      *peer
+	machineState    []byte
+	size            int64
+	requestRate     uint32
+	rateTick        uint64
+	laggingStoreIDs []uint64
+}
+
+// RedirectError means that the store does not lead the range of the key, or lost leadership with
+// the outcome of a command unknown. The caller retries, guided by Hints, which may be empty.
+type RedirectError struct{ Hints []*pb.RangeLocation }
+
+func (*RedirectError) Error() string { return "the store does not lead the range" }
+
+// publishStatus requires the replica's mutex.
+func (r *replica) publishStatus() {
+	next := status{
+		descriptor: r.record.Range, term: r.log.term, isLeader: r.isLeader(), isRecovering: r.recovery.isBlocking,
+		machineState: r.applied.MachineState, size: r.applied.Size, requestRate: r.load.rate, rateTick: r.load.windowStartTick,
+	}
+	if leader := r.findMember(r.leaderID); leader != nil {
+		next.leaderPeer = leader.peer
+	}
+	if next.isLeader {
+		next.laggingStoreIDs = r.listLaggingStores()
+	}
+	r.statusMutex.Lock()
+	r.status = next
+	r.statusMutex.Unlock()
+}
+
+func (r *replica) getStatus() status {
+	r.statusMutex.RLock()
+	defer r.statusMutex.RUnlock()
+	return r.status
+}
+
+func (s *Store) makeLocation(current *status) *pb.RangeLocation {
+	location := &pb.RangeLocation{Range: current.descriptor, Term: current.term}
+	if current.isLeader {
+		location.LeaderStoreId = s.storeID
+	} else if current.leaderPeer != nil && !current.leaderPeer.isSuspect() {
+		location.LeaderStoreId = current.leaderPeer.storeID
+	}
+	return location
+}
+
+func (r *replica) getLocation() *pb.RangeLocation {
+	current := r.getStatus()
+	return r.store.makeLocation(&current)
+}
+
+func (r *replica) makeRedirectError() *RedirectError {
+	return &RedirectError{Hints: []*pb.RangeLocation{r.getLocation()}}
+}
+
+// Locate returns the local replica of the range that contains key, or nil. The descriptor is shared
+// and must not be modified.
+func (s *Store) Locate(key keys.RangeKey) (location *pb.RangeLocation, isLeader bool) {
+	for {
+		r := s.registry.findByKey(key)
+		if r == nil {
+			return nil, false
+		}
+		// The route lags the status for a moment during a split.
+		if current := r.getStatus(); getSpan(current.descriptor).Contains(key) || s.isStopped() {
+			return s.makeLocation(&current), current.isLeader
+		}
+		runtime.Gosched()
+	}
+}
+
+// ListReplicas reports every local replica, in key order. The descriptors are shared and must not be modified.
+func (s *Store) ListReplicas() []*pb.RangeReport {
+	routes, tick := s.registry.listRoutes(), s.getTick()
+	reports := make([]*pb.RangeReport, len(routes))
+	for index, entry := range routes {
+		current := entry.replica.getStatus()
+		reports[index] = &pb.RangeReport{
+			Location: s.makeLocation(&current), Size: current.size, LaggingStoreIds: slices.Clone(current.laggingStoreIDs), IsRecovering: current.isRecovering,
+		}
+		if tick <= current.rateTick+2*ticksPerSecond {
+			reports[index].RequestsPerSecond = current.requestRate
+		}
+	}
+	return reports
+}
+
+// ReadLocal returns the applied state of the range that contains key, if this store believes that
+// it leads the range. The state may be stale.
+func (s *Store) ReadLocal(key keys.RangeKey) (statemachine.View, error) {
+	if err := s.beginUse(); err != nil {
+		return statemachine.View{}, &RedirectError{}
+	}
+	defer s.endUse()
+	for {
+		r := s.registry.findByKey(key)
+		if r == nil {
+			return statemachine.View{}, &RedirectError{}
+		}
+		if view, isInside, err := r.openView(key); isInside || s.isStopped() {
+			return view, err
+		}
+		runtime.Gosched()
+	}
+}
+
+// openView checks the bounds and opens the iterator under one lock. A split publishes the narrower
+// span before its right side can apply anything, and a snapshot or removal first ends leadership.
+func (r *replica) openView(key keys.RangeKey) (view statemachine.View, isInside bool, err error) {
+	r.statusMutex.RLock()
+	defer r.statusMutex.RUnlock()
+	span := getSpan(r.status.descriptor)
+	if isInside = span.Contains(key); !isInside || !r.status.isLeader || r.store.isStopped() {
+		return view, isInside, &RedirectError{Hints: []*pb.RangeLocation{r.store.makeLocation(&r.status)}}
+	}
+	iterator, err := r.store.db.NewIter(nil)
+	return statemachine.View{Iterator: iterator, Span: span, State: r.status.machineState}, true, err
+}

@@ -1,0 +1,364 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// Timeouts, in ticks.
+const (
+	tickInterval = 100 * time.Millisecond
+
+	// A peer is dead after silenceTicks; for ranges with waiting requests, after suspicionTicks.
+	silenceTicks   = 6
+	suspicionTicks = 4
+	diskStallTicks = 6
+	// A range that is not quiescent has its own heartbeats, which repair lost messages.
+	heartbeatTicks     = 3
+	checkQuorumTicks   = 15
+	leaderTimeoutTicks = 20
+	quiesceTicks       = 3
+	// requestHoldTicks is how long a request waits for an election before it is redirected.
+	requestHoldTicks     = 3
+	transferTimeoutTicks = 10
+	recoveryRetryTicks   = 3
+	earlyMessageTicks    = 5
+	// descriptorQueryTicks is the period at which a replica checks that it has not been removed.
+	descriptorQueryTicks = 600
+	ticksPerSecond       = uint64(time.Second / tickInterval)
+)
+
+const defaultRangeMaxSize = 512 << 20
+
+// Options configure a Store.
+type Options struct {
+	Directory string
+	// FS is nil for the operating system's file system.
+	FS vfs.FS
+	// Address is the advertised address of Server. A store keeps it for life.
+	Address    string
+	Server     *rpc.Server
+	Client     *rpc.Client
+	Clock      clock.Clock
+	NewMachine statemachine.Factory
+	// CacheSize is the size of the block cache in bytes; 0 selects 256 MiB.
+	CacheSize int64
+	Logger    *slog.Logger
+	// OnLeadershipChange, if set, is called when a local replica gains or loses leadership. It must not block.
+	OnLeadershipChange func(span keys.Span, isLeader bool)
+	// OnFatal, if set, is called once when a storage failure stops the store. It must not wait for Close.
+	OnFatal func(error)
+}
+
+// Store holds the replicas of one node. It is safe for concurrent use.
+type Store struct {
+	options         Options
+	logger          *slog.Logger
+	storeID, bootID uint64
+	newID           func() uint64
+
+	engine    *engine
+	db        *pebble.DB
+	logs      logStore
+	network   network
+	registry  registry
+	logWriter logWriter
+	transport transport
+	snapshots snapshotReceiver
+
+	scheduler        *workQueue[*replica]
+	readQueue        *workQueue[confirmedRead]
+	snapshotQueue    *workQueue[snapshotJob]
+	measurementQueue *workQueue[measurementJob]
+	snapshotPacer    pacer
+
+	clusterID    atomic.Uint64
+	tickCount    atomic.Uint64
+	rangeMaxSize atomic.Int64
+	// isDiskTrusted is set if the store was formatted in this boot, or the operator vouches for it.
+	isDiskTrusted atomic.Bool
+	// isHandingOver keeps the replicas from seeking leadership.
+	isHandingOver atomic.Bool
+	// Memory in use, in bytes.
+	entryCacheSize, inboxSize, requestSize atomic.Int64
+
+	// installMutex serializes the changes that can add keys to the store: bootstrap and snapshots.
+	// It also guards updates of identity.
+	installMutex sync.Mutex
+	identity     atomic.Pointer[pb.StoreIdentity]
+
+	// ctx ends when the store is closed or has failed.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	stopped atomic.Bool
+	// usageMutex is read-locked by callers that use db from outside the store's goroutines.
+	usageMutex sync.RWMutex
+	workers    sync.WaitGroup
+	isStarted  atomic.Bool
+	closeOnce  sync.Once
+}
+
+// Open opens the store in options.Directory and registers its RPC handlers. It formats an empty
+// directory, and sets a corrupt one aside and formats anew, under a new store ID.
+func Open(options Options) (*Store, error) {
+	s, err := openStore(options, rpcNetwork{options.Client}, object.NewRandomID)
+	if err != nil {
+		return nil, fmt.Errorf("open metadata store in %s: %w", options.Directory, err)
+	}
+	s.start()
+	return s, nil
+}
+
+// openStore returns a store that has no goroutines yet.
+func openStore(options Options, network network, newID func() uint64) (*Store, error) {
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	options.CacheSize = cmp.Or(options.CacheSize, defaultCacheSize)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s := &Store{options: options, logger: options.Logger, network: network, newID: newID, bootID: newID()}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.tickCount.Store(1)
+	s.rangeMaxSize.Store(defaultRangeMaxSize)
+	s.logWriter.store, s.logWriter.wakeup = s, newSignal()
+	s.transport.store, s.transport.wakeup, s.transport.peersByID = s, newSignal(), map[uint64]*peer{}
+	s.snapshots.store, s.snapshots.transfers = s, map[uint64]*incomingSnapshot{}
+	s.registry.replicas, s.registry.earlyMessages = map[uint64]*replica{}, map[uint64][]message{}
+	s.scheduler = newWorkQueue((*replica).process)
+	s.readQueue = newWorkQueue(s.serveRead)
+	s.snapshotQueue = newWorkQueue(s.sendSnapshot)
+	s.measurementQueue = newWorkQueue(s.runMeasurement)
+
+	var err error
+	if s.engine, err = lockEngine(options, s.handleEngineFailure); err != nil {
+		return nil, err
+	}
+	if err = s.load(); errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) {
+		cause := err
+		var path string
+		if path, err = s.engine.setAside(options.Clock.GetWall()); err == nil {
+			s.logger.Error("set a corrupt store aside; the node rejoins empty", "path", path, "error", cause)
+			err = s.load()
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.engine.close())
+	}
+	return s, nil
+}
+
+// load opens the engine and reads or creates the local records.
+func (s *Store) load() error {
+	if err := s.engine.open(); err != nil {
+		return err
+	}
+	s.db, s.logs = s.engine.db, pebbleLog{s.engine.db}
+	record, err := s.engine.loadStoreRecord()
+	if err != nil {
+		return err
+	}
+	identity := record.GetIdentity()
+	if record == nil {
+		identity = &pb.StoreIdentity{StoreId: s.newID(), Address: s.options.Address}
+		if err := s.commitIdentity(s.db.NewBatch(), identity); err != nil {
+			return err
+		}
+		s.isDiskTrusted.Store(true)
+	}
+	if identity.GetAddress() != s.options.Address {
+		return fmt.Errorf("the store has the address %q for life, and cannot start with %q", identity.GetAddress(), s.options.Address)
+	}
+	s.storeID = identity.StoreId
+	s.identity.Store(identity)
+	s.clusterID.Store(identity.ClusterId)
+
+	records, recordErr := loadLocalRecords[pb.RangeRecord](s.db, prefixRange)
+	appliedRecords, appliedErr := loadLocalRecords[pb.AppliedRecord](s.db, prefixApplied)
+	tombstones, tombstoneErr := loadLocalRecords[pb.TombstoneRecord](s.db, prefixTombstone)
+	states, termFloors, logErr := s.logs.loadAll()
+	if err := errors.Join(recordErr, appliedErr, tombstoneErr, logErr); err != nil {
+		return err
+	}
+	for rangeID, record := range records {
+		if appliedRecords[rangeID] == nil || findStoreReplica(record.Range, s.storeID) == nil {
+			return fmt.Errorf("%w: the records of range %x are incomplete", errCorrupt, rangeID)
+		}
+	}
+	s.registry.tombstones, s.registry.termFloors = tombstones, termFloors
+	var replicas []*replica
+	for _, rangeID := range slices.Sorted(maps.Keys(records)) {
+		r, err := newReplica(s, records[rangeID], appliedRecords[rangeID], states[rangeID])
+		if err != nil {
+			return err
+		}
+		replicas = append(replicas, r)
+	}
+	s.registry.register(nil, replicas...)
+	return nil
+}
+
+func (s *Store) start() {
+	s.isStarted.Store(true)
+	processorCount := runtime.GOMAXPROCS(0)
+	// Both pools exceed the processor count on small machines, because they wait for disk reads.
+	s.scheduler.startWorkers(&s.workers, min(16, max(8, processorCount)))
+	s.readQueue.startWorkers(&s.workers, min(32, max(16, 2*processorCount)))
+	s.snapshotQueue.startWorkers(&s.workers, maxOutgoingSnapshots)
+	s.measurementQueue.startWorkers(&s.workers, 2)
+	s.workers.Go(func() { runOnEvent(s.ctx, s.logWriter.wakeup, func() { s.logWriter.flush() }) })
+	s.workers.Go(func() { runOnEvent(s.ctx, s.transport.wakeup, func() { s.transport.flush() }) })
+	s.workers.Go(func() {
+		ticker := time.NewTicker(tickInterval)
+		defer ticker.Stop()
+		runOnEvent(s.ctx, ticker.C, s.tick)
+	})
+
+	server := s.options.Server
+	methodRaftBatch.HandleAsync(server, func(batch *pb.RaftBatch, _ buffer.Slice, _ rpc.Reply[*pb.Empty]) { s.receiveBatch(batch) })
+	methodSnapshot.Handle(server, func(_ context.Context, request *pb.SnapshotRequest) (*pb.SnapshotResponse, error) {
+		return s.snapshots.handleRequest(request)
+	})
+	methodForwardChange.Handle(server, s.handleForwardedChange)
+}
+
+func runOnEvent[Event any](ctx context.Context, events <-chan Event, run func()) {
+	for {
+		select {
+		case <-events:
+			run()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// tick advances the store's time. Quiescent replicas are visited only when a peer's liveness changes.
+func (s *Store) tick() {
+	tick := s.tickCount.Add(1)
+	hasLivenessChanged := s.transport.tick()
+	for _, entry := range s.registry.listRoutes() {
+		r := entry.replica
+		isAwake, isQueryDue := r.isAwake.Load(), (tick+r.rangeID)%descriptorQueryTicks == 0
+		if isAwake || isQueryDue || hasLivenessChanged {
+			r.post(func(in *inbox) {
+				in.hasTick = in.hasTick || isAwake
+				in.isQueryDue = in.isQueryDue || isQueryDue
+				in.hasLivenessChanged = in.hasLivenessChanged || hasLivenessChanged
+			})
+		}
+	}
+	if tick%earlyMessageTicks == 0 {
+		s.registry.dropEarlyMessages()
+		s.snapshots.expireTransfers(tick)
+	}
+}
+
+func (s *Store) getTick() uint64 { return s.tickCount.Load() }
+
+func (s *Store) scheduleAll() {
+	for _, entry := range s.registry.listRoutes() {
+		entry.replica.schedule()
+	}
+}
+
+func (s *Store) isStopped() bool { return s.stopped.Load() }
+
+// handleEngineFailure ignores failures during Open, which returns them or sets the store aside.
+func (s *Store) handleEngineFailure(err error) {
+	if s.isStarted.Load() {
+		s.fail(err)
+	}
+}
+
+// fail stops the store after a storage failure. From then on it sends nothing and redirects requests.
+func (s *Store) fail(err error) {
+	if s.stopped.Swap(true) {
+		return
+	}
+	if errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) {
+		err = errors.Join(err, s.engine.markCorrupt())
+	}
+	s.logger.Error("metadata store failed", "error", err)
+	s.cancel()
+	s.scheduleAll()
+	if s.options.OnFatal != nil {
+		s.options.OnFatal(err)
+	}
+}
+
+// beginUse keeps the engine open until endUse. It fails once the store has stopped.
+func (s *Store) beginUse() error {
+	if s.usageMutex.TryRLock() {
+		if !s.isStopped() {
+			return nil
+		}
+		s.usageMutex.RUnlock()
+	}
+	return object.NewError(object.ServiceUnavailable, "the metadata store at %s has stopped", s.options.Address)
+}
+
+func (s *Store) endUse() { s.usageMutex.RUnlock() }
+
+// Close stops the store and redirects the waiting requests. Callers must have closed their views.
+func (s *Store) Close() (err error) {
+	s.closeOnce.Do(func() {
+		s.stopped.Store(true)
+		s.cancel()
+		s.usageMutex.Lock()
+		defer s.usageMutex.Unlock()
+		s.scheduler.close()
+		s.readQueue.close()
+		s.snapshotQueue.close()
+		s.measurementQueue.close()
+		s.workers.Wait()
+		for _, entry := range s.registry.listRoutes() {
+			entry.replica.process()
+		}
+		s.readQueue.drain()
+		s.snapshots.discardAll()
+		err = s.engine.close()
+	})
+	return err
+}
+
+// SetRangeMaxSize sets the logical size above which a range splits.
+func (s *Store) SetRangeMaxSize(size int64) {
+	if size > 0 && s.rangeMaxSize.Swap(size) != size {
+		s.scheduleAll()
+	}
+}
+
+// ConfirmDisk states that the disk was not restored from an image, so that no replica waits for
+// restart recovery during this boot. A false statement can lose acknowledged writes.
+func (s *Store) ConfirmDisk() {
+	s.logger.Warn("the operator confirmed the disk; restart recovery is skipped")
+	s.isDiskTrusted.Store(true)
+	s.scheduleAll()
+}
+
+// GetDiskUsage returns the bytes of the store's files.
+func (s *Store) GetDiskUsage() int64 {
+	if s.beginUse() != nil {
+		return 0
+	}
+	defer s.endUse()
+	return int64(s.db.Metrics().DiskSpaceUsage())
+}

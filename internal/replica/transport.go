@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+var (
+	methodRaftBatch     = rpc.NewMethod[pb.RaftBatch, pb.Empty](100, rpc.LaneRaft)
+	methodSnapshot      = rpc.NewMethod[pb.SnapshotRequest, pb.SnapshotResponse](101, rpc.LaneBackground)
+	methodForwardChange = rpc.NewMethod[pb.ChangeRangeRequest, pb.ForwardedChangeResponse](102, rpc.LaneBackground)
+)
+
+const (
+	// An outbox drops what exceeds these limits. Raft and recovery retransmit.
+	maxOutboxSize  = 16 << 20
+	maxOutboxCount = 16384
+	// maxSpareSize limits the buffer that an idle peer keeps.
+	maxSpareSize = 1 << 20
+)
+
+// network reaches other stores. The model check replaces it.
+type network interface {
+	// sendBatch does not block, may lose the batch, and does not retain it.
+	sendBatch(address string, batch *pb.RaftBatch)
+	sendSnapshotRequest(ctx context.Context, address string, request *pb.SnapshotRequest) (*pb.SnapshotResponse, error)
+}
+
+type rpcNetwork struct{ client *rpc.Client }
+
+func (n rpcNetwork) sendBatch(address string, batch *pb.RaftBatch) {
+	_ = methodRaftBatch.Send(n.client, address, batch) // A failure is a lost batch.
+}
+
+func (n rpcNetwork) sendSnapshotRequest(ctx context.Context, address string, request *pb.SnapshotRequest) (*pb.SnapshotResponse, error) {
+	return methodSnapshot.Call(ctx, n.client, address, request)
+}
+
+// peer is another store: its outbox and its liveness.
+//
+// A peer is live while it echoes new tick counts of this store, which proves that both directions
+// work. Silence is counted in local ticks, so it does not grow while this process is paused.
+type peer struct {
+	transport *transport
+	storeID   uint64
+	address   string
+	bootID    atomic.Uint64
+	// silentTicks is the number of ticks since the last new echo. It is 0 without heartbeats.
+	silentTicks atomic.Int32
+	// referenceCount is the number of local replicas and membership changes that list the peer.
+	referenceCount atomic.Int32
+
+	mutex          sync.Mutex
+	outbox         *pb.RaftBatch
+	isDirty        bool
+	previousBootID uint64
+	receivedTick   uint64
+	echoedTick     uint64
+	hasNewEcho     bool
+	hasRestarted   bool
+	// demandTicks is the number of heartbeats still owed to a peer that lists this store.
+	demandTicks int
+
+	// spare belongs to transport.flush.
+	spare *pb.RaftBatch
+}
+
+// transport batches the messages of all ranges by peer.
+type transport struct {
+	store  *Store
+	wakeup signal
+
+	mutex      sync.Mutex
+	peersByID  map[uint64]*peer
+	peers      []*peer
+	dirtyPeers []*peer
+}
+
+func (t *transport) getPeer(storeID uint64, address string) *peer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peersByID[storeID]
+	if p == nil {
+		p = &peer{transport: t, storeID: storeID, address: address, outbox: &pb.RaftBatch{}, spare: &pb.RaftBatch{}}
+		t.peersByID[storeID], t.peers = p, append(t.peers, p)
+	}
+	return p
+}
+
+// isSilent reports whether the peer is considered dead. A nil peer is the local store.
+func (p *peer) isSilent() bool { return p != nil && p.silentTicks.Load() >= silenceTicks }
+
+// isSuspect reports whether the peer is silent enough for a range with waiting requests to fail over.
+func (p *peer) isSuspect() bool { return p != nil && p.silentTicks.Load() >= suspicionTicks }
+
+// queue changes the outbox, unless it is full, and schedules a batch.
+func (p *peer) queue(add func(*pb.RaftBatch)) {
+	p.mutex.Lock()
+	outbox := p.outbox
+	count := len(outbox.RecoveryRequests) + len(outbox.RecoveryReports) + len(outbox.DescriptorQueries) + len(outbox.Descriptors)
+	if len(outbox.Messages) < maxOutboxSize && count < maxOutboxCount {
+		add(outbox)
+	}
+	wasDirty := p.isDirty
+	p.isDirty = true
+	p.mutex.Unlock()
+	if !wasDirty {
+		t := p.transport
+		t.mutex.Lock()
+		t.dirtyPeers = append(t.dirtyPeers, p)
+		t.mutex.Unlock()
+		t.wakeup.notify()
+	}
+}
+
+func (p *peer) sendMessage(m message) {
+	p.queue(func(outbox *pb.RaftBatch) { outbox.Messages = appendMessage(outbox.Messages, m) })
+}
+
+func (p *peer) sendReport(report *pb.RecoveryReport) {
+	p.queue(func(outbox *pb.RaftBatch) { outbox.RecoveryReports = append(outbox.RecoveryReports, report) })
+}
+
+func (p *peer) sendDescriptor(descriptor *pb.RangeDescriptor) {
+	p.queue(func(outbox *pb.RaftBatch) { outbox.Descriptors = append(outbox.Descriptors, descriptor) })
+}
+
+// flush sends one batch to each peer that has something queued, and reports whether there was one.
+// A store with a stalled disk sends nothing, so that its ranges fail over.
+func (t *transport) flush() bool {
+	s := t.store
+	if s.logWriter.isStalled() || s.isStopped() {
+		return false
+	}
+	t.mutex.Lock()
+	peers := t.dirtyPeers
+	t.dirtyPeers = nil
+	t.mutex.Unlock()
+	for _, p := range peers {
+		p.mutex.Lock()
+		batch := p.outbox
+		p.outbox, p.isDirty = p.spare, false
+		batch.EchoedTick = p.receivedTick
+		p.mutex.Unlock()
+
+		batch.ClusterId, batch.FromStoreId, batch.ToStoreId = s.clusterID.Load(), s.storeID, p.storeID
+		batch.FromBootId, batch.FromAddress = s.bootID, s.options.Address
+		batch.Tick, batch.SharesRange = s.getTick(), p.referenceCount.Load() > 0
+		s.network.sendBatch(p.address, batch)
+
+		buffer := batch.Messages[:0]
+		batch.Reset()
+		if cap(buffer) <= maxSpareSize {
+			batch.Messages = buffer
+		}
+		p.spare = batch
+	}
+	return len(peers) > 0
+}
+
+// recordBatch notes the liveness information in a batch. It returns false for a batch that was
+// delayed from the peer's previous boot.
+func (p *peer) recordBatch(batch *pb.RaftBatch) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if bootID := p.bootID.Load(); bootID != batch.FromBootId {
+		if batch.FromBootId == p.previousBootID {
+			// Forget it, so that a wrong order of boots cannot shut out the current one.
+			p.previousBootID = 0
+			return false
+		}
+		p.previousBootID, p.hasRestarted = bootID, bootID != 0
+		p.bootID.Store(batch.FromBootId)
+	}
+	p.receivedTick = batch.Tick
+	if batch.EchoedTick != p.echoedTick {
+		p.echoedTick, p.hasNewEcho = batch.EchoedTick, true
+	}
+	if batch.SharesRange {
+		p.demandTicks = 2 * silenceTicks
+	}
+	return true
+}
+
+// tick queues the heartbeats, and reports whether a peer became silent, became live or restarted.
+func (t *transport) tick() (hasChanged bool) {
+	isStalled := t.store.logWriter.isStalled()
+	t.mutex.Lock()
+	peers := t.peers
+	t.mutex.Unlock()
+	for _, p := range peers {
+		wasSilent := p.isSilent()
+		p.mutex.Lock()
+		needsHeartbeat := p.referenceCount.Load() > 0 || p.demandTicks > 0
+		if p.hasNewEcho || !needsHeartbeat {
+			p.silentTicks.Store(0)
+		} else if !isStalled && !wasSilent {
+			p.silentTicks.Add(1)
+		}
+		hasChanged = hasChanged || p.hasRestarted
+		p.hasNewEcho, p.hasRestarted, p.demandTicks = false, false, max(0, p.demandTicks-1)
+		p.mutex.Unlock()
+		if needsHeartbeat {
+			p.queue(func(*pb.RaftBatch) {})
+		}
+		if wasSilent != p.isSilent() {
+			hasChanged = true
+			if needsHeartbeat {
+				t.store.logger.Info("store liveness changed", "peer", p.address, "is_live", wasSilent)
+			}
+		}
+	}
+	t.wakeup.notify() // Batches may be left from a disk stall.
+	return hasChanged
+}
