@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	copyCount    = 3
-	minCopyCount = 2
+	// baseCopyCount applies while the erasure code is not in use; see getCopyCount.
+	baseCopyCount = 3
+	minCopyCount  = 2
 	// minCodedNodeCount is the number of live nodes from which coded volumes open.
 	minCodedNodeCount = 8
 	maxOpeningCount   = 256
@@ -38,7 +39,7 @@ type poolKind uint8
 const (
 	poolReplicated poolKind = iota
 	poolCoded
-	// poolReduced holds volumes with two copies and a vacant slot, opened only on demand.
+	// poolReduced holds replicated volumes with vacant slots, opened only on demand.
 	poolReduced
 	poolCount
 )
@@ -141,7 +142,8 @@ func (p *Planner) removeOpenVolume(id uint64) {
 
 // checkOpenVolumes closes the volumes that should take no more writes.
 func (p *Planner) checkOpenVolumes() {
-	canOpenFullVolume := len(p.listWritableNodes(nil)) >= copyCount
+	candidates, copyCount := p.listWritableNodes(nil), p.getCopyCount()
+	canReplace := [poolCount]bool{poolReplicated: p.canOpen(poolReplicated, candidates), poolCoded: p.canOpen(poolCoded, candidates)}
 	for id, open := range p.openVolumes {
 		isBroken, isConfirmed := false, true
 		for _, d := range open.disks {
@@ -157,11 +159,13 @@ func (p *Planner) checkOpenVolumes() {
 		case isBroken, p.now-open.confirmedAt > openReportTimeout:
 			p.closeVolume(id, 0)
 		case open.record == nil || open.isClosing:
-		case open.kind == poolReduced && canOpenFullVolume && p.now > open.neededUntil:
+		case open.kind != poolCoded && len(open.record.Members) < copyCount:
+			p.closeVolume(id, 0) // Sealing adds the missing slots.
+		case open.kind == poolReduced && len(candidates) > len(open.disks) && p.now > open.neededUntil:
 			p.closeVolume(id, retirementDelay)
 		case open.kind == poolCoded && !open.record.Code.EqualVT(p.settings.ErasureCode):
 			p.closeVolume(id, retirementDelay)
-		case p.now-open.openedAt >= minRotationAge:
+		case canReplace[open.kind] && p.now-open.openedAt >= minRotationAge:
 			p.checkRotation(open)
 		}
 	}
@@ -190,7 +194,23 @@ func (p *Planner) checkRotation(open *openVolume) {
 	}
 }
 
-// getShape returns the data shards and the members that are not vacant in new volumes of a pool.
+// getCopyCount returns the slots of a new replicated volume. Where large chunks are coded, small ones
+// survive as many failures. Offline nodes count, so that a failure does not weaken new writes.
+func (p *Planner) getCopyCount() int {
+	nodeCount := 0
+	for _, n := range p.nodeList {
+		if !n.isEvacuating() {
+			nodeCount++
+		}
+	}
+	code := p.settings.GetErasureCode()
+	if nodeCount < max(minCodedNodeCount, int(code.GetDataCount()+code.GetParityCount())) {
+		return baseCopyCount
+	}
+	return max(baseCopyCount, int(code.GetParityCount())+1)
+}
+
+// getShape returns the data shards and the least number of members of a new volume of a pool.
 func (p *Planner) getShape(kind poolKind) (dataCount, memberCount int) {
 	switch code := p.settings.GetErasureCode(); kind {
 	case poolCoded:
@@ -198,7 +218,7 @@ func (p *Planner) getShape(kind poolKind) (dataCount, memberCount int) {
 	case poolReduced:
 		return 1, minCopyCount
 	default:
-		return 1, copyCount
+		return 1, p.getCopyCount()
 	}
 }
 
@@ -219,11 +239,12 @@ func (p *Planner) canOpen(kind poolKind, candidates []*node) bool {
 	return len(candidates) >= memberCount && p.openingCount < maxOpeningCount
 }
 
-// getPoolTarget returns the pool size that gives a node 3 open members, or 1.5 per disk if that is
-// more. If every volume must use every node, more than one member per disk would gain nothing.
+// getPoolTarget returns the pool size that gives a node as many open members as there are copies,
+// so that each node is the home of a replicated volume, or 1.5 per disk if that is more.
+// If every volume must use every node, more than one member per disk would gain nothing.
 func (p *Planner) getPoolTarget(kind poolKind, candidates []*node) int {
 	_, memberCount := p.getShape(kind)
-	totalCount := 0
+	totalCount, copyCount := 0, p.getCopyCount()
 	for _, n := range candidates {
 		diskCount := 0
 		for _, d := range n.disks {
@@ -232,7 +253,7 @@ func (p *Planner) getPoolTarget(kind poolKind, candidates []*node) int {
 			}
 		}
 		if len(candidates) > memberCount {
-			diskCount = max(3, diskCount*3/2)
+			diskCount = max(copyCount, diskCount*3/2)
 		}
 		totalCount += diskCount
 	}
@@ -269,14 +290,16 @@ func (p *Planner) fillPools() {
 // ID is skipped, and the members that exist become stale members.
 func (p *Planner) startOpening(kind poolKind, candidates []*node, required *node) {
 	dataCount, memberCount := p.getShape(kind)
+	slotCount := memberCount
+	if kind == poolReduced {
+		slotCount = p.getCopyCount()
+		memberCount = min(len(candidates), slotCount-1)
+	}
 	disks := p.chooseMembers(kind, memberCount, candidates, required)
 	open := p.addOpenVolume(p.nextVolumeID, kind, disks)
 	p.nextVolumeID++
 	p.openingCount++
-	record := makeRecord(open.id, 1, dataCount, disks)
-	if kind == poolReduced {
-		record = makeRecord(open.id, 1, dataCount, append(slices.Clone(disks), nil))
-	}
+	record := makeRecord(open.id, 1, dataCount, slotCount, disks)
 	bootIDs := getBootIDs(disks)
 	p.startTask(func(ctx context.Context) func() {
 		var group errgroup.Group

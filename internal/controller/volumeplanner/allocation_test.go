@@ -70,16 +70,32 @@ func TestGatewaySetsAreLocalBoundedStableAndFair(t *testing.T) {
 				}
 				for _, status := range s.ListStorageNodes() {
 					for _, report := range status.Report.Disks {
-						require.LessOrEqual(t, len(report.OpenVolumeIds), 10)
+						require.LessOrEqual(t, len(report.OpenVolumeIds), 4+7, "at 8 nodes a disk is in 4 replicated and 7 coded volumes")
 					}
 				}
 				remote, err := s.requestVolumes(&pb.GetOpenVolumes{NodeName: "gateway-0"})
 				require.NoError(t, err)
-				require.LessOrEqual(t, len(remote.Replicated), remoteCount+copyCount)
+				require.LessOrEqual(t, len(remote.Replicated), remoteCount+baseCopyCount)
 				require.Empty(t, listCommonAddresses(remote.Replicated))
 			})
 		})
 	}
+}
+
+func TestSmallChunksSurviveAsManyFailuresAsCodedOnes(t *testing.T) {
+	runSimulation(t, 7, 1, func(s *simulator) {
+		s.startPlanner()
+		require.Len(t, s.getVolumes(0).Replicated[0].Members, 3)
+		s.addNode(1)
+		advanceTime(5 * time.Second)
+		s.requireFullRedundancy()
+		require.Empty(t, s.listRecords(func(record *pb.Volume) bool { return record.Code.ParityCount != 3 }), "volumes that were open gain a copy")
+		s.stopNode(7)
+		advanceTime(time.Second)
+		for _, record := range s.getVolumes(0).Replicated {
+			require.Len(t, getAddresses(record), 4)
+		}
+	})
 }
 
 func TestMembersSpreadOverFailureDomains(t *testing.T) {
@@ -153,7 +169,7 @@ func TestTooFewNodesGiveFewerCopiesButNeverOne(t *testing.T) {
 		s.stopNode(2)
 		advanceTime(time.Second)
 		reduced := s.getVolumes(0).Replicated[0]
-		require.Len(t, reduced.Members, 3)
+		require.Len(t, reduced.Members, 4)
 		require.Len(t, getAddresses(reduced), 2)
 
 		s.stopNode(1)
@@ -177,7 +193,7 @@ func TestGatewayGetsVolumesWithoutTheNodesThatItAvoids(t *testing.T) {
 			records := s.getVolumes(0, avoided...).Replicated
 			require.NotEmpty(t, records)
 			for _, record := range records {
-				require.Len(t, getAddresses(record), min(copyCount, 6-len(avoided)))
+				require.Len(t, getAddresses(record), min(baseCopyCount, 6-len(avoided)))
 				for _, address := range avoided {
 					require.False(t, getAddresses(record)[address])
 				}
@@ -185,7 +201,7 @@ func TestGatewayGetsVolumesWithoutTheNodesThatItAvoids(t *testing.T) {
 		}
 		require.NotZero(t, s.planner.GetStatus().DegradedCount, "a volume has two copies")
 		for _, record := range s.getVolumes(4).Replicated {
-			require.Len(t, getAddresses(record), copyCount, "other gateways keep three copies")
+			require.Len(t, getAddresses(record), baseCopyCount, "other gateways keep three copies")
 		}
 		advanceTime(avoidanceTimeout + retirementDelay + time.Second)
 		s.requireFullRedundancy()

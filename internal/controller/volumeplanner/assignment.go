@@ -13,9 +13,9 @@ import (
 
 const (
 	openWaitTimeout = 2 * time.Second
-	// avoidanceTimeout keeps a two-copy volume open between the requests of a gateway that avoids live nodes.
+	// avoidanceTimeout keeps a reduced volume open between the requests of a gateway that avoids live nodes.
 	avoidanceTimeout = 12 * time.Second
-	// topologySettleTime keeps a starting cluster from opening two-copy volumes between heartbeats.
+	// topologySettleTime keeps a starting cluster from opening reduced volumes between heartbeats.
 	topologySettleTime = time.Second
 
 	// Of each pool a gateway gets up to maxLocalCount volumes whose home is its own node, or
@@ -98,7 +98,7 @@ func (p *Planner) isOutOfSpace() bool {
 			spaciousCount++
 		}
 	}
-	return spaciousCount < min(activeCount, copyCount)
+	return spaciousCount < min(activeCount, p.getCopyCount())
 }
 
 func (o *openVolume) avoidsNodes(avoided map[*node]bool) bool {

@@ -16,7 +16,7 @@ import (
 func (s *simulator) addRandomVolumes(volumeCount int, memberSize int64) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range volumeCount {
-		s.addSealedVolume(memberSize, random.Perm(len(s.nodes))[:copyCount]...)
+		s.addSealedVolume(memberSize, random.Perm(len(s.nodes))[:baseCopyCount]...)
 	}
 }
 
@@ -138,7 +138,7 @@ func TestFillEvensOutAfterGrowthAndThenNothingMoves(t *testing.T) {
 			s.requireFullRedundancy()
 		}
 		for _, size := range s.listStoredBytes() {
-			require.InEpsilon(t, 300*copyCount<<30/9, size, 0.15)
+			require.InEpsilon(t, 300*baseCopyCount<<30/9, size, 0.15)
 		}
 		require.Less(t, len(s.takeRepairs()), 330, "300 moves give a perfect balance")
 		advanceTime(time.Minute)

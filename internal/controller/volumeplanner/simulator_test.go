@@ -132,7 +132,7 @@ func (s *simulator) wipeNode(index int) {
 func (s *simulator) addSealedVolume(memberSize int64, nodeIndexes ...int) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	code := &pb.RedundancyCode{DataCount: 1, ParityCount: copyCount - 1}
+	code := &pb.RedundancyCode{DataCount: 1, ParityCount: baseCopyCount - 1}
 	record := &pb.Volume{Id: uint64(len(s.records) + 1), Generation: 1, Code: code, IsSealed: true, IsSwept: true}
 	for slot, index := range nodeIndexes {
 		n := s.nodes[index]

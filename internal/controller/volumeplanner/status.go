@@ -68,7 +68,7 @@ func (p *Planner) checkNode(address string, check func(*node) error) (err error)
 // this returns, and never below full redundancy: a failed check only predicts that it will stall.
 func (p *Planner) CheckDecommission(address string) error {
 	return p.checkNode(address, func(n *node) error {
-		requiredCount, requiredBytes := copyCount, int64(0)
+		requiredCount, requiredBytes := baseCopyCount, int64(0)
 		for _, d := range n.disks {
 			requiredBytes += d.report.GetStoredBytes()
 			for _, v := range d.volumes {

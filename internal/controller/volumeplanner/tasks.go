@@ -38,7 +38,11 @@ func (p *Planner) finishTask(v *volume, records ...*pb.Volume) {
 // sweeping seal or check every member that they list.
 func (p *Planner) startSeal(v *volume) {
 	v.isBusy = true
-	record := makeRecord(v.id, v.generation+1, int(v.dataCount), v.disks)
+	slotCount := len(v.disks)
+	if v.dataCount == 1 {
+		slotCount = max(slotCount, p.getCopyCount()) // The cluster may have grown since the volume opened.
+	}
+	record := makeRecord(v.id, v.generation+1, int(v.dataCount), slotCount, v.disks)
 	record.IsSealed = true
 	online := v.getSlotsIn(conditionOnline)
 	p.startTask(func(ctx context.Context) func() {

@@ -84,17 +84,18 @@ func (v *volume) setUncompared(slots slotSet) {
 	v.uncompared = slots
 }
 
-func makeRecord(id, generation uint64, dataCount int, disks []*disk) *pb.Volume {
+// makeRecord leaves the slots after disks vacant.
+func makeRecord(id, generation uint64, dataCount, slotCount int, disks []*disk) *pb.Volume {
 	record := &pb.Volume{
 		Id:         id,
 		Generation: generation,
-		Code:       &pb.RedundancyCode{DataCount: uint32(dataCount), ParityCount: uint32(len(disks) - dataCount)},
-		Members:    make([]*pb.VolumeMember, len(disks)),
+		Code:       &pb.RedundancyCode{DataCount: uint32(dataCount), ParityCount: uint32(slotCount - dataCount)},
+		Members:    make([]*pb.VolumeMember, slotCount),
 	}
-	for slot, d := range disks {
+	for slot := range record.Members {
 		record.Members[slot] = &pb.VolumeMember{}
-		if d != nil {
-			record.Members[slot].DiskId, record.Members[slot].Address = d.id, d.node.address
+		if slot < len(disks) && disks[slot] != nil {
+			record.Members[slot].DiskId, record.Members[slot].Address = disks[slot].id, disks[slot].node.address
 		}
 	}
 	return record
@@ -105,10 +106,10 @@ func makeRecord(id, generation uint64, dataCount int, disks []*disk) *pb.Volume 
 func (p *Planner) applyRecord(record *pb.Volume) *volume {
 	v := p.volumes[record.Id]
 	if v == nil {
-		v = &volume{id: record.Id, disks: make([]*disk, len(record.Members)), dataCount: uint8(record.Code.GetDataCount())}
+		v = &volume{id: record.Id, dataCount: uint8(record.Code.GetDataCount())}
 		p.volumes[v.id] = v
 		p.nextVolumeID = max(p.nextVolumeID, v.id+1)
-		if len(v.disks) == 0 {
+		if len(record.Members) == 0 {
 			p.tombstoneCount++
 		}
 	}
@@ -119,6 +120,9 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 		v.sweepAt = 0
 	}
 	v.generation, v.isSealed, v.isSwept = record.Generation, record.IsSealed, record.IsSwept
+	if addedCount := len(record.Members) - len(v.disks); addedCount > 0 {
+		v.disks = slices.Concat(v.disks, make([]*disk, addedCount))
+	}
 	for slot, member := range record.Members {
 		if member.GetDiskId() == 0 {
 			continue

@@ -50,8 +50,8 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 	return result, err
 }
 
-// fenceAndDrop drops a local member that record does not name, provided that record is current. The
-// caller holds the volume's lock.
+// fenceAndDrop drops a local member that holds no slot of record, provided that record is current.
+// The caller holds the volume's lock.
 func (w *Worker) fenceAndDrop(ctx context.Context, record *pb.Volume, member *pb.MemberID) (*pb.Volume, error) {
 	record, err := w.updateRecord(ctx, record, nil)
 	if err != nil {

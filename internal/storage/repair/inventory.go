@@ -37,7 +37,7 @@ type survey struct {
 	// infos has an entry for each slot in present.
 	infos   []*pb.MemberInfo
 	present slotSet
-	// lost members certainly have no shards: their node answered that it lacks the disk or the member.
+	// lost members certainly have no shards of their slot: their node answered that it lacks them.
 	lost slotSet
 	// unreachable members may hold any shard.
 	unreachable slotSet
@@ -45,6 +45,12 @@ type survey struct {
 
 func getMemberID(record *pb.Volume, slot int) *pb.MemberID {
 	return &pb.MemberID{DiskId: record.Members[slot].DiskId, VolumeId: record.Id}
+}
+
+// holdsSlot reports whether a member's shards are those of slot. An old disk image can bring back a
+// member from a time when the disk had another slot. Copies are the same in every slot.
+func holdsSlot(record *pb.Volume, slot int, info *pb.MemberInfo) bool {
+	return record.Code.GetDataCount() == 1 || int(info.Slot) == slot
 }
 
 // surveyMembers calls method, SealMember or GetMember, on every member that is not in offline.
@@ -74,6 +80,8 @@ func (w *Worker) surveyMembers(ctx context.Context, record *pb.Volume, offline s
 			result.lost |= 1 << slot
 		case err != nil || offline.hasSlot(slot):
 			result.unreachable |= 1 << slot
+		case !holdsSlot(record, slot, result.infos[slot]):
+			result.lost |= 1 << slot
 		default:
 			result.present |= 1 << slot
 		}

@@ -70,9 +70,12 @@ func TestPlannerRestoresRedundancyAfterFaultsUnderLoad(t *testing.T) {
 	}
 
 	waitForWrites()
-	// Two disks are as many as three copies can lose.
-	c.restartNode(0, "")
-	c.restartNode(1, "")
+	for index := range 3 {
+		c.stopNode(index)
+	}
+	for index := range 3 {
+		c.restartNode(index, "")
+	}
 	waitUntilHealthy()
 	c.stopNode(2)
 	image := c.saveImage(2)

@@ -207,6 +207,9 @@ func (p *rebuildPass) readShard(ctx context.Context, chunk *listedChunk) (buffer
 			lane = rpc.LaneBulk
 		}
 		request := &pb.ReadShardRequest{Member: getMemberID(p.record, p.slot), Chunk: id, IsRepair: true}
+		if p.record.Code.GetDataCount() > 1 {
+			request.Slot = new(uint32(p.slot))
+		}
 		_, shard, err := rpc.ReadShard.WithLane(lane).CallWithPayload(ctx, p.options.Client, p.record.Members[p.slot].Address, request, buffer.Slice{})
 		if err == nil {
 			return shard, nil

@@ -76,7 +76,7 @@ func (r *memberRepair) isInPlace() bool { return r.record.Members[r.slot].DiskId
 // hasQuorum reports whether the present members are a majority, of which at least one has not been
 // rolled back, or all that remain.
 func (s *survey) hasQuorum() bool {
-	return s.present.getCount() > len(s.infos)/2 || s.present != 0 && s.unreachable == 0
+	return s.present.getCount() > (s.lost|s.unreachable).getCount() || s.present != 0 && s.unreachable == 0
 }
 
 func (s *survey) hasEqualInventories() bool {
@@ -168,11 +168,8 @@ func (r *memberRepair) prepareTarget(ctx context.Context) error {
 	case errors.Is(err, object.NoSuchMember):
 	case err != nil:
 		return err
-	case int(info.Slot) == r.slot:
+	case holdsSlot(r.record, r.slot, info):
 		return nil
-	case r.isInPlace():
-		return object.NewError(object.InternalError, "volume %d names disk %x for slot %d, but its member has slot %d",
-			r.record.Id, r.target.DiskId, r.slot, info.Slot)
 	default:
 		// The disk once held another slot, which a complete member has taken over.
 		if r.record, err = r.fenceAndDrop(ctx, r.record, r.target); err != nil {

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/storage/repair"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
 const (
@@ -248,12 +250,25 @@ func TestVacantSlotIsFilledOnADistinctNode(t *testing.T) {
 	c.requireComplete(chunks...)
 }
 
-func TestDiskReturnsToAVolumeInAnotherSlot(t *testing.T) {
+// A disk can leave a volume and enter it again in another slot. Its shards must not be taken for
+// those of the other slot, by a reader with the former record or after the former disk is restored.
+func TestShardOfAnotherSlotIsNeverUsed(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 8)
 	c.openVolume(4, 3)
 	chunks := c.storeChunks(5, codedSize)
+	formerRecord, image := c.getRecord(), c.saveImage(0)
 	c.requireRepair(0, 7)
-	c.requireRepair(5, 0)
+	c.requireRepair(1, 0)
+	c.requireComplete(chunks...)
+
+	shardSize := volume.GetShardSize(formerRecord.Code, codedSize)
+	shard, err := c.gateway.RebuildShard(t.Context(), formerRecord, chunks[0].getID(), codedSize, 2)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(chunks[0].content[2*shardSize:3*shardSize], shard.Bytes))
+
+	c.restartNode(0, image)
+	c.requireRepair(2, 1)
+	c.requireRepair(1, 0)
 	c.requireComplete(chunks...)
 }
