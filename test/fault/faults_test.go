@@ -11,7 +11,11 @@ import (
 	"github.com/rangestore/rangestore/test/fault/cluster"
 )
 
-const flippedBitCount = 20
+const (
+	flippedBitCount = 20
+	// slowRecoveryTime is the time from the end of a fault after which the recovery is logged.
+	slowRecoveryTime = 5 * time.Second
+)
 
 // fault disturbs a node for a while and then ends the disturbance.
 type fault struct {
@@ -52,10 +56,14 @@ func (s *scenario) injectFaults(faults []fault, selectNode func() *cluster.Node,
 		current, node := faults[count%len(faults)], selectNode()
 		s.logEvent("%s %v", current.name, node)
 		current.inject(s, node)
+		faultEnd := time.Now()
 		require.NoError(s, s.cluster.WaitUntilHealthy())
-		s.waitForWrites()
-		// The status lags behind a restart, and faults on two replicas of three must not overlap.
-		time.Sleep(time.Second)
+		recoveryTime := time.Since(faultEnd)
+		if s.waitForWrites(); time.Since(faultEnd) > slowRecoveryTime {
+			s.logEvent("slow recovery: healthy after %v, writes after %v", recoveryTime, time.Since(faultEnd))
+		}
+		// Load without a fault lets leaders rebalance and connections reopen.
+		time.Sleep(selectSize(0, time.Second))
 	}
 	s.logEvent("injected %d faults", count)
 }
@@ -153,7 +161,6 @@ func (s *scenario) eraseDisks(whileStopped func(), nodes ...*cluster.Node) {
 		require.NoError(s, node.EraseDisk())
 	}
 	whileStopped()
-	require.NoError(s, s.cluster.WaitUntilDead(nodes...))
 	s.startNodes(nodes...)
 }
 
@@ -167,12 +174,7 @@ func (s *scenario) restoreOldDisk(node *cluster.Node) {
 	s.waitForWrites()
 	cluster.Kill(node)
 	require.NoError(s, node.RestoreDiskImage())
-	// A metadata node returns at once, while its peers still count its acknowledgments.
-	if node.Role == cluster.Storage {
-		require.NoError(s, s.cluster.WaitUntilDead(node))
-	}
 	s.startNodes(node)
-	s.holdFault()
 }
 
 // flipBits corrupts the files of a running node, and restarts it so that it

@@ -100,7 +100,7 @@ func startScenario(t *testing.T, options cluster.Options) *scenario {
 	s := &scenario{T: t, cluster: &cluster.Cluster{}, directory: directory, random: rand.New(rand.NewPCG(*seed, nameHash.Sum64())), stopLoad: func() {}}
 	t.Cleanup(s.checkHistories)
 	options.Binary, options.Directory = *binaryPath, directory
-	options.InitFlags = append(options.InitFlags, "--min-part-size=1KiB", "--reclaim-delay=1ms", "--repair-delay=2s",
+	options.InitFlags = append(options.InitFlags, "--min-part-size=1KiB", "--reclaim-delay=0s", "--repair-delay=2s",
 		"--lifecycle-day="+lifecycleDay.String(), "--commit-floor="+commitFloor.String())
 	require.NoError(t, s.cluster.Start(options))
 	return s

@@ -177,18 +177,24 @@ func (s *scenario) tryLockedRemovals(locks *workload.Locks, isThorough bool) {
 // runAdminCommands runs each command that changes state. A command may be
 // refused; the history shows whether it affected a locked version.
 func (s *scenario) runAdminCommands(bucket, key string) {
-	const timeout = 5 * time.Second
+	const timeout = 30 * time.Second
 	require.NoError(s, s.cluster.SplitRange(bucket, key))
 	credentials, err := s.cluster.CreateKey(fmt.Sprintf("key-%d", s.random.Uint32()))
 	require.NoError(s, err)
+	leader, storageNode := s.findLeader(bucket, key).Name, s.selectNodes(cluster.Storage, 1)[0].Name
 	for _, arguments := range [][]string{
-		{"init", "--lifecycle-day=1ms"},
+		{"init"},
+		{"settings", "--lifecycle-day=" + (lifecycleDay / 2).String()},
 		{"key", "grant", credentials.AccessKey, "--bucket", bucket, "--actions", "delete"},
 		{"key", "revoke", credentials.AccessKey, "--bucket", bucket},
 		{"key", "delete", credentials.AccessKey},
-		{"node", "confirm-disk", s.findLeader(bucket, key).Name},
-		{"node", "decommission", s.findLeader(bucket, key).Name},
+		{"node", "confirm-disk", leader},
+		{"node", "drain", leader},
+		{"node", "decommission", leader},
+		{"node", "decommission", storageNode},
 		{"verify", bucket},
+		{"node", "activate", leader},
+		{"node", "activate", storageNode},
 	} {
 		ctx, cancel := context.WithTimeout(s.Context(), timeout)
 		if _, err := s.cluster.RunCommand(ctx, arguments...); err != nil {

@@ -64,7 +64,10 @@ func (s *scenario) readWithoutCache(objects *workload.Objects) {
 // bits at random offsets, which hits parity shards and file metadata.
 func (s *scenario) corruptObjects(objects *workload.Objects, nodes []*cluster.Node) {
 	const sampleCount, patternSize = 40, 24
-	contents := objects.ListContents()
+	// The bytes of a coded object are on one disk only, so their return proves a repair.
+	contents := slices.DeleteFunc(objects.ListContents(), func(content history.Content) bool {
+		return content.Size < 128<<10 || content.Size > 8<<20
+	})
 	var patterns, corrupted [][]byte
 	for range sampleCount {
 		data := contents[s.random.IntN(len(contents))].Generate()
@@ -103,7 +106,7 @@ func (s *scenario) corruptObjects(objects *workload.Objects, nodes []*cluster.No
 // A gateway receives far more 8 MiB bodies at once than it can buffer, first
 // while it cannot reach any storage node, then at full speed.
 func TestOverload(t *testing.T) {
-	const maxResidentBytes = 2 << 30 // 1 GiB above the default buffers and caches
+	const maxResidentBytes = (256 + 64 + 1024) << 20 // the default buffers and cache, plus 1 GiB
 	t.Parallel()
 	diskBandwidth.RLock()
 	defer diskBandwidth.RUnlock()

@@ -43,7 +43,7 @@ func CheckVersions(operations []*history.Operation) Violations {
 		switch {
 		case operation.Request.Kind == history.Inventory:
 			checkInventory(operation, versions, &violations)
-		case operation.Request.Kind == history.GetObject && operation.Response.IsDefinitive():
+		case operation.Request.Kind == history.GetObject && operation.Response.Status != 0:
 			checkVersionRead(operation, versions, &violations)
 		}
 	}
@@ -61,6 +61,7 @@ func checkVersionRead(read *history.Operation, versions map[versionID]*versionRe
 		requested.isRead = true
 	}
 	if !read.Response.IsSuccess() {
+		// This includes a 5xx response that lasted until the operation timeout.
 		if requested != nil && !requested.write.Request.MayExpire && (requested.deletion == nil || requested.deletion.Call > read.Return) {
 			violations.add(LostVersion, "write %v, read %v", requested.write, read)
 		}

@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -95,26 +97,35 @@ func (c *Cluster) GetStatus() (*Status, error) {
 	return status, c.queryJSON(status, "status")
 }
 
-// WaitUntilHealthy waits until the status reports full redundancy and every metadata and storage node as live.
+// WaitUntilHealthy waits until the status reports full redundancy and every
+// metadata and storage node as live. All nodes must be ready first, so that
+// the status cannot predate a restart.
 func (c *Cluster) WaitUntilHealthy() error {
 	return c.WaitUntil(func() error {
+		for _, node := range c.nodes {
+			if err := node.checkReadiness(); err != nil {
+				return err
+			}
+		}
 		status, err := c.GetStatus()
 		if err == nil && (!status.Healthy || slices.ContainsFunc(c.ListNodes(Metadata, Storage), func(node *Node) bool { return !status.isLive(node) })) {
-			err = fmt.Errorf("cluster is not healthy: nodes %+v, checks %s", status.Nodes, status.Checks)
+			err = fmt.Errorf("cluster is not healthy: nodes %+v, checks %s", status.Nodes, strings.Join(strings.Fields(string(status.Checks)), " "))
 		}
 		return err
 	})
 }
 
-// WaitUntilDead waits until the status reports stopped nodes as not live, so that a later healthy status cannot predate their stop.
-func (c *Cluster) WaitUntilDead(nodes ...*Node) error {
-	return c.WaitUntil(func() error {
-		status, err := c.GetStatus()
-		if err == nil && (status.Healthy || slices.ContainsFunc(nodes, status.isLive)) {
-			err = fmt.Errorf("status has healthy=%t and nodes %+v while %v are stopped", status.Healthy, status.Nodes, nodes)
-		}
+func (n *Node) checkReadiness() error {
+	client := http.Client{Timeout: commandTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := client.Get("http://" + n.adminAddress + "/health/ready")
+	if err != nil {
 		return err
-	})
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("readiness probe of %s returned status %d", n.Name, response.StatusCode)
+	}
+	return nil
 }
 
 // FindLeader returns the node that leads the range of a key.

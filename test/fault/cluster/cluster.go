@@ -113,11 +113,10 @@ func (c *Cluster) addNodes(role Role, count int) {
 	for index := range count {
 		name := fmt.Sprintf("%s-%d", role, index)
 		node := &Node{Name: name, Role: role, binary: c.options.Binary, pathPrefix: filepath.Join(c.options.Directory, name),
-			listenAddress: c.allocateAddress(), proxyAddress: c.allocateAddress()}
-		node.arguments = []string{string(role), "--name", name, "--listen", node.listenAddress, "--advertise", node.proxyAddress,
-			"--admin-listen", c.allocateAddress(), "--test-clock-offset-file", node.getClockFile()}
+			listenAddress: c.allocateAddress(), proxyAddress: c.allocateAddress(), adminAddress: c.allocateAddress()}
+		node.arguments = []string{string(role), "--name", name, "--admin-listen", node.adminAddress, "--test-clock-offset-file", node.getClockFile()}
 		if role != Gateway {
-			node.arguments = append(node.arguments, "--data-dir", node.getDataDirectory())
+			node.arguments = append(node.arguments, "--listen", node.listenAddress, "--advertise", node.proxyAddress, "--data-dir", node.getDataDirectory())
 		}
 		if role != Metadata {
 			node.s3Address = c.allocateAddress()

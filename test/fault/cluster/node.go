@@ -19,9 +19,10 @@ type Node struct {
 	Name string
 	Role Role
 
-	binary, pathPrefix                     string
-	arguments                              []string
-	listenAddress, proxyAddress, s3Address string
+	binary, pathPrefix          string
+	arguments                   []string
+	listenAddress, proxyAddress string
+	adminAddress, s3Address     string
 
 	mutex          sync.Mutex
 	process        *os.Process // nil while the node is stopped

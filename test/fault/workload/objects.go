@@ -11,15 +11,14 @@ import (
 
 const (
 	objectWorkerCount = 4
-	// minCodedSize is the smallest chunk that the store erasure-codes; maxChunkSize is its largest chunk.
-	minCodedSize   = 128 << 10
+	// maxChunkSize is the store's largest chunk.
 	maxChunkSize   = 8 << 20
 	maxCommonSize  = 1 << 20
 	maxObjectDelay = 200 * time.Millisecond
 )
 
-// Objects writes objects whose chunks are all large enough to be erasure-coded,
-// and reads them whole and by range.
+// Objects writes objects on both sides of the size from which chunks are
+// erasure-coded, and reads them whole and by range.
 type Objects struct {
 	*base
 	writesDuringRun bool
@@ -47,7 +46,7 @@ func (o *Objects) WriteObjects(count int) {
 }
 
 func (o *Objects) writeObject(w *worker, hasTwoChunks bool) {
-	content := o.newContent(minCodedSize + w.random.IntN(maxCommonSize-minCodedSize))
+	content := o.newContent(smallObjectSize + w.random.IntN(maxCommonSize>>selectRandom(w.random, 0, 0, 4)))
 	if hasTwoChunks {
 		content.Size += maxChunkSize
 	}

@@ -1,0 +1,94 @@
+//go:build linux
+
+package fault
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/test/fault/checker"
+)
+
+var runsSeededBugs = flag.Bool("seeded-bugs", false, "build binaries with known bugs and check that the scenarios detect them")
+
+// seededBug is a text substitution in one source file, and the violation that a scenario must then report.
+type seededBug struct {
+	name, path, original, replacement string
+	scenario                          string
+	expected                          checker.Rule
+}
+
+func listSeededBugs() []seededBug {
+	return []seededBug{{
+		name: "no token check", path: "internal/objectstate/token.go",
+		original:    "record := r.getOutcomeRecord(key, kindToken, token.Id)",
+		replacement: "var record *pb.OutcomeRecord",
+		scenario:    "TestManifest", expected: checker.ChangedOutcome,
+	}, {
+		name: "read without ReadIndex", path: "internal/replica/request.go",
+		original:    "r.node.ReadIndex(binary.AppendUvarint(nil, q.lastID))",
+		replacement: "q.rounds[len(q.rounds)-1].index = r.applied.Index",
+		scenario:    "TestManifest", expected: checker.StaleRead,
+	}, {
+		// An abort that lost against a completion still releases the parts.
+		name: "early reclaiming", path: "internal/objectstate/upload.go",
+		original:    "if !t.hasRecord(keys.ColumnUpload, key, uploadID) {",
+		replacement: "if !t.hasRecord(keys.ColumnUpload, key, uploadID) { t.addGarbage(key, identifier(uploadID), nil)",
+		scenario:    "TestUploads", expected: checker.LostVersion,
+	}, {
+		name: "no retention check", path: "internal/objectstate/lock.go",
+		original:    "return checkRetentionReleased(details, now, bypassGovernance)",
+		replacement: "return nil",
+		scenario:    "TestLocks", expected: checker.LockedDeletion,
+	}, {
+		name: "lock expiry by wall clock alone", path: "internal/objectstate/lock.go",
+		original:    " && now.uptime >= details.RetentionEndUptimeUs",
+		replacement: "",
+		scenario:    "TestLocks", expected: checker.LockedDeletion,
+	}}
+}
+
+// buildWithBug builds rangestore with an overlay, so the source tree is not modified.
+func buildWithBug(t *testing.T, bug seededBug) string {
+	directory := t.TempDir()
+	path, err := filepath.Abs(filepath.Join("../..", bug.path))
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), bug.original), "occurrences of %q in %s; update the substitution", bug.original, bug.path)
+	modifiedPath, overlayPath := filepath.Join(directory, "modified.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: modifiedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(modifiedPath, []byte(strings.Replace(string(source), bug.original, bug.replacement, 1)), 0o644))
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o644))
+	binary, err := buildBinary(directory, "-overlay", overlayPath)
+	require.NoError(t, err)
+	return binary
+}
+
+// Each bug must make the short run of its scenario fail with the matching violation.
+func TestSeededBugs(t *testing.T) {
+	if !*runsSeededBugs {
+		t.Skip("requires -seeded-bugs")
+	}
+	for _, bug := range listSeededBugs() {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			output, err := exec.Command(os.Args[0], "-test.run=^"+bug.scenario+"$", "-binary="+buildWithBug(t, bug),
+				"-output-directory="+t.TempDir(), fmt.Sprintf("-seed=%d", *seed)).CombinedOutput()
+			require.Error(t, err, "%s passed with -seed=%d", bug.scenario, *seed)
+			_, evidence, isReported := strings.Cut(string(output), string(bug.expected))
+			require.True(t, isReported, "%s failed without reporting %q:\n%s", bug.scenario, bug.expected, output)
+			evidence, _, _ = strings.Cut(evidence, "\n")
+			t.Logf("%s reported %s%s", bug.scenario, bug.expected, evidence)
+		})
+	}
+}
