@@ -11,16 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
-	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/volume"
 )
 
@@ -32,22 +29,16 @@ var testName = ObjectName{Bucket: testBucket, Key: "key"}
 type fakeCluster struct {
 	t      testing.TB
 	uptime atomic.Int64
-	// The hooks, unless nil, run outside the mutex.
+	// The hooks may be nil.
 	afterPropose func() error
 	beforeQuery  func(key keys.RangeKey)
 	// staleSpans, unless nil, replaces the true spans in LookupRanges.
 	staleSpans []keys.Span
 
-	mutex   sync.Mutex
-	db      *pebble.DB
-	ranges  []fakeRange
+	store   *objectstatetest.Store
 	buckets map[string]*pb.Bucket
+	mutex   sync.Mutex
 	chunks  map[volume.ChunkAddress]fakeChunk
-}
-
-type fakeRange struct {
-	span    keys.Span
-	machine statemachine.Machine
 }
 
 type fakeChunk struct {
@@ -57,12 +48,8 @@ type fakeChunk struct {
 
 // newFakeCluster returns a cluster with the versioned bucket testBucket, and a gateway.
 func newFakeCluster(t testing.TB) (*fakeCluster, *Gateway) {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	c := &fakeCluster{t: t, db: db, buckets: map[string]*pb.Bucket{}, chunks: map[volume.ChunkAddress]fakeChunk{}}
+	c := &fakeCluster{t: t, store: objectstatetest.NewStore(t), buckets: map[string]*pb.Bucket{}, chunks: map[volume.ChunkAddress]fakeChunk{}}
 	c.uptime.Store(time.Hour.Microseconds())
-	c.ranges = []fakeRange{c.newRange(keys.SpaceObject.GetSpan(), nil)}
 	c.replaceBucket()
 	return c, c.newGateway(0)
 }
@@ -78,35 +65,8 @@ func (c *fakeCluster) newGateway(bufferSize int64) *Gateway {
 	return g
 }
 
-func (c *fakeCluster) newRange(span keys.Span, state []byte) fakeRange {
-	machine, err := objectstate.NewMachine(span, state)
-	require.NoError(c.t, err)
-	return fakeRange{span: span, machine: machine}
-}
-
-func (c *fakeCluster) getRangeIndex(key keys.RangeKey) int {
-	return slices.IndexFunc(c.ranges, func(candidate fakeRange) bool { return candidate.span.Contains(key) })
-}
-
 func (c *fakeCluster) makeKey(objectKey string) keys.RangeKey {
 	return keys.MakeObjectKey(c.buckets[testBucket].Id, objectKey)
-}
-
-func (c *fakeCluster) splitRange(objectKey string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	key := c.makeKey(objectKey)
-	index := c.getRangeIndex(key)
-	parent := c.ranges[index]
-	if bytes.Equal(parent.span.Start, key) {
-		return
-	}
-	batch := c.db.NewIndexedBatch()
-	require.NoError(c.t, parent.machine.Split(batch, key))
-	require.NoError(c.t, batch.Commit(pebble.NoSync))
-	state := parent.machine.EncodeState()
-	c.ranges = slices.Replace(c.ranges, index, index+1,
-		c.newRange(keys.Span{Start: parent.span.Start, End: key}, state), c.newRange(keys.Span{Start: key, End: parent.span.End}, state))
 }
 
 // changeConfig changes the configuration of testBucket in all of its ranges.
@@ -114,11 +74,7 @@ func (c *fakeCluster) changeConfig(change func(*pb.BucketConfig)) {
 	bucket := c.buckets[testBucket]
 	change(bucket.Config)
 	bucket.Config.Generation++
-	for span := keys.GetBucketSpan(bucket.Id); span.Contains(span.Start); {
-		outcome, err := c.Propose(context.Background(), span.Start, &pb.Command{Time: c.GetTime(), Operation: &pb.Command_ConfigureBucket{ConfigureBucket: bucket.Config}})
-		require.NoError(c.t, err)
-		span.Start = outcome.RangeEndKey
-	}
+	require.Nil(c.t, c.store.ConfigureBucket(bucket.Id, bucket.Config))
 }
 
 func (c *fakeCluster) deleteBucket() {
@@ -144,27 +100,13 @@ func (c *fakeCluster) GetTime() *pb.CommandTime {
 func (c *fakeCluster) GetSettings() *pb.Settings { return &pb.Settings{MinPartSize: 1} }
 
 func (c *fakeCluster) Propose(_ context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
-	outcome := c.applyCommand(key, command)
+	outcome := c.store.ApplyCommand(key, command)
 	if c.afterPropose != nil {
 		if err := c.afterPropose(); err != nil {
 			return nil, err
 		}
 	}
 	return outcome, object.DecodeError(outcome.Error)
-}
-
-func (c *fakeCluster) applyCommand(key keys.RangeKey, command *pb.Command) *pb.Outcome {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	encoded, _ := command.MarshalVT()
-	batch := c.db.NewIndexedBatch()
-	defer batch.Close()
-	result, err := c.ranges[c.getRangeIndex(key)].machine.Apply(batch, key, encoded, true)
-	require.NoError(c.t, err)
-	require.NoError(c.t, batch.Commit(pebble.NoSync))
-	outcome := &pb.Outcome{}
-	require.NoError(c.t, outcome.UnmarshalVT(result))
-	return outcome
 }
 
 func (c *fakeCluster) CheckPrecondition(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
@@ -175,20 +117,10 @@ func (c *fakeCluster) Query(ctx context.Context, key keys.RangeKey, query *pb.Qu
 	if c.beforeQuery != nil {
 		c.beforeQuery(key)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	owner := c.ranges[c.getRangeIndex(key)]
-	iterator, err := c.db.NewIter(nil)
-	require.NoError(c.t, err)
-	defer iterator.Close()
-	encoded, _ := query.MarshalVT()
-	encoded, err = objectstate.RunQuery(statemachine.View{Iterator: iterator, Span: owner.span, State: owner.machine.EncodeState()}, key, encoded)
-	require.NoError(c.t, err)
-	result := &pb.QueryResult{}
-	require.NoError(c.t, result.UnmarshalVT(encoded))
+	result := c.store.RunQuery(key, query)
 	return result, object.DecodeError(result.Error)
 }
 
@@ -206,19 +138,10 @@ func (c *fakeCluster) Control(context.Context, *pb.ControlRequest) (*pb.ControlR
 func (c *fakeCluster) LookupRanges(key keys.RangeKey, limit int) []keys.Span {
 	spans := c.staleSpans
 	if spans == nil {
-		spans = c.listSpans()
+		spans = c.store.ListSpans()
 	}
 	spans = spans[slices.IndexFunc(spans, func(span keys.Span) bool { return span.Contains(key) }):]
 	return spans[:min(limit, len(spans))]
-}
-
-func (c *fakeCluster) listSpans() (spans []keys.Span) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, current := range c.ranges {
-		spans = append(spans, current.span)
-	}
-	return spans
 }
 
 func (c *fakeCluster) WriteChunk(_ context.Context, chunk *pb.ChunkReference, data *buffer.Buffer) (uint64, error) {

@@ -77,7 +77,7 @@ func TestListingsMatchModelUnderSplitsAndStaleBoundaries(t *testing.T) {
 			var err error
 			switch random.IntN(5) {
 			case 0:
-				cluster.splitRange(name.Key)
+				cluster.store.SplitRange(cluster.makeKey(name.Key))
 			case 1:
 				_, err = g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: name})
 				uploadCounts[name.Key]++
@@ -92,7 +92,7 @@ func TestListingsMatchModelUnderSplitsAndStaleBoundaries(t *testing.T) {
 			}
 			require.NoError(t, err)
 			if step == 150 && seed%2 == 1 {
-				cluster.staleSpans = cluster.listSpans()
+				cluster.staleSpans = cluster.store.ListSpans()
 			}
 		}
 		for range 40 {
@@ -111,7 +111,7 @@ func TestListingsMatchModelUnderSplitsAndStaleBoundaries(t *testing.T) {
 func TestEmptyRangesAreScannedInParallel(t *testing.T) {
 	cluster, g := newFakeCluster(t)
 	for index := range 40 {
-		cluster.splitRange(fmt.Sprintf("%02d", index))
+		cluster.store.SplitRange(cluster.makeKey(fmt.Sprintf("%02d", index)))
 	}
 	putBytes(t, g, "last", nil)
 	nextWasAsked, cancel := context.WithTimeout(t.Context(), time.Minute)
