@@ -176,7 +176,7 @@ func TestDelayedUnfreezeDoesNotReopenABucket(t *testing.T) {
 					Time: c.nodes[0].GetTime(), Operation: &pb.Command_ConfigureBucket{ConfigureBucket: unfreeze.Load()},
 				})
 				assert.ErrorIs(t, err, object.Conflict)
-				_, err = c.putEmptyObject(append(rangeKey[:len(rangeKey):len(rangeKey)], 'x'))
+				_, err = c.putEmptyObject(append(rangeKey[:len(rangeKey):len(rangeKey)], 0))
 				assert.ErrorIs(t, err, object.SlowDown)
 				checkCount.Add(1)
 			}

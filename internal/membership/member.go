@@ -108,7 +108,7 @@ func (m *Member) Run(ctx context.Context) {
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(interval - time.Since(startedAt)):
+		case <-time.After(max(minHeartbeatInterval, interval-time.Since(startedAt))):
 		case <-m.wakeup:
 			time.Sleep(minHeartbeatInterval - time.Since(startedAt))
 		}

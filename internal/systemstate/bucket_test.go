@@ -41,8 +41,8 @@ func (r *testRange) runChange(request *pb.BeginBucketChange) (*pb.Bucket, error)
 	}
 }
 
-func (r *testRange) getBucket(name string) (*pb.Bucket, error) {
-	result, err := r.runQuery(keys.SpaceSystem.GetSpan(), keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}})
+func (r *testRange) getBucket() (*pb.Bucket, error) {
+	result, err := r.runQuery(keys.SpaceSystem.GetSpan(), keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: "b"}})
 	if err != nil {
 		return nil, err
 	}
@@ -53,32 +53,32 @@ func makeCreate(name string) *pb.BeginBucketChange {
 	return &pb.BeginBucketChange{Change: &pb.BucketChange{Name: name, Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}}}
 }
 
-func makeDelete(name string) *pb.BeginBucketChange {
-	return &pb.BeginBucketChange{Change: &pb.BucketChange{Name: name, Change: &pb.BucketChange_Delete{Delete: true}}}
+func makeDelete() *pb.BeginBucketChange {
+	return &pb.BeginBucketChange{Change: &pb.BucketChange{Name: "b", Change: &pb.BucketChange_Delete{Delete: true}}}
 }
 
 func TestBucketIsPublishedOnlyAfterItsRangesAreConfigured(t *testing.T) {
 	r, create := newTestRange(t), makeCreate("b")
 	result, err := r.beginChange(create)
 	require.NoError(t, err)
-	_, err = r.getBucket("b")
+	_, err = r.getBucket()
 	require.ErrorIs(t, err, object.NoSuchBucket)
-	queued, err := r.beginChange(makeDelete("b"))
+	queued, err := r.beginChange(makeDelete())
 	require.NoError(t, err)
 	require.True(t, queued.PendingChange.EqualVT(result.PendingChange))
 
 	require.Nil(t, r.advanceChange(result.PendingChange, false))
-	published, err := r.getBucket("b")
+	published, err := r.getBucket()
 	require.NoError(t, err)
 	_, err = r.runChange(makeCreate("b"))
 	require.ErrorIs(t, err, object.BucketAlreadyOwnedByYou)
 
-	_, err = r.runChange(makeDelete("b"))
+	_, err = r.runChange(makeDelete())
 	require.NoError(t, err)
 	replayed, err := r.runChange(create)
 	require.NoError(t, err)
 	require.True(t, replayed.EqualVT(published))
-	_, err = r.getBucket("b")
+	_, err = r.getBucket()
 	require.ErrorIs(t, err, object.NoSuchBucket, "a delayed duplicate must not create the bucket again")
 
 	reuse := makeCreate("other")
@@ -90,7 +90,7 @@ func TestBucketIsPublishedOnlyAfterItsRangesAreConfigured(t *testing.T) {
 // If a late "every range is frozen" counted after the unfreeze had begun, a bucket that accepts
 // writes again would be deleted.
 func TestFreezeIsDecidedOnce(t *testing.T) {
-	r, request := newTestRange(t), makeDelete("b")
+	r, request := newTestRange(t), makeDelete()
 	_, err := r.runChange(makeCreate("b"))
 	require.NoError(t, err)
 	result, err := r.beginChange(request)
@@ -102,7 +102,7 @@ func TestFreezeIsDecidedOnce(t *testing.T) {
 	_, err = r.runChange(request)
 	require.ErrorIs(t, err, object.BucketNotEmpty)
 
-	result, err = r.beginChange(makeDelete("b"))
+	result, err = r.beginChange(makeDelete())
 	require.NoError(t, err)
 	require.True(t, result.PendingChange.Target.Config.EqualVT(&pb.BucketConfig{Generation: 4, State: pb.BucketState_BUCKET_STATE_FROZEN}))
 	require.True(t, result.PendingChange.EqualVT(r.advanceChange(unfreeze, false)))
@@ -136,7 +136,7 @@ func TestVersioningAndLockRules(t *testing.T) {
 		_, err := r.runChange(&pb.BeginBucketChange{Change: step.change})
 		require.ErrorIs(t, err, step.expected, "step %d", index)
 	}
-	bucket, err := r.getBucket("b")
+	bucket, err := r.getBucket()
 	require.NoError(t, err)
 	require.EqualValues(t, 7, bucket.Config.DefaultRetention.Years)
 	require.Equal(t, pb.Versioning_VERSIONING_ENABLED, bucket.Config.Versioning)
