@@ -1,0 +1,226 @@
+package maintenance_test
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata/maintenance"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+)
+
+const (
+	bucketID, storeID = 1, 1
+	healthyVolumeID   = 1
+	pausedVolumeID    = 2
+
+	reclaimDelay = time.Minute
+	commitFloor  = 10 * time.Minute
+	lifecycleDay = 20 * time.Minute
+)
+
+// fixture is the store, the cluster and the volumes of a Worker, on the fake clock of synctest.
+type fixture struct {
+	*objectstatetest.Store
+	t      *testing.T
+	worker *maintenance.Worker
+	start  time.Time
+
+	isFollower, isVolumePaused, dropsProposals atomic.Bool
+	proposalCount, deleteCallCount             atomic.Int64
+	// deleted has the write ID of every deleted chunk.
+	deleted sync.Map
+}
+
+func runWithWorker(t *testing.T, lifecycle *pb.Lifecycle, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{Store: objectstatetest.NewStore(t), t: t, start: time.Now()}
+		require.Nil(t, f.ConfigureBucket(bucketID, &pb.BucketConfig{Generation: 1, IsLockEnabled: true, Lifecycle: lifecycle}))
+		f.SplitRange(makeKey("m"))
+		f.worker = maintenance.New(maintenance.Options{Store: f, Chunks: f, Cluster: f, Logger: slog.New(slog.DiscardHandler)})
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { f.worker.Run(ctx) })
+		defer running.Wait()
+		defer cancel()
+		test(t, f)
+	})
+}
+
+func makeKey(objectKey string) keys.RangeKey { return keys.MakeObjectKey(bucketID, objectKey) }
+
+func (f *fixture) GetIdentity() *pb.StoreIdentity { return &pb.StoreIdentity{StoreId: storeID} }
+
+func (f *fixture) ListReplicas() (reports []*pb.RangeReport) {
+	for _, span := range f.ListSpans() {
+		rangeID := binary.BigEndian.Uint64(append(make([]byte, 8), span.Start...)[len(span.Start):])
+		location := &pb.RangeLocation{Range: &pb.RangeDescriptor{RangeId: rangeID, StartKey: span.Start, EndKey: span.End}}
+		if !f.isFollower.Load() {
+			location.LeaderStoreId = storeID
+		}
+		reports = append(reports, &pb.RangeReport{Location: location})
+	}
+	return reports
+}
+
+func (f *fixture) Propose(key keys.RangeKey, command []byte, done func([]byte, error)) {
+	if f.proposalCount.Add(1); f.dropsProposals.Load() {
+		done(nil, &replica.RedirectError{})
+		return
+	}
+	done(f.ApplyBatch(objectstatetest.Request{Key: key, Command: command})[0], nil)
+}
+
+func (f *fixture) GetTime() *pb.CommandTime {
+	return &pb.CommandTime{WallUs: time.Now().UnixMicro(), UptimeUs: time.Since(f.start).Microseconds()}
+}
+
+func (f *fixture) GetSettings() *pb.Settings {
+	return &pb.Settings{ReclaimDelayUs: reclaimDelay.Microseconds(), CommitFloorUs: commitFloor.Microseconds(), LifecycleDayUs: lifecycleDay.Microseconds()}
+}
+
+func (f *fixture) DeleteChunks(ctx context.Context, volumeID uint64, chunks []*pb.ChunkID) error {
+	if f.deleteCallCount.Add(1); volumeID == pausedVolumeID && f.isVolumePaused.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	for _, chunk := range chunks {
+		f.deleted.Store(string(chunk.WriteId), true)
+	}
+	return nil
+}
+
+func (f *fixture) isDeleted(part *pb.Part) bool {
+	_, found := f.deleted.Load(string(part.WriteId))
+	return found
+}
+
+func (f *fixture) applyCommand(objectKey string, command *pb.Command) *pb.Outcome {
+	outcome := f.ApplyCommand(makeKey(objectKey), command)
+	require.Nil(f.t, outcome.Error)
+	return outcome
+}
+
+func (f *fixture) putObject(objectKey string, attributes *pb.ObjectAttributes) *pb.Part {
+	part := objectstatetest.NewPart(1, 1, f.GetTime().UptimeUs, healthyVolumeID)
+	f.applyCommand(objectKey, objectstatetest.NewPut(f.GetTime(), part, attributes))
+	return part
+}
+
+func (f *fixture) startUpload(objectKey string, volumeID uint64) (uploadID []byte, part *pb.Part) {
+	uploadID = f.applyCommand(objectKey, objectstatetest.NewCreateUpload(f.GetTime(), nil)).UploadId
+	part = objectstatetest.NewPart(1, 1, f.GetTime().UptimeUs, volumeID)
+	f.applyCommand(objectKey, objectstatetest.NewCommitPart(f.GetTime(), uploadID, part))
+	return uploadID, part
+}
+
+func (f *fixture) abortUpload(objectKey string, volumeID uint64) *pb.Part {
+	uploadID, part := f.startUpload(objectKey, volumeID)
+	f.applyCommand(objectKey, objectstatetest.NewAbort(f.GetTime(), uploadID))
+	return part
+}
+
+func passTime(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+func TestReclaimerWaitsForGracePeriod(t *testing.T) {
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		overwritten, current := f.putObject("a", nil), f.putObject("a", nil)
+		passTime(reclaimDelay / 2)
+		aborted := f.abortUpload("z", healthyVolumeID)
+		passTime(reclaimDelay/2 - time.Second)
+		require.Zero(t, f.deleteCallCount.Load())
+		require.Equal(t, uint64(2), f.worker.GetReclaimBacklog())
+		passTime(reclaimDelay / 4)
+		require.True(t, f.isDeleted(overwritten))
+		require.False(t, f.isDeleted(aborted))
+		passTime(reclaimDelay / 2)
+		require.True(t, f.isDeleted(aborted))
+		require.False(t, f.isDeleted(current))
+		require.Zero(t, f.worker.GetReclaimBacklog())
+		require.Equal(t, 1, f.CountRecords(keys.ColumnPart))
+	})
+}
+
+func TestPausedVolumeBlocksOnlyItsOwnGarbage(t *testing.T) {
+	const uploadCount = 6000
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		f.isVolumePaused.Store(true)
+		var parts []*pb.Part
+		for index := range uploadCount {
+			parts = append(parts, f.abortUpload(fmt.Sprintf("a%05d", index), uint64(healthyVolumeID+index%2)))
+		}
+		passTime(reclaimDelay + 20*time.Second)
+		for _, part := range parts {
+			require.Equal(t, part.VolumeIds[0] == healthyVolumeID, f.isDeleted(part))
+		}
+		require.Equal(t, uploadCount/2, f.CountRecords(keys.ColumnGarbage))
+		require.Equal(t, uint64(uploadCount/2), f.worker.GetReclaimBacklog())
+
+		f.isVolumePaused.Store(false)
+		passTime(time.Minute)
+		require.Zero(t, f.CountRecords(keys.ColumnGarbage))
+		require.True(t, f.isDeleted(parts[1]))
+		require.Less(t, f.deleteCallCount.Load(), int64(uploadCount/100), "deletions are not batched")
+	})
+}
+
+func TestReclaimingResumesAfterLeadershipChangeAndSplit(t *testing.T) {
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		f.isFollower.Store(true)
+		f.abortUpload("a", healthyVolumeID)
+		f.abortUpload("c", healthyVolumeID)
+		passTime(2 * reclaimDelay)
+		require.Zero(t, f.deleteCallCount.Load())
+
+		f.dropsProposals.Store(true)
+		f.isFollower.Store(false)
+		passTime(5 * time.Second)
+		require.Equal(t, 2, f.CountRecords(keys.ColumnGarbage))
+		f.SplitRange(makeKey("b"))
+		f.dropsProposals.Store(false)
+		passTime(5 * time.Second)
+		require.Zero(t, f.CountRecords(keys.ColumnGarbage))
+	})
+}
+
+func TestLifecycleAndExpiryLeaveIdleRangesAlone(t *testing.T) {
+	lifecycle := &pb.Lifecycle{Rules: []*pb.LifecycleRule{{IsEnabled: true, AbortUploadDays: 1}, {IsEnabled: true, Prefix: new("a"), ExpirationDays: 2}}}
+	runWithWorker(t, lifecycle, func(t *testing.T, f *fixture) {
+		_, abandoned := f.startUpload("z", healthyVolumeID)
+		expired, kept := f.putObject("a", nil), f.putObject("b", nil)
+		passTime(lifecycleDay - time.Second)
+		require.Zero(t, f.proposalCount.Load())
+		passTime(lifecycleDay / 2)
+		require.True(t, f.isDeleted(abandoned))
+		require.False(t, f.isDeleted(expired))
+		passTime(lifecycleDay)
+		require.True(t, f.isDeleted(expired))
+		require.False(t, f.isDeleted(kept))
+
+		// The overwritten write leaves a fence until the floor passes it.
+		f.putObject("b", nil)
+		f.putObject("b", nil)
+		passTime(commitFloor - time.Second)
+		require.Positive(t, f.CountRecords(keys.ColumnToken))
+		passTime(commitFloor)
+		require.Zero(t, f.CountRecords(keys.ColumnToken))
+
+		proposalCount := f.proposalCount.Load()
+		passTime(2 * lifecycleDay)
+		require.Equal(t, proposalCount, f.proposalCount.Load())
+	})
+}

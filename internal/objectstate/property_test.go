@@ -1,0 +1,345 @@
+package objectstate_test
+
+import (
+	"cmp"
+	"crypto/md5"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	propertySeedCount = 16
+	propertyStepCount = 1000
+	propertyFloorLag  = 12 * hour
+	tokenWindow       = 24 * hour
+)
+
+// The names include prefixes of each other and the bytes that the key encoding escapes.
+var propertyKeyNames = []string{"a", "a\x00", "a\x00\x01", "a/", "a//b", "a/b", "a/b/c", "a0", "b/\xff", "\xff\xff"}
+
+// TestOperationsMatchModel applies random commands, duplicates, delayed commands and client retries
+// under random splits, restarts and maintenance. Every outcome and query must match the reference
+// model, no referenced chunk may be reclaimed, and every other chunk must be in the end. A second
+// store, whose Machines are recreated before every command, must produce identical bytes.
+func TestOperationsMatchModel(t *testing.T) {
+	for seed := range uint64(propertySeedCount) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(t, seed)
+			for range propertyStepCount {
+				s.runStep()
+			}
+			s.verifyFinalState()
+		})
+	}
+}
+
+type simulation struct {
+	t               *testing.T
+	random          *rand.Rand
+	store, uncached *objectstatetest.Store
+	buckets         []*modelBucket
+	// elapsed is the time since the start. Every range has seen it.
+	elapsed  int64
+	attempts []*attempt
+	// tokenOutcomes and reclaimed are keyed by token ID and write ID.
+	tokenOutcomes map[string]*pb.Outcome
+	reclaimed     map[string]bool
+	chunks        []*pb.ChunkReference
+}
+
+// attempt is one command, which may arrive late and more than once.
+type attempt struct {
+	bucket  *modelBucket
+	name    string
+	command *pb.Command
+	// outcome is nil until the first arrival.
+	outcome *pb.Outcome
+}
+
+func pickOne[Value any](random *rand.Rand, values ...Value) Value {
+	return values[random.IntN(len(values))]
+}
+
+func newSimulation(t *testing.T, seed uint64) *simulation {
+	s := &simulation{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), store: objectstatetest.NewStore(t), uncached: objectstatetest.NewStore(t),
+		tokenOutcomes: map[string]*pb.Outcome{}, reclaimed: map[string]bool{},
+	}
+	for index, id := range []uint64{0xff, 0x100, 1<<64 - 1} {
+		bucket := &modelBucket{id: id, keys: map[string]*modelKey{}, config: &pb.BucketConfig{}}
+		if index == 1 {
+			bucket.config = &pb.BucketConfig{Versioning: pb.Versioning_VERSIONING_ENABLED, IsLockEnabled: true}
+		}
+		s.buckets = append(s.buckets, bucket)
+		s.publishConfig(bucket)
+	}
+	s.passTime(0)
+	return s
+}
+
+func (s *simulation) forEachStore(run func(*objectstatetest.Store)) {
+	run(s.store)
+	s.uncached.RecreateMachines()
+	run(s.uncached)
+}
+
+func (s *simulation) getWall() int64 { return startWall + s.elapsed }
+
+func (s *simulation) publishConfig(bucket *modelBucket) {
+	bucket.config.Generation++
+	s.forEachStore(func(store *objectstatetest.Store) { require.Nil(s.t, store.ConfigureBucket(bucket.id, bucket.config)) })
+}
+
+func (s *simulation) passTime(duration int64) {
+	s.elapsed += duration
+	s.forEachStore(func(store *objectstatetest.Store) { advanceFloors(s.t, store, makeTime(s.elapsed), propertyFloorLag) })
+}
+
+func (s *simulation) runStep() {
+	bucket, name := pickOne(s.random, s.buckets...), pickOne(s.random, propertyKeyNames...)
+	switch choice := s.random.IntN(100); {
+	case choice < 60:
+		a := s.addAttempt(bucket, name, s.generateCommand(bucket.getKey(name)))
+		if s.random.IntN(10) > 0 {
+			s.deliverAttempt(a)
+		}
+	case choice < 75 && len(s.attempts) > 0:
+		s.deliverAttempt(s.pickAttempt())
+	case choice < 80 && len(s.attempts) > 0:
+		s.retryAttempt(s.pickAttempt())
+	case choice < 88:
+		s.verifyListing(bucket)
+	case choice < 89:
+		splitKey := keys.MakeObjectKey(bucket.id, name[:s.random.IntN(len(name)+1)])
+		s.forEachStore(func(store *objectstatetest.Store) { store.SplitRange(splitKey) })
+	case choice < 90:
+		s.store.RecreateMachines()
+	case choice < 93:
+		s.passTime(hour * s.random.Int64N(14))
+	case choice < 95:
+		s.changeConfig(bucket)
+	case choice < 97:
+		s.reclaimChunks()
+	case choice < 98:
+		s.forEachStore(func(store *objectstatetest.Store) {
+			runPass(s.t, store, makeExpiryScan(makeTime(s.elapsed), propertyFloorLag))
+		})
+	default:
+		s.forEachStore(func(store *objectstatetest.Store) { runPass(s.t, store, makeLifecycleScan(makeTime(s.elapsed))) })
+		for _, bucket := range s.buckets {
+			bucket.applyLifecycle(s.getWall())
+			s.verifyBucket(bucket)
+		}
+	}
+}
+
+func (s *simulation) changeConfig(bucket *modelBucket) {
+	config, random := bucket.config, s.random
+	if config.IsLockEnabled {
+		config.DefaultRetention = pickOne(random, nil, &pb.DefaultRetention{Mode: pb.RetentionMode(1 + random.IntN(2)), Days: 1})
+	} else if bucket != s.buckets[0] {
+		config.Versioning = pickOne(random, pb.Versioning_VERSIONING_ENABLED, pb.Versioning_VERSIONING_SUSPENDED)
+	}
+	config.Lifecycle = &pb.Lifecycle{Rules: []*pb.LifecycleRule{{
+		IsEnabled: true, Prefix: new(pickOne(random, "", "a", "a/")), ExpirationDays: random.Uint32N(3), NoncurrentDays: random.Uint32N(2),
+		NewerNoncurrentVersions: random.Uint32N(3), AbortUploadDays: random.Uint32N(3), ExpiredObjectDeleteMarker: new(random.IntN(2) == 0),
+	}}}
+	s.publishConfig(bucket)
+}
+
+// pickAttempt prefers recent attempts, but also picks those behind the floor and the token window.
+func (s *simulation) pickAttempt() *attempt {
+	return s.attempts[len(s.attempts)-1-s.random.IntN(min(len(s.attempts), pickOne(s.random, 5, 30, 300)))]
+}
+
+func getPart(command *pb.Command) *pb.Part {
+	return cmp.Or(command.GetPutObject().GetPart(), command.GetCommitPart().GetPart())
+}
+
+// addAttempt gives command the current time and a new write ID.
+func (s *simulation) addAttempt(bucket *modelBucket, name string, command *pb.Command) *attempt {
+	if command.Time = makeTime(s.elapsed); command.Token != nil {
+		command.Token.StartedUptimeUs = command.Time.UptimeUs
+	}
+	if part := getPart(command); part != nil {
+		writeID := object.NewWriteID(command.Time.UptimeUs)
+		binary.BigEndian.PutUint16(writeID[6:], 0)
+		binary.BigEndian.PutUint64(writeID[8:], s.random.Uint64())
+		part.WriteId = writeID[:]
+		owner := &pb.ChunkOwner{RangeKey: keys.MakeObjectKey(bucket.id, name), ContentId: part.WriteId, PartNumber: part.Number}
+		if request := command.GetCommitPart(); request != nil {
+			owner.ContentId = request.UploadId
+		}
+		if part.Size > 0 {
+			s.chunks = append(s.chunks, &pb.ChunkReference{Owner: owner, WriteId: part.WriteId})
+		}
+	}
+	a := &attempt{bucket: bucket, name: name, command: command}
+	s.attempts = append(s.attempts, a)
+	return a
+}
+
+// retryAttempt repeats a request with its client token and new bytes, within the window of the token.
+func (s *simulation) retryAttempt(original *attempt) {
+	if token := original.command.Token; token != nil && !token.IsGenerated && startUptime+s.elapsed-int64(binary.BigEndian.Uint64(token.Id)) <= tokenWindow {
+		s.deliverAttempt(s.addAttempt(original.bucket, original.name, original.command.CloneVT()))
+	}
+}
+
+func (s *simulation) deliverAttempt(a *attempt) {
+	request := objectstatetest.NewRequest(s.t, keys.MakeObjectKey(a.bucket.id, a.name), a.command)
+	var outcomes []*pb.Outcome
+	s.forEachStore(func(store *objectstatetest.Store) { outcomes = append(outcomes, store.ApplyRequest(request)) })
+	actual, token, part := outcomes[0], a.command.Token, getPart(a.command)
+	require.True(s.t, actual.EqualVT(outcomes[1]), "outcome %v differs from that without caches, %v", actual, outcomes[1])
+
+	age := startUptime + s.elapsed - a.command.Time.UptimeUs
+	isTooOld := part != nil && age > propertyFloorLag || token != nil && age > tokenWindow
+	original := cmp.Or(a.outcome, s.tokenOutcomes[string(token.GetId())])
+	switch code := object.Code(actual.Error.GetCode()); {
+	case isTooOld && (original == nil || code == object.ServiceUnavailable):
+		require.Equal(s.t, object.ServiceUnavailable, code)
+	case original != nil:
+		s.verifyRepeatedOutcome(a, original, actual)
+	default:
+		s.verifyOutcome(a, a.bucket.applyCommand(a.name, a.command, s.getWall()), actual)
+		if a.outcome = actual; token != nil {
+			s.tokenOutcomes[string(token.Id)] = actual
+		}
+	}
+	s.verifyKey(a.bucket, a.name)
+}
+
+func (s *simulation) verifyRepeatedOutcome(a *attempt, original, actual *pb.Outcome) {
+	if request := a.command.GetCommitPart(); request != nil && actual.Error.GetCode() == string(object.NoSuchUpload) {
+		// The part record is gone once the closed upload has been reclaimed.
+		require.Nil(s.t, a.bucket.getKey(a.name).findUpload(request.UploadId))
+		return
+	}
+	if a.command.GetPutObject() != nil && (a.command.Token.IsGenerated || s.getWall()-a.command.Time.WallUs > tokenWindow) {
+		// Without a token record, the outcome shows the later changes to the version.
+		require.Equal(s.t, original.Error.GetCode(), actual.Error.GetCode())
+		require.True(s.t, original.Version.GetId().EqualVT(actual.Version.GetId()))
+		return
+	}
+	require.True(s.t, original.EqualVT(actual), "repeated %v: original outcome %v, now %v", a.command, original, actual)
+}
+
+func (s *simulation) verifyOutcome(a *attempt, expected modelOutcome, actual *pb.Outcome) {
+	require.Equal(s.t, string(expected.code), actual.Error.GetCode(), "command %v", a.command)
+	require.Equal(s.t, expected.version != nil, actual.Version != nil, "command %v", a.command)
+	if expected.upload != nil {
+		expected.upload.id = string(actual.UploadId)
+	}
+	if s.verifyKey(a.bucket, a.name); expected.version != nil {
+		require.Equal(s.t, expected.version.sequence, actual.Version.Id.Sequence)
+		require.Equal(s.t, expected.version.etag, formatETag(actual.Version.Etag.GetDigest(), actual.Version.Etag.GetPartCount()))
+	}
+}
+
+func (s *simulation) generatePart(number uint32) *pb.Part {
+	// Contents repeat, so ETags do too.
+	size := pickOne[int64](s.random, 0, 3, 5, object.ChunkSize+1)
+	part, digest := objectstatetest.NewPart(number, size, 0, testVolumeID), md5.Sum(fmt.Append(nil, size))
+	part.Md5 = digest[:]
+	return part
+}
+
+func (s *simulation) generateAttributes() *pb.ObjectAttributes {
+	random := s.random
+	attributes := &pb.ObjectAttributes{Tags: []*pb.Attribute{{Name: "tag", Value: fmt.Append(nil, random.IntN(100))}}}
+	if random.IntN(5) == 0 {
+		attributes.LegalHold = pb.LegalHold(random.IntN(3))
+		attributes.Retention = &pb.Retention{Mode: pb.RetentionMode(1 + random.IntN(2)), RetainUntilUs: s.getWall() + hour*pickOne[int64](random, -1, 15, 30, 40)}
+	}
+	return attributes
+}
+
+func (s *simulation) generateComplete(upload *modelUpload) *pb.Command {
+	var parts []*pb.Part
+	for _, number := range slices.Sorted(maps.Keys(upload.parts)) {
+		if s.random.IntN(5) > 0 {
+			parts = append(parts, upload.parts[number])
+		}
+	}
+	if len(parts) == 0 || s.random.IntN(10) == 0 {
+		parts = append(parts, s.generatePart(object.MaxPartCount))
+	}
+	command := objectstatetest.NewComplete(nil, []byte(upload.id), parts)
+	command.GetCompleteUpload().MinPartSize = pickOne[int64](s.random, 0, 0, 4)
+	return command
+}
+
+func (s *simulation) generateCommand(k *modelKey) *pb.Command {
+	random, attributes, bypass := s.random, s.generateAttributes(), s.random.IntN(2) == 0
+	versionID, etag := pickOne(random, nil, nil, &pb.VersionID{IsNull: true}, &pb.VersionID{Sequence: 1 << 40}), "absent"
+	if len(k.versions) > 0 {
+		if v := pickOne(random, k.versions...); random.IntN(2) == 0 {
+			versionID = &pb.VersionID{Sequence: v.sequence, IsNull: v.isNull}
+		}
+		etag = cmp.Or(pickOne(random, k.findVersion(nil), pickOne(random, k.versions...)).etag, etag)
+	}
+	precondition := pickOne(random, nil, nil, nil, &pb.Precondition{IfMatch: []string{etag}}, &pb.Precondition{IfMatch: []string{"other", etag}},
+		&pb.Precondition{IfMatch: []string{"*"}}, &pb.Precondition{IfNoneMatch: []string{pickOne(random, "*", etag)}})
+
+	command := &pb.Command{}
+	switch choice := random.IntN(100); {
+	case choice < 20:
+		command = objectstatetest.NewPut(nil, s.generatePart(1), attributes)
+	case choice < 35:
+		command.Operation = &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{Version: versionID, BypassGovernance: bypass}}
+	case choice < 42:
+		retention := pickOne(random, nil, &pb.Retention{Mode: pb.RetentionMode(1 + random.IntN(2)), RetainUntilUs: s.getWall() + hour*(random.Int64N(40)-2)})
+		command.Operation = &pb.Command_PutRetention{PutRetention: &pb.PutRetention{Version: versionID, Retention: retention, BypassGovernance: bypass}}
+	case choice < 45:
+		command.Operation = &pb.Command_PutLegalHold{PutLegalHold: &pb.PutLegalHold{Version: versionID, LegalHold: pb.LegalHold(1 + random.IntN(2))}}
+	case choice < 48:
+		command.Operation = &pb.Command_PutTags{PutTags: &pb.PutTags{Version: versionID, Tags: attributes.Tags}}
+	case choice < 50 || len(k.uploads) == 0:
+		command.Operation = &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{Attributes: attributes, Nonce: random.Uint64()}}
+	case choice < 85:
+		return objectstatetest.NewCommitPart(nil, []byte(pickOne(random, k.uploads...).id), s.generatePart(pickOne[uint32](random, 1, 2, 3, 64, 65)))
+	case choice < 88:
+		command = objectstatetest.NewAbort(nil, []byte(pickOne(random, k.uploads...).id))
+	default:
+		command = s.generateComplete(pickOne(random, k.uploads...))
+	}
+	// A token ID begins with the uptime of its first attempt.
+	tokenID := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(startUptime+s.elapsed)), random.Uint64())
+	command.Token, command.Precondition = &pb.RequestToken{Id: tokenID, WindowUs: tokenWindow, IsGenerated: random.IntN(2) == 0}, precondition
+	return command
+}
+
+func (s *simulation) reclaimChunks() {
+	var deleted [][]objectstate.ChunkAddress
+	s.forEachStore(func(store *objectstatetest.Store) {
+		deleted = append(deleted, reclaimGarbage(s.t, store, startUptime+s.elapsed))
+	})
+	require.Equal(s.t, deleted[0], deleted[1])
+	for _, chunk := range deleted[0] {
+		s.reclaimed[string(chunk.WriteID[:])] = true
+	}
+	// This loop is the sweeper.
+	for _, chunk := range s.chunks {
+		if !s.reclaimed[string(chunk.WriteId)] && getChunkState(s.store, testVolumeID, chunk) == pb.ChunkState_CHUNK_STATE_RECLAIMABLE {
+			s.reclaimed[string(chunk.WriteId)] = true
+			isCommitted := slices.ContainsFunc(s.attempts, func(a *attempt) bool {
+				return a.outcome != nil && string(getPart(a.command).GetWriteId()) == string(chunk.WriteId)
+			})
+			require.False(s.t, isCommitted, "a write that apply has executed was left to the sweeper")
+		}
+	}
+}
