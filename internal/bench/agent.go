@@ -61,8 +61,7 @@ func (a *agent) addImage(list *[]*image, added image) {
 
 func (w *workload) runAgent(ctx context.Context, c *client, random *rand.Rand, host *agent) {
 	for sequence := 0; time.Now().Before(w.deadline) && ctx.Err() == nil; sequence++ {
-		mean := w.options.PartsPerImage
-		partCount := min(mean-mean/2+random.IntN(mean/2*2+1), object.MaxPartCount)
+		partCount := min(1+random.IntN(2*w.options.PartsPerImage-1), object.MaxPartCount)
 		upload := imageUpload{workload: w, client: c, host: host, image: image{
 			key:         fmt.Sprintf("%s%09d.img", host.prefix, sequence),
 			contentSeed: random.Uint64(),
@@ -115,9 +114,9 @@ func (u *imageUpload) uploadImage(ctx context.Context, partCount int, shouldAbor
 }
 
 func (u *imageUpload) createUpload(ctx context.Context) bool {
-	answer, err := u.sendRequest(ctx, &request{operation: "CreateMultipartUpload", method: http.MethodPost, query: "uploads=", header: http.Header{
-		"X-Amz-Object-Lock-Mode":              {"COMPLIANCE"},
-		"X-Amz-Object-Lock-Retain-Until-Date": {u.image.retainUntil.UTC().Format(time.RFC3339)},
+	answer, err := u.sendRequest(ctx, &request{operation: "CreateMultipartUpload", method: http.MethodPost, query: "uploads=", headers: []header{
+		{"x-amz-object-lock-mode", "COMPLIANCE"},
+		{"x-amz-object-lock-retain-until-date", u.image.retainUntil.UTC().Format(time.RFC3339)},
 	}})
 	if err != nil {
 		return false

@@ -106,7 +106,7 @@ func (w *workload) visitCustomers(ctx context.Context, visit func(context.Contex
 	for _, owner := range w.customers {
 		group.Go(func() error {
 			c := w.newClient()
-			defer c.closeConnections()
+			defer c.closeConnection()
 			return visit(ctx, c, owner)
 		})
 	}
@@ -116,7 +116,7 @@ func (w *workload) visitCustomers(ctx context.Context, visit func(context.Contex
 func (w *workload) createBucket(ctx context.Context, c *client, owner *customer) error {
 	create := &request{
 		operation: "CreateBucket", method: http.MethodPut, bucket: owner.bucket,
-		header: http.Header{"X-Amz-Bucket-Object-Lock-Enabled": {"true"}},
+		headers: []header{{"x-amz-bucket-object-lock-enabled", "true"}},
 	}
 	if w.options.Region != "us-east-1" {
 		create.body = fmt.Appendf(nil, "<CreateBucketConfiguration><LocationConstraint>%s</LocationConstraint></CreateBucketConfiguration>", w.options.Region)
@@ -139,7 +139,7 @@ func (w *workload) runWindow(ctx context.Context, display *display) []int64 {
 		workerCount++
 		c, random := w.newClient(), rand.New(rand.NewPCG(w.options.Seed, workerCount))
 		group.Go(func() {
-			defer c.closeConnections()
+			defer c.closeConnection()
 			work(c, random)
 		})
 	}

@@ -111,12 +111,12 @@ func (w *workload) writeManifest(ctx context.Context, c *client, owner *customer
 	manifest := &owner.manifest
 	manifest.generation++
 	body := fmt.Sprintf(`{"generation":%d,"image_count":%d}`, manifest.generation, manifest.imageCount+addedImageCount)
-	condition := http.Header{"If-None-Match": {"*"}}
+	condition := []header{{"if-none-match", "*"}}
 	if manifest.body != "" {
-		condition = http.Header{"If-Match": {`"` + manifest.etag + `"`}}
+		condition = []header{{"if-match", `"` + manifest.etag + `"`}}
 	}
 	answer, err := c.sendRequest(ctx, &request{
-		operation: "PutManifest", method: http.MethodPut, bucket: owner.bucket, key: manifestKey, header: condition, body: []byte(body),
+		operation: "PutManifest", method: http.MethodPut, bucket: owner.bucket, key: manifestKey, headers: condition, body: []byte(body),
 	})
 	switch {
 	case err == nil:
@@ -134,7 +134,7 @@ func (w *workload) writeManifest(ctx context.Context, c *client, owner *customer
 func (w *workload) writeStaleManifest(ctx context.Context, c *client, owner *customer, staleETag string) {
 	_, err := c.sendRequest(ctx, &request{
 		operation: "PutStaleManifest", method: http.MethodPut, bucket: owner.bucket, key: manifestKey,
-		header: http.Header{"If-Match": {`"` + staleETag + `"`}}, body: []byte(`{"generation":0}`), expectsRefusal: true,
+		headers: []header{{"if-match", `"` + staleETag + `"`}}, body: []byte(`{"generation":0}`), expectsRefusal: true,
 	})
 	if err == nil {
 		w.reportWrongAnswer("second winner", "two writes to the manifest of %s won against ETag %q", owner.bucket, staleETag)

@@ -6,44 +6,38 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/xml"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"net/url"
+	"os"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 )
 
 const (
-	connectTimeout = 5 * time.Second
-	attemptTimeout = 60 * time.Second
 	// maxAttemptCount attempts with doubling delays span about 10 seconds.
 	maxAttemptCount = 10
 	firstRetryDelay = 20 * time.Millisecond
-	unsignedPayload = "UNSIGNED-PAYLOAD"
 )
 
-// client is one worker's connection. Workers share no transport and no signer, and so no lock.
+// client belongs to one worker, and shares no lock with other clients.
 type client struct {
 	workload      *workload
-	transport     *http.Transport
-	signer        *v4.Signer
+	signer        signer
 	endpointIndex uint64
-	responseBody  bytes.Buffer
+	// connection is nil or open to the current endpoint.
+	connection   *connection
+	requestHead  []byte
+	responseBody bytes.Buffer
 }
 
 type request struct {
 	// operation labels errors.
 	operation, method string
-	// key needs no escaping; query is escaped.
+	// key needs no escaping; query is escaped and sorted by name.
 	bucket, key, query string
-	header             http.Header
+	headers            []header
 	body               []byte
 	// expectsRefusal keeps a 4xx out of the error counts.
 	expectsRefusal bool
@@ -69,33 +63,23 @@ func (r *response) isRefusal() bool {
 func (r *response) getETag() string { return strings.Trim(r.header.Get("Etag"), `"`) }
 
 func (w *workload) newClient() *client {
-	return &client{
-		workload:      w,
-		endpointIndex: w.clientCount.Add(1),
-		signer:        v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
-		transport: &http.Transport{
-			DialContext:        (&net.Dialer{Timeout: connectTimeout}).DialContext,
-			TLSClientConfig:    w.tlsConfig,
-			DisableCompression: true,
-			// The header and a small part leave in one system call.
-			WriteBufferSize: 16 << 10,
-		},
+	return &client{workload: w, signer: signer{options: &w.options}, endpointIndex: w.clientCount.Add(1)}
+}
+
+func (c *client) closeConnection() {
+	if c.connection != nil {
+		c.connection.closeSocket()
+		c.connection = nil
 	}
 }
 
-func (c *client) closeConnections() { c.transport.CloseIdleConnections() }
-
 // sendRequest retries on the next endpoint, under one invocation ID, until it has a success or a refusal.
 func (c *client) sendRequest(ctx context.Context, r *request) (answer response, err error) {
-	if r.header == nil {
-		r.header = make(http.Header, 6)
-	}
 	requestMD5 := md5.Sum(r.body)
 	if len(r.body) > 0 {
-		r.header["Content-Md5"] = []string{base64.StdEncoding.EncodeToString(requestMD5[:])}
+		r.headers = append(r.headers, header{"content-md5", base64.StdEncoding.EncodeToString(requestMD5[:])})
 	}
-	r.header["X-Amz-Content-Sha256"] = []string{unsignedPayload}
-	r.header["Amz-Sdk-Invocation-Id"] = []string{strconv.FormatUint(rand.Uint64(), 16)}
+	r.headers = append(r.headers, header{"amz-sdk-invocation-id", strconv.FormatUint(rand.Uint64(), 16)})
 	for attempt := 0; ; attempt++ {
 		answer, err = c.sendAttempt(ctx, r)
 		answer.requestMD5, answer.wasRetried = requestMD5, attempt > 0
@@ -106,6 +90,7 @@ func (c *client) sendRequest(ctx context.Context, r *request) (answer response, 
 		if answer.isRefusal() || attempt+1 == maxAttemptCount {
 			return answer, err
 		}
+		c.closeConnection()
 		c.endpointIndex++
 		if !sleepFor(ctx, firstRetryDelay<<attempt) {
 			return answer, err
@@ -113,32 +98,25 @@ func (c *client) sendRequest(ctx context.Context, r *request) (answer response, 
 	}
 }
 
-func (c *client) sendAttempt(ctx context.Context, r *request) (response, error) {
-	options := &c.workload.options
-	endpoint := c.workload.endpoints[c.endpointIndex%uint64(len(c.workload.endpoints))]
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	outgoing, err := http.NewRequestWithContext(ctx, r.method, "", bytes.NewReader(r.body))
+func (c *client) sendAttempt(ctx context.Context, r *request) (_ response, err error) {
+	endpoint, now := c.workload.endpoints[c.endpointIndex%uint64(len(c.workload.endpoints))], time.Now()
+	if c.connection == nil || now.Sub(c.connection.lastUsedAt) > maxIdleTime {
+		c.closeConnection()
+		if c.connection, err = openConnection(ctx, endpoint, c.workload.tlsConfig); err != nil {
+			return describeTransportError(err)
+		}
+	}
+	body := r.body
+	if c.requestHead = c.signer.appendRequestHead(c.requestHead[:0], r, endpoint.Host, now); len(body) <= maxInlineBodySize {
+		c.requestHead, body = append(c.requestHead, body...), nil
+	}
+	answer, isReusable, err := c.connection.exchangeMessages(c.requestHead, body, &c.responseBody)
+	if !isReusable {
+		c.closeConnection()
+	}
 	if err != nil {
 		return describeTransportError(err)
 	}
-	outgoing.URL = &url.URL{Scheme: endpoint.Scheme, Host: endpoint.Host, Path: "/" + r.bucket + "/" + r.key, RawQuery: r.query}
-	// The transport may still read the header of a failed attempt.
-	outgoing.Header = r.header.Clone()
-	credentials := aws.Credentials{AccessKeyID: options.AccessKey, SecretAccessKey: options.SecretKey}
-	if err := c.signer.SignHTTP(ctx, credentials, outgoing, unsignedPayload, "s3", options.Region, time.Now()); err != nil {
-		return describeTransportError(err)
-	}
-	incoming, err := c.transport.RoundTrip(outgoing)
-	if err != nil {
-		return describeTransportError(err)
-	}
-	defer incoming.Body.Close()
-	c.responseBody.Reset()
-	if _, err := c.responseBody.ReadFrom(incoming.Body); err != nil {
-		return describeTransportError(err)
-	}
-	answer := response{status: incoming.StatusCode, header: incoming.Header, body: c.responseBody.Bytes()}
 	// CompleteMultipartUpload may fail after it has sent status 200.
 	if answer.status < 300 && (r.method != http.MethodPost || !bytes.Contains(answer.body, []byte("<Error>"))) {
 		return answer, nil
@@ -152,7 +130,7 @@ func (c *client) sendAttempt(ctx context.Context, r *request) (response, error) 
 }
 
 func describeTransportError(err error) (response, error) {
-	if errors.Is(err, context.DeadlineExceeded) {
+	if os.IsTimeout(err) {
 		return response{errorCode: "Timeout"}, err
 	}
 	return response{errorCode: "ConnectionError"}, err

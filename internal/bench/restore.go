@@ -19,10 +19,14 @@ const (
 
 // restoreRandomRange reads a range of a committed image by version ID, and checks its bytes and lock.
 func (w *workload) restoreRandomRange(ctx context.Context, c *client, random *rand.Rand) {
-	host := w.agents[random.IntN(len(w.agents))]
-	_, committed := host.getImages()
-	if len(committed) == 0 {
-		return
+	var host *agent
+	var committed []*image
+	for first, step := random.IntN(len(w.agents)), 0; len(committed) == 0; step++ {
+		if step == len(w.agents) {
+			return
+		}
+		host = w.agents[(first+step)%len(w.agents)]
+		_, committed = host.getImages()
 	}
 	stored := committed[random.IntN(len(committed))]
 	bucket, query := host.customer.bucket, "versionId="+url.QueryEscape(stored.versionID)
@@ -42,7 +46,7 @@ func (w *workload) restoreRandomRange(ctx context.Context, c *client, random *ra
 	start := time.Now()
 	answer, err := c.sendRequest(ctx, &request{
 		operation: "GetObject", method: http.MethodGet, bucket: bucket, key: stored.key, query: query,
-		header: http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}},
+		headers: []header{{"range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}},
 	})
 	if err != nil {
 		if answer.status == http.StatusNotFound {
