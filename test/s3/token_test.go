@@ -1,0 +1,112 @@
+package s3_test
+
+import (
+	"io"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/stretchr/testify/require"
+)
+
+// dropFirstResponse makes the SDK retry a call whose first attempt the server has fully processed.
+func dropFirstResponse(options *s3.Options) {
+	client, isDropped := options.HTTPClient, false
+	options.Retryer = retry.NewStandard(func(options *retry.StandardOptions) { options.MaxBackoff = time.Millisecond })
+	options.HTTPClient = smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
+		response, err := client.Do(request)
+		if err != nil || isDropped {
+			return response, err
+		}
+		isDropped = true
+		_, _ = io.Copy(io.Discard, response.Body)
+		response.Body.Close()
+		return nil, &smithyhttp.RequestSendError{Err: syscall.ECONNRESET}
+	})
+}
+
+func TestSDKRetryAfterLostResponseAppliesOnce(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	etag := f.putObject("key", "a").ETag
+	f.requireSuccess(f.writer.PutObject(f.ctx, f.makeConditionalPut("b", etag, nil), dropFirstResponse))
+	f.requireSuccess(f.writer.CopyObject(f.ctx, f.makeCopy("copy", "key"), dropFirstResponse))
+	upload := f.openUpload("image", []byte("a"))
+	upload.IfNoneMatch = new("*")
+	f.completeUpload(upload, dropFirstResponse)
+	f.requireSuccess(f.writer.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("key")}, dropFirstResponse))
+	f.requireEntryCounts(4, 1)
+
+	created, err := f.writer.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("image")}, dropFirstResponse)
+	require.NoError(t, err)
+	f.requireSuccess(f.writer.AbortMultipartUpload(f.ctx, &s3.AbortMultipartUploadInput{Bucket: f.bucket, Key: created.Key, UploadId: created.UploadId}, dropFirstResponse))
+	uploads, err := f.reader.ListMultipartUploads(f.ctx, &s3.ListMultipartUploadsInput{Bucket: f.bucket})
+	require.NoError(t, err)
+	require.Empty(t, uploads.Uploads)
+
+	other := new(*f.bucket + "-other")
+	f.requireSuccess(f.writer.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: other}, dropFirstResponse))
+	f.requireSuccess(f.writer.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: other}, dropFirstResponse))
+}
+
+func TestClientTokenKeepsItsOutcomeAcrossGatewaysAndSplits(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	etag := f.putObject("key", "a").ETag
+	winner, err := f.writer.PutObject(f.ctx, f.makeConditionalPut("b", etag, nil), withToken("winner"))
+	require.NoError(t, err)
+	requireFailed := f.expectError(412, "PreconditionFailed")
+	requireFailed(f.writer.PutObject(f.ctx, f.makeConditionalPut("c", nil, new("*")), withToken("loser")))
+
+	// Evaluated anew, the winner would now fail and the loser would succeed.
+	f.deleteObject("key", nil)
+	f.splitRange("key")
+	repeated, err := f.reader.PutObject(f.ctx, f.makeConditionalPut("b", etag, nil), withToken("winner"))
+	require.NoError(t, err)
+	require.Equal(t, []*string{winner.VersionId, winner.ETag}, []*string{repeated.VersionId, repeated.ETag})
+	requireFailed(f.reader.PutObject(f.ctx, f.makeConditionalPut("c", nil, new("*")), withToken("loser")))
+
+	requireMismatch := f.expectError(400, "IdempotentParameterMismatch")
+	requireMismatch(f.reader.PutObject(f.ctx, f.makeConditionalPut("other body", etag, nil), withToken("winner")))
+	requireMismatch(f.reader.PutObject(f.ctx, f.makePut("key", "b"), withToken("winner")))
+	f.requireEntryCounts(2, 1)
+	f.requireContent("key", winner.VersionId, "b")
+}
+
+// One token covers the whole call, so two items of one key must not share one recorded outcome.
+func TestDeleteObjectsTokenCoversEachItemSeparately(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	key := new("key")
+	input := &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{
+		{Key: key, VersionId: f.putObject("key", "a").VersionId}, {Key: key, VersionId: f.putObject("key", "b").VersionId}, {Key: key}, {Key: key},
+	}}}
+	first, err := f.writer.DeleteObjects(f.ctx, input, withToken("batch"))
+	require.NoError(t, err)
+	require.Len(t, first.Deleted, 4)
+	repeated, err := f.reader.DeleteObjects(f.ctx, input, withToken("batch"))
+	require.NoError(t, err)
+	require.Equal(t, first.Deleted, repeated.Deleted)
+	f.requireEntryCounts(0, 2)
+}
+
+// A client that times out retries while its first attempt is still streaming. Each attempt stores
+// its own bytes, but all must name one readable version.
+func TestOverlappingAttemptsWithOneTokenCreateOneVersion(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	content := string(generateBytes(1, 2<<20))
+	versionIDs := make([]*string, 8)
+	f.runConcurrently(len(versionIDs), func(index int) error {
+		output, err := f.cluster.NewS3Client(index, disableRetries).PutObject(f.ctx, f.makeConditionalPut(content, nil, new("*")), withToken("overlapping"))
+		if err == nil {
+			versionIDs[index] = output.VersionId
+		}
+		return err
+	})
+	f.requireEntryCounts(1, 0)
+	for _, versionID := range versionIDs {
+		f.requireContent("key", versionID, content)
+	}
+}
