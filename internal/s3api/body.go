@@ -16,9 +16,9 @@ import (
 
 const (
 	maxDocumentSize = 4 << 20
-	// At most maxLargeDocumentCount bodies above smallDocumentSize are in memory at a time.
+	// At most maxLargeDocumentCount requests with a body above smallDocumentSize run at a time.
 	smallDocumentSize     = 64 << 10
-	maxLargeDocumentCount = 32
+	maxLargeDocumentCount = 64
 	largeDocumentTimeout  = 20 * time.Second
 )
 
@@ -83,42 +83,39 @@ func (t *checksumTrailer) GetChecksum() []byte {
 }
 
 // readDocument reads and verifies an XML body, and returns its root element.
-func (c *call) readDocument(rootNames ...string) (root *xmlElement, err error) {
+func (c *call) readDocument(rootNames ...string) (*xmlElement, error) {
 	body, err := c.parseBody()
 	if err != nil {
 		return nil, err
 	}
-	err = c.consumeDocument(body, func(content []byte) error {
-		root, err = parseXML(content, rootNames...)
-		return err
-	})
-	return root, err
+	content, err := c.readVerifiedBody(body)
+	if err != nil {
+		return nil, err
+	}
+	return parseXML(content, rootNames...)
 }
 
-// consumeDocument reads body within the memory limits, verifies it, and passes it to parse.
-func (c *call) consumeDocument(body gateway.Body, parse func(content []byte) error) error {
+// readVerifiedBody reads an XML body within the memory limits, and checks its digests.
+func (c *call) readVerifiedBody(body gateway.Body) ([]byte, error) {
 	if body.Size > maxDocumentSize {
-		return newDocumentSizeError()
+		return nil, newDocumentSizeError()
 	}
 	if body.Size > smallDocumentSize || body.Size == gateway.UnknownSize {
 		select {
 		case c.server.largeDocumentSlots <- struct{}{}:
-			defer func() { <-c.server.largeDocumentSlots }()
+			c.holdsLargeDocumentSlot = true
 		case <-time.After(largeDocumentTimeout):
-			return object.NewError(object.SlowDown, "The gateway is receiving too many large XML documents.")
+			return nil, object.NewError(object.SlowDown, "The gateway is receiving too many large XML documents.")
 		}
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, max(body.Size, 0)+bytes.MinRead))
 	if _, err := buffer.ReadFrom(io.LimitReader(body.Reader, maxDocumentSize+1)); err != nil {
-		return err
+		return nil, err
 	}
 	if buffer.Len() > maxDocumentSize {
-		return newDocumentSizeError()
+		return nil, newDocumentSizeError()
 	}
-	if err := verifyDigests(body, buffer.Bytes()); err != nil {
-		return err
-	}
-	return parse(buffer.Bytes())
+	return buffer.Bytes(), verifyDigests(body, buffer.Bytes())
 }
 
 func newDocumentSizeError() error {

@@ -16,9 +16,6 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 )
 
-// maxPooledDocumentSize limits the response buffer that an idle call keeps.
-const maxPooledDocumentSize = 1 << 20
-
 // call is the state of one request. Calls are pooled.
 type call struct {
 	auth.Request
@@ -33,10 +30,10 @@ type call struct {
 	bucket, key        string
 	bypassesGovernance bool
 	// auditDetails holds further key-value pairs for the audit record.
-	auditDetails []any
-	document     xmlWriter
-	hasResponded bool
-	queryStorage [8]httpserver.Field
+	auditDetails                         []any
+	document                             xmlWriter
+	hasResponded, holdsLargeDocumentSlot bool
+	queryStorage                         [8]httpserver.Field
 }
 
 func (c *call) initialize(server *Server, response httpserver.ResponseWriter, request *httpserver.Request) {
@@ -46,11 +43,11 @@ func (c *call) initialize(server *Server, response httpserver.ResponseWriter, re
 }
 
 func (c *call) reset() {
-	buffer := c.document.bytes[:0]
-	*c = call{}
-	if cap(buffer) <= maxPooledDocumentSize {
-		c.document.bytes = buffer
+	if c.holdsLargeDocumentSlot {
+		<-c.server.largeDocumentSlots
 	}
+	c.document.releaseBuffer()
+	*c = call{}
 }
 
 // parseTarget decodes the path and query once, and finds the bucket and key.

@@ -100,10 +100,11 @@ func (c *call) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	if err := c.consumeDocument(body, func(content []byte) (err error) {
-		request.Parts, err = parseCompletedParts(content)
+	content, err := c.readVerifiedBody(body)
+	if err != nil {
 		return err
-	}); err != nil {
+	}
+	if request.Parts, err = parseCompletedParts(content); err != nil {
 		return err
 	}
 	result, err := c.server.gateway.CompleteUpload(c.Context, &request)

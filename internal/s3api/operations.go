@@ -98,7 +98,7 @@ func listBucketOperations() []*operation {
 
 		{name: "PutBucketVersioning", route: "PUT /bucket?versioning", action: auth.WriteBucketConfig, handle: (*call).putVersioning, isAudited: true},
 		{name: "PutObjectLockConfiguration", route: "PUT /bucket?object-lock", action: auth.WriteBucketConfig, handle: (*call).putLockConfiguration, headers: []string{"x-amz-bucket-object-lock-token"}, isAudited: true},
-		{name: "PutBucketLifecycleConfiguration", route: "PUT /bucket?lifecycle", action: auth.WriteBucketConfig, handle: (*call).putLifecycle, isAudited: true},
+		{name: "PutBucketLifecycleConfiguration", route: "PUT /bucket?lifecycle", action: auth.WriteBucketConfig, handle: (*call).putLifecycle, headers: []string{"x-amz-transition-default-minimum-object-size"}, isAudited: true},
 		{name: "PutBucketTagging", route: "PUT /bucket?tagging", action: auth.WriteBucketConfig, handle: (*call).putBucketTags},
 		{name: "PutBucketAcl", route: "PUT /bucket?acl", action: auth.WriteBucketConfig, handle: (*call).putBucketACL},
 		{name: "CreateBucket", route: "PUT /bucket", action: anyGrant, handle: (*call).createBucket, headers: []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}},

@@ -112,6 +112,8 @@ func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ct
 func (s *Server) serveRequest(response httpserver.ResponseWriter, request *httpserver.Request) {
 	start := time.Now()
 	c := s.calls.Get().(*call)
+	defer s.calls.Put(c)
+	defer c.reset()
 	c.initialize(s, response, request)
 	err := c.execute()
 	if err != nil {
@@ -121,8 +123,6 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 		c.writeAuditRecord(c.key, c.Query.Get("versionId"), err)
 	}
 	s.metrics.recordRequest(c.operation, err, time.Since(start))
-	c.reset()
-	s.calls.Put(c)
 }
 
 func (c *call) execute() error {

@@ -3,6 +3,7 @@ package s3api
 import (
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -17,25 +18,44 @@ const (
 	ownerFields = "<ID>" + ownerID + "</ID><DisplayName>" + ownerID + "</DisplayName>"
 )
 
-// xmlWriter builds a response document in a reusable buffer.
+// maxPooledDocumentSize exceeds a full page of ordinary keys.
+const maxPooledDocumentSize = 1 << 20
+
+// documentBuffers holds *[]byte. It is separate from the pool of calls, which would otherwise end up
+// with a buffer for a whole page in each of thousands of concurrent uploads.
+var documentBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// xmlWriter builds a response document in a pooled buffer.
 type xmlWriter struct {
-	bytes []byte
-	root  string
+	bytes  []byte
+	pooled *[]byte
+	root   string
 	// dateText is the formatted date of the last timestamp, whose day since the epoch was dateIndex.
 	dateText  [len("2006-01-02T")]byte
 	dateIndex int64
 }
 
 func (w *xmlWriter) startDocument(root string) {
-	w.root, w.bytes = root, append(w.bytes[:0], xmlDeclaration+"\n<"...)
-	w.writeRaw(root)
-	w.writeRaw(xmlNamespace + ">")
+	w.startPlainDocument(root)
+	w.bytes = append(w.bytes[:len(w.bytes)-len(">")], xmlNamespace+">"...)
 }
 
 // startPlainDocument starts a document without a namespace.
 func (w *xmlWriter) startPlainDocument(root string) {
+	if w.pooled == nil {
+		w.pooled = documentBuffers.Get().(*[]byte)
+		w.bytes = *w.pooled
+	}
 	w.root, w.bytes = root, append(w.bytes[:0], xmlDeclaration+"\n"...)
 	w.openElement(root)
+}
+
+func (w *xmlWriter) releaseBuffer() {
+	if w.pooled != nil && cap(w.bytes) <= maxPooledDocumentSize {
+		*w.pooled = w.bytes
+		documentBuffers.Put(w.pooled)
+	}
+	*w = xmlWriter{}
 }
 
 func (w *xmlWriter) finishDocument() []byte {
