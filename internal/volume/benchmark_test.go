@@ -30,6 +30,7 @@ type workload struct {
 
 var workloads = []workload{
 	{"4KiB-3copies", 4, 1, 3, 4 << 10, 3000},
+	{"8MiB-3copies", 4, 1, 3, 8 << 20, 32},
 	{"8MiB-4+2", 8, 4, 6, 8 << 20, 64},
 }
 

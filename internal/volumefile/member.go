@@ -73,6 +73,12 @@ func (m *Member) getPath() string {
 	return filepath.Join(m.store.options.Directory, fmt.Sprintf(memberNameFormat, m.volumeID, m.slot))
 }
 
+func (m *Member) isFileMissing() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return errors.Is(m.loadErr, object.NoSuchMember)
+}
+
 func (m *Member) isDamaged() bool {
 	return m.totals.DamagedCount > 0 || m.hasLostRecords || m.loadErr != nil
 }
@@ -81,11 +87,11 @@ func (m *Member) isDamaged() bool {
 // that cannot be loaded is reported as damaged.
 func (m *Member) GetInfo() (*pb.MemberInfo, error) {
 	m.mutex.Lock()
-	hasTotals := m.hasTotals
+	isKnown := m.hasTotals && m.loadErr == nil
 	m.mutex.Unlock()
 	var err error
-	if !hasTotals {
-		err = m.useFile(func(*memberFile) error { return nil })
+	if !isKnown {
+		err = m.Load()
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -170,7 +176,7 @@ func (m *Member) loadFile(useFooter bool) error {
 	}
 
 	m.mutex.Lock()
-	m.loadErr = err
+	m.loadErr, m.isSealed = err, m.isSealed || err != nil
 	if err == nil && !m.hasTotals {
 		m.hasGarbage.Store(true)
 	}

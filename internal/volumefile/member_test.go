@@ -267,6 +267,24 @@ func TestRemovedMemberStaysRemoved(t *testing.T) {
 	require.Empty(t, openStore(t, newTestOptions(fileSystem.CloneAfterCrash(nil))).ListMembers())
 }
 
+func TestScrubFindsAnUnlinkedFile(t *testing.T) {
+	fileSystem := NewMemoryFS()
+	member := createMember(t, newTestOptions(fileSystem))
+	shards := makeShards(0, 1, 100)
+	require.NoError(t, writeShards(member, false, shards...))
+	require.NoError(t, fileSystem.RemoveFile(member.getPath()))
+	require.ErrorIs(t, member.Scrub(t.Context(), skipThrottle), object.NoSuchMember)
+	require.Equal(t, []uint64{testVolumeID}, member.store.GetSummary().DamagedVolumeIDs)
+	_, err := member.GetInfo()
+	require.ErrorIs(t, err, object.NoSuchMember)
+
+	member, err = member.store.CreateMember(testVolumeID, 2, true)
+	require.NoError(t, err)
+	require.NoError(t, writeShards(member, true, shards...))
+	requireShards(t, member, shards)
+	require.Empty(t, member.store.GetSummary().DamagedVolumeIDs)
+}
+
 func TestHolePunchingReturnsAdjacentSmallShards(t *testing.T) {
 	options := newTestOptions(NewMemoryFS())
 	options.IdleDelay = time.Hour // No rewrite.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 	"syscall"
 
@@ -169,7 +170,20 @@ type Throttle func(ctx context.Context, size int64) error
 
 // Scrub reads every shard and footer page from the disk, and records the damage that it finds.
 func (m *Member) Scrub(ctx context.Context, throttle Throttle) error {
+	m.detectMissingFile()
 	return m.visitShards(ctx, throttle, func(entry, recordHeader, []byte) {})
+}
+
+// detectMissingFile unloads a member whose file was unlinked, which its descriptors would hide until
+// the next restart.
+func (m *Member) detectMissingFile() {
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	if file, err := m.store.options.FS.OpenFile(m.getPath()); err == nil {
+		_ = file.Close()
+	} else if errors.Is(err, fs.ErrNotExist) {
+		m.replaceFile(nil)
+	}
 }
 
 // visitShards calls visit with each shard that verifies, and marks the others as damaged. Shards

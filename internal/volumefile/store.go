@@ -140,7 +140,9 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 	if s.isClosed {
 		return nil, s.newClosedError()
 	}
-	if member, err := s.GetMember(volumeID); err == nil {
+	if member, err := s.GetMember(volumeID); err == nil && isSealed && member.isFileMissing() {
+		member.closeFile(s.newMissingError(volumeID))
+	} else if err == nil {
 		member.mutex.Lock()
 		defer member.mutex.Unlock()
 		if member.slot != slot {
