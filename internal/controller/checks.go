@@ -25,6 +25,7 @@ const (
 // The codes of the health checks. Operators' scripts depend on them.
 const (
 	checkRangesUnavailable     = "ranges_unavailable"
+	checkRangesElecting        = "ranges_electing"
 	checkRangesUnreported      = "ranges_unreported"
 	checkRangesUnderReplicated = "ranges_under_replicated"
 	checkReplicasRecovering    = "replicas_recovering"
@@ -52,6 +53,8 @@ func getCheckDefinition(code string) checkDefinition {
 	return map[string]checkDefinition{
 		checkRangesUnavailable: {critical, true, "Ranges without a leader or a quorum",
 			"Restart or reconnect the named metadata nodes with their data directories."},
+		checkRangesElecting: {warning, true, "Ranges that are electing a leader",
+			"This ends within seconds."},
 		checkRangesUnreported: {warning, true, "Key spans that no metadata node has reported",
 			"This ends within seconds after a split or a controller failover. Otherwise restart the dead metadata nodes."},
 		checkRangesUnderReplicated: {warning, true, "Ranges with too few current replicas",
@@ -121,12 +124,15 @@ func (l *checkList) checkGaps(topology *rangeplanner.Topology) {
 	}
 }
 
-func (l *checkList) checkRanges(topology *rangeplanner.Topology) {
+func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangeplanner.Planner) {
 	l.checkGaps(topology)
 	for _, report := range topology.Ranges {
-		if health := topology.AssessRange(report, 0); !health.HasQuorum || !health.HasLeader {
+		switch health := topology.AssessRange(report, 0); {
+		case planner.IsUnavailable(report, health):
 			l.addRange(checkRangesUnavailable, report, health)
-		} else if !health.IsFullyReplicated {
+		case !health.HasLeader:
+			l.addRange(checkRangesElecting, report, health)
+		case !health.IsFullyReplicated:
 			l.addRange(checkRangesUnderReplicated, report, health)
 		}
 	}

@@ -88,6 +88,29 @@ func TestSecondProcessWithOneNameIsRefused(t *testing.T) {
 	})
 }
 
+func TestQuickRestartEndsThePreviousBootsLiveness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.nodes[2].stop()
+		wiped := c.makeNode(c.nodes[2].report.CloneVT())
+		wiped.report.StoreId = 99
+		wiped.startMember(nil)
+		time.Sleep(100 * time.Millisecond)
+		require.False(t, c.getStatus().IsHealthy)
+		require.NoError(t, wiped.WaitUntilReady(c.ctx))
+
+		duplicate := c.makeNode(c.nodes[2].report.CloneVT())
+		duplicate.startMember(nil)
+		time.Sleep(time.Second)
+		for range 50 {
+			time.Sleep(110 * time.Millisecond)
+			node := c.findNode("metadata-2")
+			require.True(t, node.IsLive)
+			require.EqualValues(t, 99, node.Report.StoreId)
+		}
+	})
+}
+
 func TestStatusAndStopSafetyNameTheCause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)

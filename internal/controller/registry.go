@@ -40,6 +40,11 @@ type node struct {
 	// receivedAt is the monotonic time of the last heartbeat, or of the start of the term.
 	receivedAt              time.Duration
 	sequence, configVersion uint64
+	// challengerBootID is the last process that was refused at this node's address. It is most likely
+	// the node's successor, so from its first heartbeat until the node's next one isChallenged is set
+	// and the node is not live.
+	challengerBootID uint64
+	isChallenged     bool
 }
 
 // admission is what remains to be done for an accepted heartbeat.
@@ -82,6 +87,9 @@ func (r *registry) admitHeartbeat(heartbeat *pb.Heartbeat) (admission, error) {
 	current, displaced := r.byName[report.Name], r.byAddress[report.Address]
 	for _, holder := range []*node{current, displaced} {
 		if holder != nil && holder.report.BootId != report.BootId && now-holder.receivedAt < holder.getTakeoverSilence(report) {
+			if holder == displaced && holder.challengerBootID != report.BootId {
+				holder.challengerBootID, holder.isChallenged = report.BootId, true
+			}
 			return admission{}, object.NewError(object.Conflict,
 				"node %q at %s cannot register: node %q at %s has been silent for only %v; names and addresses must be unique",
 				report.Name, report.Address, holder.report.Name, holder.report.Address, (now - holder.receivedAt).Round(time.Millisecond))
@@ -100,7 +108,7 @@ func (r *registry) admitHeartbeat(heartbeat *pb.Heartbeat) (admission, error) {
 	if result.isLatest {
 		delete(r.byAddress, current.report.Address)
 		r.byAddress[report.Address] = current
-		current.report, current.hasReported, current.receivedAt = report, true, now
+		current.report, current.hasReported, current.isChallenged, current.receivedAt = report, true, false, now
 		current.sequence, current.configVersion = heartbeat.Sequence, heartbeat.ConfigVersion
 		if identity := getIdentity(report); !identity.EqualVT(current.registration) {
 			result.changedIdentity = identity
@@ -197,7 +205,7 @@ func (n *node) getStatus(now time.Duration) *pb.NodeStatus {
 	silence := now - n.receivedAt
 	return &pb.NodeStatus{
 		Report: n.report, State: n.state, HasReported: n.hasReported,
-		IsLive: silence < livenessTimeout, SilenceUs: silence.Microseconds(),
+		IsLive: silence < livenessTimeout && !n.isChallenged, SilenceUs: silence.Microseconds(),
 	}
 }
 

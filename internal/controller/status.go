@@ -21,7 +21,7 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	localStoreID := t.store.GetIdentity().GetStoreId()
 
 	var checks checkList
-	checks.checkRanges(topology)
+	checks.checkRanges(topology, t.ranges)
 	checks.checkVolumes(status.Volumes)
 	t.nodeStateMutex.Lock()
 	defer t.nodeStateMutex.Unlock()

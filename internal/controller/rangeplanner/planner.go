@@ -33,6 +33,9 @@ const (
 	loadTimeConstant = 3 * time.Second
 	loadHoldDuration = 5 * time.Second
 
+	// electionDuration is how long a range with a quorum may have no leader before that is a failure.
+	electionDuration = 3 * time.Second
+
 	transferTimeout = 10 * time.Second
 	// A move times out after minMoveTimeout plus its size at minMoveRate bytes per second.
 	minMoveTimeout = 2 * time.Minute
@@ -69,7 +72,8 @@ type history struct {
 	load          float64
 	leaderStoreID uint64
 	loadHeldUntil time.Duration
-	seenAt        time.Duration
+	// seenAt is the time of the last pass, and ledAt that of the first or of the last one with a leader.
+	seenAt, ledAt time.Duration
 }
 
 // Planner is safe for concurrent use. Times are readings of one monotonic clock.
@@ -125,6 +129,19 @@ func (p *Planner) GetRunningCount() int {
 	return p.runningCount
 }
 
+// IsUnavailable reports whether a range has lost its quorum, or has had no leader for longer than
+// the election after a split or a transfer takes.
+func (p *Planner) IsUnavailable(report *pb.RangeReport, health RangeHealth) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.histories[report.Location.Range.RangeId].isUnavailable(report, health)
+}
+
+func (h *history) isUnavailable(report *pb.RangeReport, health RangeHealth) bool {
+	isElecting := report.Location.LeaderStoreId == 0 && (h == nil || h.seenAt-h.ledAt < electionDuration)
+	return !health.HasQuorum || !health.HasLeader && !isElecting
+}
+
 // FillProgress sets the remaining counts and the blocking cause of a node's drain or decommission.
 // Replicas of the node's earlier stores, and those that a change is adding, count too.
 func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress *pb.NodeProgress) {
@@ -147,7 +164,7 @@ func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress
 			continue
 		}
 		switch health := topology.AssessRange(report, 0); {
-		case !health.HasLeader || !health.HasQuorum:
+		case known.isUnavailable(report, health):
 			progress.BlockingCause = fmt.Sprintf("range %016x is unavailable: %s", descriptor.RangeId, strings.Join(health.Causes, ", "))
 		case known != nil && known.failureCount > 1:
 			progress.BlockingCause = fmt.Sprintf("range %016x: %d changes failed: %v", descriptor.RangeId, known.failureCount, known.lastFailure)
@@ -172,7 +189,7 @@ func (p *Planner) observeRange(report *pb.RangeReport, now time.Duration) *histo
 	rate, leaderStoreID := float64(report.RequestsPerSecond), report.Location.LeaderStoreId
 	known := p.histories[report.Location.Range.RangeId]
 	if known == nil {
-		known = &history{load: rate, leaderStoreID: leaderStoreID, seenAt: now}
+		known = &history{load: rate, leaderStoreID: leaderStoreID, seenAt: now, ledAt: now}
 		p.histories[report.Location.Range.RangeId] = known
 	}
 	if known.leaderStoreID != leaderStoreID {
@@ -184,6 +201,8 @@ func (p *Planner) observeRange(report *pb.RangeReport, now time.Duration) *histo
 	if known.change != nil && !known.change.isRunning && now >= known.idleAt {
 		known.change = nil
 	}
-	known.seenAt = now
+	if known.seenAt = now; leaderStoreID != 0 {
+		known.ledAt = now
+	}
 	return known
 }

@@ -182,6 +182,15 @@ func TestRandomFailuresEndInABalancedCluster(t *testing.T) {
 	}
 }
 
+func TestElectionIsNotAnOutageUnlessItLasts(t *testing.T) {
+	s := newSimulation(t, 12, 3, 1)
+	s.updateRange(0, func(report *pb.RangeReport) { report.Location.LeaderStoreId = 0 })
+	for _, now := range []time.Duration{0, time.Second, electionDuration} {
+		s.planner.PlanChanges(s.getTopology(), now, true)
+		require.Equal(t, now == electionDuration, s.planner.IsUnavailable(s.ranges[0], s.getTopology().AssessRange(s.ranges[0], 0)))
+	}
+}
+
 func TestConcurrencyIsBoundedPerStore(t *testing.T) {
 	s := newSimulation(t, 9, 3, 500)
 	s.runUntilIdle()
