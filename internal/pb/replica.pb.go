@@ -636,8 +636,10 @@ type RaftBatch struct {
 	RecoveryReports   []*RecoveryReport  `protobuf:"bytes,11,rep,name=recovery_reports,json=recoveryReports,proto3" json:"recovery_reports,omitempty"`
 	DescriptorQueries []*DescriptorQuery `protobuf:"bytes,12,rep,name=descriptor_queries,json=descriptorQueries,proto3" json:"descriptor_queries,omitempty"`
 	Descriptors       []*RangeDescriptor `protobuf:"bytes,13,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sender is shutting down and accepts no leadership.
+	IsHandingOver bool `protobuf:"varint,14,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -759,6 +761,13 @@ func (x *RaftBatch) GetDescriptors() []*RangeDescriptor {
 		return x.Descriptors
 	}
 	return nil
+}
+
+func (x *RaftBatch) GetIsHandingOver() bool {
+	if x != nil {
+		return x.IsHandingOver
+	}
+	return false
 }
 
 type SnapshotHeader struct {
@@ -1145,7 +1154,7 @@ const file_replica_proto_rawDesc = "" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xc3\x04\n" +
+	"generation\"\xeb\x04\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1163,7 +1172,8 @@ const file_replica_proto_rawDesc = "" +
 	" \x03(\v2\x1b.rangestore.RecoveryRequestR\x10recoveryRequests\x12E\n" +
 	"\x10recovery_reports\x18\v \x03(\v2\x1a.rangestore.RecoveryReportR\x0frecoveryReports\x12J\n" +
 	"\x12descriptor_queries\x18\f \x03(\v2\x1b.rangestore.DescriptorQueryR\x11descriptorQueries\x12=\n" +
-	"\vdescriptors\x18\r \x03(\v2\x1b.rangestore.RangeDescriptorR\vdescriptors\"\xde\x01\n" +
+	"\vdescriptors\x18\r \x03(\v2\x1b.rangestore.RangeDescriptorR\vdescriptors\x12&\n" +
+	"\x0fis_handing_over\x18\x0e \x01(\bR\risHandingOver\"\xde\x01\n" +
 	"\x0eSnapshotHeader\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.rangestore.RangeRecordR\x06record\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.rangestore.AppliedRecordR\aapplied\x12\x1d\n" +

@@ -269,7 +269,7 @@ func (s *Store) HandOverLeadership(ctx context.Context) error {
 	}
 	defer s.endUse()
 	s.isHandingOver.Store(true)
-	// A successor that is shutting down too refuses, so each range gets only a few attempts.
+	s.transport.sendHeartbeats()
 	deadlineTick := s.getTick() + 2*transferTimeoutTicks
 	for !s.isStopped() && s.getTick() <= deadlineTick {
 		pendingCount := 0

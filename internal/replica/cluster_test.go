@@ -152,7 +152,9 @@ func (n *testNode) crash(keptPercent int, random *rand.Rand) {
 	n.fs = image
 }
 
-func (c *testCluster) setFaults(choose func(from, to *testNode) rpc.Fault) { c.chooseFault.Store(&choose) }
+func (c *testCluster) setFaults(choose func(from, to *testNode) rpc.Fault) {
+	c.chooseFault.Store(&choose)
+}
 
 func (c *testCluster) clearFaults() { c.chooseFault.Store(nil) }
 

@@ -44,7 +44,9 @@ func hasRole(descriptor *pb.RangeDescriptor, roles ...pb.ReplicaRole) bool {
 	return slices.ContainsFunc(descriptor.Replicas, func(listed *pb.ReplicaDescriptor) bool { return slices.Contains(roles, listed.Role) })
 }
 
-func isJoint(descriptor *pb.RangeDescriptor) bool { return hasRole(descriptor, roleIncoming, roleOutgoing) }
+func isJoint(descriptor *pb.RangeDescriptor) bool {
+	return hasRole(descriptor, roleIncoming, roleOutgoing)
+}
 
 // isStable reports whether no membership change is under way.
 func isStable(descriptor *pb.RangeDescriptor) bool {

@@ -130,7 +130,7 @@ func (r *replica) lead() (hasStepped bool) {
 
 func (r *replica) tickLeader() {
 	tick := r.store.getTick()
-	if transfer := r.leadership.transfer; transfer != nil && tick >= transfer.deadlineTick {
+	if transfer := r.leadership.transfer; transfer != nil && (tick >= transfer.deadlineTick || transfer.target.peer.isHandingOver.Load()) {
 		r.leadership.transfer = nil
 		r.node.TransferLeader(r.replicaID) // This aborts Raft's transfer.
 	} else if transfer != nil && !transfer.isHolding {
@@ -187,7 +187,7 @@ func (r *replica) chooseSuccessor(preferredStoreID uint64) (best *member) {
 	for offset := range replicas {
 		listed := replicas[(r.rangeID/7%uint64(len(replicas))+uint64(offset))%uint64(len(replicas))]
 		m := r.findMember(listed.ReplicaId)
-		if m.peer == nil || listed.Role == roleLearner || listed.Role == roleOutgoing || !r.isKeepingUp(m) || m.peer.isSuspect() {
+		if m.peer == nil || listed.Role == roleLearner || listed.Role == roleOutgoing || !r.isKeepingUp(m) || m.peer.isSuspect() || m.peer.isHandingOver.Load() {
 			continue
 		}
 		if listed.StoreId == preferredStoreID {

@@ -64,7 +64,9 @@ func readListLength(view statemachine.View, key keys.RangeKey) (length uint64, e
 	return length, errors.Join(err, view.Iterator.Close())
 }
 
-func makeTestKey(index int) keys.RangeKey { return keys.MakeObjectKey(1, fmt.Sprintf("key-%06d", index)) }
+func makeTestKey(index int) keys.RangeKey {
+	return keys.MakeObjectKey(1, fmt.Sprintf("key-%06d", index))
+}
 
 const testClusterID = 77
 

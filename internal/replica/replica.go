@@ -294,17 +294,15 @@ func recycleSlice[Item any](items []Item) []Item {
 	return items[:0]
 }
 
-// update runs change on the caller's goroutine, under the mutex. It returns false, without
-// calling change, if the replica has stopped. The caller keeps the engine open.
-func (r *replica) update(change func()) bool {
+// update runs change on the caller's goroutine, under the mutex, unless the replica has stopped.
+// The caller keeps the engine open.
+func (r *replica) update(change func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isStopped || r.store.isStopped() {
-		return false
+	if !r.isStopped && !r.store.isStopped() {
+		change()
+		r.advance()
 	}
-	change()
-	r.advance()
-	return true
 }
 
 func (r *replica) handleInbox(in *inbox) {

@@ -56,7 +56,8 @@ func (r *replica) needsMeasurement() bool {
 func (r *replica) splitIfNeeded() {
 	splitKey := r.load.splitKey
 	r.load.splitKey = nil
-	if (r.needsMeasurement() || splitKey != nil && r.canSplit()) && r.store.getTick() >= r.splitting.retryTick {
+	canPropose := r.applied.Term == r.log.term && r.store.getTick() >= r.splitting.retryTick
+	if canPropose && (r.needsMeasurement() || splitKey != nil && r.canSplit()) {
 		r.splitting.isMeasuring = true
 		r.store.measurementQueue.push(r.newMeasurementJob(splitKey))
 	}

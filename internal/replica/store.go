@@ -224,7 +224,7 @@ func (s *Store) start() {
 	s.snapshotQueue.startWorkers(&s.workers, maxOutgoingSnapshots)
 	s.measurementQueue.startWorkers(&s.workers, 2)
 	s.workers.Go(func() { runOnEvent(s.ctx, s.logWriter.wakeup, func() { s.logWriter.flush() }) })
-	s.workers.Go(func() { runOnEvent(s.ctx, s.transport.wakeup, func() { s.transport.flush() }) })
+	s.workers.Go(func() { runOnEvent(s.ctx, s.transport.wakeup, s.transport.flush) })
 	s.workers.Go(func() {
 		ticker := time.NewTicker(tickInterval)
 		defer ticker.Stop()

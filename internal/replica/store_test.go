@@ -2,11 +2,17 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -86,4 +92,109 @@ func TestChangeRangeMovesReplicasAndLeadership(t *testing.T) {
 	oldLeader.crash(0, nil)
 	oldLeader.start()
 	c.appendToKey(key, []byte("after restart"))
+}
+
+func TestHandOverLeadership(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, 12)
+	c.waitForConvergence()
+	waitUntil(t, func() error { return c.nodes[0].getStore().HandOverLeadership(t.Context()) })
+	waitUntil(t, func() error {
+		for _, report := range c.nodes[0].getStore().ListReplicas() {
+			if leader := report.Location.LeaderStoreId; leader == 0 || leader == c.nodes[0].getStore().storeID {
+				return fmt.Errorf("range %x has leader %x", report.Location.Range.RangeId, leader)
+			}
+		}
+		return nil
+	})
+
+	// When every store shuts down, none waits for another.
+	var group sync.WaitGroup
+	for _, s := range c.getStores() {
+		group.Go(func() { waitUntil(t, func() error { return s.HandOverLeadership(t.Context()) }) })
+	}
+	group.Wait()
+}
+
+// overwriteFiles replaces the content of the Pebble files whose names contain pattern.
+func overwriteFiles(t *testing.T, fs vfs.FS, pattern string) {
+	names, err := fs.List("/store/pebble")
+	require.NoError(t, err)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, pattern) })
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		info, err := fs.Stat("/store/pebble/" + name)
+		require.NoError(t, err)
+		file, err := fs.Create("/store/pebble/"+name, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write([]byte(strings.Repeat("x", int(info.Size()))))
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+}
+
+// The store returns with a new ID and no replicas, and takes part again only through a membership change.
+func TestEmptyOrCorruptDiskRejoinsAsNewStore(t *testing.T) {
+	for name, damage := range map[string]func(*testing.T, *testNode){
+		"empty":    func(_ *testing.T, node *testNode) { node.fs = newMemoryFS() },
+		"manifest": func(t *testing.T, node *testNode) { overwriteFiles(t, node.fs, "MANIFEST") },
+		"tables":   func(t *testing.T, node *testNode) { overwriteFiles(t, node.fs, ".sst") },
+		"marked":   func(t *testing.T, node *testNode) { require.NoError(t, node.getStore().engine.markCorrupt()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, key := startTestCluster(t, 3, 1), makeTestKey(0)
+			c.appendToKey(key, []byte("before"))
+			node := c.nodes[0]
+			oldID := node.getStore().storeID
+			require.NoError(t, node.getStore().db.Flush())
+			node.stop()
+			damage(t, node)
+			node.start()
+			identity := node.getStore().GetIdentity()
+			require.NotEqual(t, oldID, identity.StoreId)
+			require.Zero(t, identity.ClusterId)
+			names, err := node.fs.List("/store")
+			require.NoError(t, err)
+			require.Equal(t, name != "empty", slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "corrupt-") }))
+
+			require.NoError(t, node.getStore().SetClusterID(testClusterID))
+			c.appendToKey(key, []byte("after"))
+			require.Empty(t, node.getStore().ListReplicas())
+			c.changeRange(key, &pb.ChangeRangeRequest{Voters: makeVoters(c.getStores()...)})
+			c.waitForConvergence()
+		})
+	}
+}
+
+func TestOpenRefusesWrongUse(t *testing.T) {
+	options := Options{Directory: "/store", FS: vfs.NewMem(), Address: "first:1", Clock: &clock.Local{}, NewMachine: newAppendMachine}
+	open := func(options Options) (*Store, error) { return openStore(options, nil, object.NewRandomID) }
+	s, err := open(options)
+	require.NoError(t, err)
+	plan := makeTestPlan([]*Store{s}, 2, 1)
+	require.NoError(t, s.Bootstrap(plan))
+	require.NoError(t, s.Bootstrap(plan))
+	require.Len(t, s.ListReplicas(), 2)
+	require.ErrorIs(t, s.SetClusterID(testClusterID+1), object.Conflict)
+	_, err = open(options)
+	require.ErrorContains(t, err, "another node")
+	require.NoError(t, s.Close())
+	_, err = proposeCommand(s, makeTestKey(0), nil)
+	require.ErrorAs(t, err, new(*RedirectError))
+
+	moved := options
+	moved.Address = "second:2"
+	_, err = open(moved)
+	require.ErrorContains(t, err, "first:1")
+
+	s, err = open(options)
+	require.NoError(t, err)
+	require.True(t, plan.EqualVT(s.GetIdentity().Plan))
+	batch := s.db.NewBatch()
+	require.NoError(t, putRecord(batch, []byte{prefixStore}, &pb.StoreRecord{FormatVersion: formatVersion + 1}))
+	require.NoError(t, batch.Commit(pebble.Sync))
+	require.NoError(t, s.Close())
+	_, err = open(options)
+	require.ErrorContains(t, err, "newer release")
 }

@@ -53,6 +53,7 @@ type peer struct {
 	silentTicks atomic.Int32
 	// referenceCount is the number of local replicas and membership changes that list the peer.
 	referenceCount atomic.Int32
+	isHandingOver  atomic.Bool
 
 	mutex          sync.Mutex
 	outbox         *pb.RaftBatch
@@ -129,12 +130,12 @@ func (p *peer) sendDescriptor(descriptor *pb.RangeDescriptor) {
 	p.queue(func(outbox *pb.RaftBatch) { outbox.Descriptors = append(outbox.Descriptors, descriptor) })
 }
 
-// flush sends one batch to each peer that has something queued, and reports whether there was one.
+// flush sends one batch to each peer that has something queued.
 // A store with a stalled disk sends nothing, so that its ranges fail over.
-func (t *transport) flush() bool {
+func (t *transport) flush() {
 	s := t.store
 	if s.logWriter.isStalled() || s.isStopped() {
-		return false
+		return
 	}
 	t.mutex.Lock()
 	peers := t.dirtyPeers
@@ -149,7 +150,7 @@ func (t *transport) flush() bool {
 
 		batch.ClusterId, batch.FromStoreId, batch.ToStoreId = s.clusterID.Load(), s.storeID, p.storeID
 		batch.FromBootId, batch.FromAddress = s.bootID, s.options.Address
-		batch.Tick, batch.SharesRange = s.getTick(), p.referenceCount.Load() > 0
+		batch.Tick, batch.SharesRange, batch.IsHandingOver = s.getTick(), p.referenceCount.Load() > 0, s.isHandingOver.Load()
 		s.network.sendBatch(p.address, batch)
 
 		buffer := batch.Messages[:0]
@@ -159,7 +160,6 @@ func (t *transport) flush() bool {
 		}
 		p.spare = batch
 	}
-	return len(peers) > 0
 }
 
 // recordBatch notes the liveness information in a batch. It returns false for a batch that was
@@ -177,6 +177,7 @@ func (p *peer) recordBatch(batch *pb.RaftBatch) bool {
 		p.bootID.Store(batch.FromBootId)
 	}
 	p.receivedTick = batch.Tick
+	p.isHandingOver.Store(batch.IsHandingOver)
 	if batch.EchoedTick != p.echoedTick {
 		p.echoedTick, p.hasNewEcho = batch.EchoedTick, true
 	}
@@ -186,13 +187,25 @@ func (p *peer) recordBatch(batch *pb.RaftBatch) bool {
 	return true
 }
 
+// sendHeartbeats tells the peers of a change before the next tick.
+func (t *transport) sendHeartbeats() {
+	for _, p := range t.listPeers() {
+		if p.referenceCount.Load() > 0 {
+			p.queue(func(*pb.RaftBatch) {})
+		}
+	}
+}
+
+func (t *transport) listPeers() []*peer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.peers
+}
+
 // tick queues the heartbeats, and reports whether a peer became silent, became live or restarted.
 func (t *transport) tick() (hasChanged bool) {
 	isStalled := t.store.logWriter.isStalled()
-	t.mutex.Lock()
-	peers := t.peers
-	t.mutex.Unlock()
-	for _, p := range peers {
+	for _, p := range t.listPeers() {
 		wasSilent := p.isSilent()
 		p.mutex.Lock()
 		needsHeartbeat := p.referenceCount.Load() > 0 || p.demandTicks > 0

@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"flag"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+var (
+	scheduleCount = flag.Uint64("replica.schedules", 200, "number of schedules in the model check")
+	firstSeed     = flag.Uint64("replica.seed", 1, "first seed of the model check and of the fault test")
+)
+
+const modelKeyCount = 3
+
+// modelRun is one random schedule. Node 0 is restored from old images, again and again; any node crashes.
+type modelRun struct {
+	*simulation
+	voterCount int
+	keys       []keys.RangeKey
+	images     []*vfs.MemFS
+	// weights differ between schedules, so that each stresses a few kinds of event.
+	weights []int
+}
+
+// modelCoverage counts what the schedules reached.
+type modelCoverage struct{ writes, snapshots, splits, membershipChanges atomic.Int64 }
+
+func runSchedule(seed uint64, skipsRecovery bool, coverage *modelCoverage) any {
+	voterCount := 3 + 2*int(seed%2)
+	m := &modelRun{simulation: newSimulation(seed, voterCount+1), voterCount: voterCount}
+	m.skipsRecovery = skipsRecovery
+	for index := range modelKeyCount {
+		m.keys = append(m.keys, makeTestKey(index))
+	}
+	return m.run(func() {
+		m.bootstrap(voterCount, 1)
+		m.images = append(m.images, m.nodes[0].takeImage())
+		events := []func(*simulatedNode, keys.RangeKey){
+			m.write, m.write, m.read, m.campaign, m.campaign, m.restoreImage, m.crashNodes, m.passTime,
+			m.disturbNetwork, m.split, m.changeVoters, m.transferLeadership, (*simulatedNode).forceTruncation,
+		}
+		for index := range events {
+			for range []int{0, 1, 1, 3}[m.random.IntN(4)] + 1 - min(1, index/6) {
+				m.weights = append(m.weights, index)
+			}
+		}
+		for range 20 + m.random.IntN(80) {
+			m.runPhase(events[m.weights[m.random.IntN(len(m.weights))]])
+		}
+		m.checkLiveness(m.keys...)
+		m.recordCoverage(coverage)
+	})
+}
+
+// runPhase starts one event, then lets a random group that includes its node communicate for a while.
+func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
+	key := m.keys[m.random.IntN(len(m.keys))]
+	node := m.findLeader(key)
+	if node == nil || m.random.IntN(8) == 0 {
+		node = m.nodes[m.random.IntN(len(m.nodes))]
+	}
+	for _, other := range m.nodes {
+		other.isDiskSlow, other.areReadersBusy = m.random.IntN(16) == 0, m.random.IntN(8) == 0
+	}
+	m.connected = m.chooseGroup(node.index)
+	startEvent(node, key)
+	limit := 300
+	if m.random.IntN(3) == 0 {
+		limit = m.random.IntN(5 * len(m.nodes))
+	}
+	// A snapshot takes time, in which its sender and its recipient move on.
+	m.onSnapshotRequest = func(*pb.SnapshotRequest) {
+		if m.random.IntN(3) == 0 {
+			m.deliverSome(m.random.IntN(20), true, m.chooseGroup(node.index)...)
+		}
+	}
+	m.deliverSome(limit, m.random.IntN(2) == 0, m.connected...)
+	if m.random.IntN(4) == 0 {
+		m.images = append(m.images, m.nodes[0].takeImage())
+	}
+}
+
+// chooseGroup returns first and other nodes, often a bare majority that includes node 0.
+func (m *modelRun) chooseGroup(first int) []int {
+	size := []int{2, m.voterCount/2 + 1, m.voterCount/2 + 1, m.voterCount/2 + 2, len(m.nodes) - 1, len(m.nodes), len(m.nodes)}[m.random.IntN(7)]
+	group := []int{first}
+	candidates := m.random.Perm(len(m.nodes))
+	if m.random.IntN(2) == 0 {
+		candidates = slices.Insert(candidates, 0, 0)
+	}
+	for _, index := range candidates {
+		if len(group) < size && !slices.Contains(group, index) {
+			group = append(group, index)
+		}
+	}
+	return group
+}
+
+func (*modelRun) write(node *simulatedNode, key keys.RangeKey) { node.startWrite(key) }
+
+func (*modelRun) read(node *simulatedNode, key keys.RangeKey) { node.startRead(key) }
+
+func (m *modelRun) campaign(_ *simulatedNode, key keys.RangeKey) {
+	m.connected = m.chooseGroup(m.random.IntN(len(m.nodes)))
+	m.startCampaign(key, m.connected[0], m.connected[1:]...)
+}
+
+func (m *modelRun) restoreImage(*simulatedNode, keys.RangeKey) {
+	m.nodes[0].restartFrom(m.images[m.random.IntN(len(m.images))])
+	m.connected = m.chooseGroup(0)
+}
+
+func (m *modelRun) crashNodes(*simulatedNode, keys.RangeKey) {
+	for _, index := range m.random.Perm(len(m.nodes))[:[]int{1, 1, 2, len(m.nodes)}[m.random.IntN(4)]] {
+		m.nodes[index].restart()
+	}
+	m.connected = m.listAll()
+}
+
+func (m *modelRun) passTime(*simulatedNode, keys.RangeKey) {
+	m.runTicks(1+m.random.IntN(2*silenceTicks), m.connected...)
+}
+
+func (m *modelRun) disturbNetwork(*simulatedNode, keys.RangeKey) {
+	if m.random.IntN(3) == 0 {
+		m.inFlight = append(m.inFlight, m.inFlight[len(m.inFlight)-min(len(m.inFlight), 30):]...)
+	} else {
+		m.inFlight = slices.DeleteFunc(m.inFlight, func(simulatedBatch) bool { return m.random.IntN(4) > 0 })
+	}
+}
+
+func (*modelRun) split(node *simulatedNode, key keys.RangeKey) {
+	node.startChange(key, &pb.ChangeRangeRequest{SplitKey: key})
+}
+
+func (m *modelRun) changeVoters(node *simulatedNode, key keys.RangeKey) {
+	var stores []*Store
+	for _, index := range m.random.Perm(len(m.nodes))[:[]int{3, m.voterCount, m.voterCount, m.voterCount + 1}[m.random.IntN(4)]] {
+		stores = append(stores, m.nodes[index].Store)
+	}
+	m.runTicks(1, m.connected...)
+	node.startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(stores...)})
+	m.runTicks(1, m.connected...)
+}
+
+func (m *modelRun) transferLeadership(node *simulatedNode, key keys.RangeKey) {
+	node.startChange(key, &pb.ChangeRangeRequest{TransferToStoreId: m.nodes[m.connected[len(m.connected)-1]].storeID})
+}
+
+func (m *modelRun) recordCoverage(coverage *modelCoverage) {
+	rangeIDs := map[uint64]bool{}
+	for _, key := range m.keys {
+		location, _ := m.findLeader(key).Locate(key)
+		rangeIDs[location.Range.RangeId] = true
+		coverage.writes.Add(int64(m.acknowledged[string(key)]))
+		coverage.membershipChanges.Add(int64(location.Range.NextReplicaId) - int64(m.voterCount) - 1)
+	}
+	coverage.splits.Add(int64(len(rangeIDs) - 1))
+	coverage.snapshots.Add(int64(m.snapshotChunkCount))
+}
+
+// runSchedules returns the failures by seed, and stops after maxFailureCount.
+func runSchedules(count uint64, skipsRecovery bool, maxFailureCount int, coverage *modelCoverage) map[uint64]any {
+	failures := map[uint64]any{}
+	var startedCount atomic.Uint64
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() {
+			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
+				if failure := runSchedule(*firstSeed+offset, skipsRecovery, coverage); failure != nil {
+					mutex.Lock()
+					if failures[*firstSeed+offset] = failure; len(failures) >= maxFailureCount {
+						startedCount.Store(count)
+					}
+					mutex.Unlock()
+				}
+			}
+		})
+	}
+	group.Wait()
+	return failures
+}
+
+// Seeded schedules of writes, reads, elections, splits, membership changes, snapshots, crashes and
+// restored disks, at 3 and 5 replicas. Each must be safe throughout, and converge once the network heals.
+func TestModelCheck(t *testing.T) {
+	var coverage modelCoverage
+	for seed, failure := range runSchedules(*scheduleCount, false, 5, &coverage) {
+		t.Errorf("-replica.seed=%d -replica.schedules=1: %v", seed, failure)
+	}
+	t.Logf("%d schedules: %d writes, %d snapshots, %d splits, %d added replicas",
+		*scheduleCount, coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load())
+	if *scheduleCount >= 100 {
+		require.Positive(t, min(coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load()))
+	}
+}
+
+// The same schedules break plain Raft, so the model check can see what recovery prevents.
+func TestModelCheckFailsWithoutRecovery(t *testing.T) {
+	count := max(*scheduleCount, 200)
+	failures := runSchedules(count, true, int(count), &modelCoverage{})
+	violationCount := 0
+	for _, failure := range failures {
+		if _, isViolation := failure.(violation); isViolation {
+			violationCount++
+		}
+	}
+	t.Logf("%d schedules: %d failed, %d of them with a safety violation", count, len(failures), violationCount)
+	require.Positive(t, violationCount)
+}

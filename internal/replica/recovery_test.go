@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// runScript runs script on one range whose leader is node 1, and then expects convergence.
+func runScript(voterCount, nodeCount int, skipsRecovery bool, script func(*simulation, keys.RangeKey)) any {
+	s, key := newSimulation(1, nodeCount), makeTestKey(0)
+	s.skipsRecovery = skipsRecovery
+	return s.run(func() {
+		s.bootstrap(voterCount, 1)
+		s.moveLeader(key, 1)
+		script(s, key)
+		s.checkLiveness(key)
+	})
+}
+
+func requireScriptPasses(t *testing.T, voterCount, nodeCount int, script func(*simulation, keys.RangeKey)) {
+	t.Helper()
+	require.Nil(t, runScript(voterCount, nodeCount, false, script))
+}
+
+// requireRecoveryPrevents expects script to be safe, and to violate safety when recovery is skipped.
+func requireRecoveryPrevents(t *testing.T, voterCount, nodeCount int, script func(*simulation, keys.RangeKey)) {
+	t.Helper()
+	requireScriptPasses(t, voterCount, nodeCount, script)
+	failure := runScript(voterCount, nodeCount, true, script)
+	require.IsType(t, violation(""), failure, "without recovery: %v", failure)
+}
+
+// electLeader runs a campaign in which only candidate and voters take part.
+func (s *simulation) electLeader(key keys.RangeKey, candidate int, voters ...int) {
+	s.startCampaign(key, candidate, voters...)
+	s.deliverAll(append(voters, candidate)...)
+}
+
+// writeAmong writes on the first node, while only the given nodes are connected.
+func (s *simulation) writeAmong(key keys.RangeKey, indexes ...int) *requestOutcome {
+	outcome := s.nodes[indexes[0]].startWrite(key)
+	s.deliverAll(indexes...)
+	return outcome
+}
+
+// Nodes 1 and 0 commit a write. Node 0 returns from an older image and, with node 1 cut off, is
+// asked to elect node 2, which never had the write.
+func TestRestoredDiskCannotElectReplicaThatLacksCommittedWrite(t *testing.T) {
+	requireRecoveryPrevents(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		image := s.nodes[0].takeImage()
+		require.True(t, s.writeAmong(key, 1, 0).isSuccess())
+		s.inFlight = nil
+		s.nodes[0].restartFrom(image)
+		s.electLeader(key, 2, 0)
+		s.writeAmong(key, 2, 0)
+
+		// Node 0 completes recovery, but node 1 is cut off again before it can send the write.
+		for range 2 {
+			s.deliverOneWay(0, 1)
+			s.deliverOneWay(1, 0)
+			s.deliverAll(0, 2)
+		}
+		require.False(t, s.nodes[0].findReplica(key).recovery.isBlocking)
+		s.electLeader(key, 2, 0)
+		s.electLeader(key, 0, 2)
+		require.False(t, s.nodes[0].isLeaderOf(key) || s.nodes[2].isLeaderOf(key))
+	})
+}
+
+// Node 0 helped to elect a new leader and forgets it. In its old term it would confirm a read of the deposed one.
+func TestRestoredDiskDoesNotAcknowledgeDeposedLeader(t *testing.T) {
+	requireRecoveryPrevents(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		image := s.nodes[0].takeImage()
+		s.electLeader(key, 2, 0)
+		require.True(t, s.writeAmong(key, 2, 0).isSuccess())
+		s.inFlight = nil
+		s.nodes[0].restartFrom(image)
+		s.nodes[1].startRead(key)
+		s.deliverAll(0, 1)
+		s.deliverAll(0, 2)
+		s.nodes[1].startRead(key)
+		s.deliverAll(0, 1)
+	})
+}
+
+// At 5 replicas the leader has counted node 0's acknowledgment, and completes its quorum with node 2
+// after node 0 has forgotten the entry and heard from the three nodes that lack it.
+func TestLeaderCannotUseForgottenAcknowledgment(t *testing.T) {
+	requireRecoveryPrevents(t, 5, 5, func(s *simulation, key keys.RangeKey) {
+		image := s.nodes[0].takeImage()
+		s.writeAmong(key, 1, 0)
+		s.nodes[0].restartFrom(image)
+		s.deliverAll(0, 2, 3, 4)
+		s.deliverAll(1, 2)
+		s.inFlight = nil
+		s.electLeader(key, 3, 0, 4)
+		s.writeAmong(key, 3, 0, 4)
+	})
+}
+
+// At 5 replicas a candidate has counted node 0's vote. Node 0 forgets it and votes for another in that term.
+func TestCandidateCannotUseForgottenVote(t *testing.T) {
+	requireRecoveryPrevents(t, 5, 5, func(s *simulation, key keys.RangeKey) {
+		s.nodes[1].restart() // No replica leads, so all grant votes.
+		s.deliverAll(s.listAll()...)
+		image := s.nodes[0].takeImage()
+		s.startCampaign(key, 2, 0, 1, 3, 4)
+		s.deliverOneWay(2, 3)
+		s.deliverOneWay(3, 2)
+		s.deliverAll(2, 0)
+		s.nodes[0].restartFrom(image)
+		s.deliverAll(0, 1, 3, 4)
+		s.electLeader(key, 4, 0, 3)
+		s.deliverAll(2, 1)
+	})
+}
+
+// The leader remembers that node 0 had replaced an uncommitted entry. The restored disk has that
+// entry again, and a heartbeat would commit it.
+func TestStaleMatchDoesNotCommitOverwrittenEntry(t *testing.T) {
+	requireRecoveryPrevents(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.moveLeader(key, 0)
+		s.writeAmong(key, 0)
+		s.inFlight = nil
+		image := s.nodes[0].takeImage()
+		s.electLeader(key, 1, 2)
+		s.deliverAll(0, 1, 2)
+		s.nodes[0].restartFrom(image)
+		s.nodes[1].startRead(key)
+		s.deliverAll(0, 1, 2)
+	})
+}
+
+// Nodes 1 and 2 learn from node 0 of an entry that only it has, and refuse every log without it.
+// Then node 0 loses the entry, so they must replace that position or no election can succeed.
+func TestRecoveryEndsWhenBestReportedLogIsLost(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.moveLeader(key, 0)
+		image := s.nodes[0].takeImage()
+		s.writeAmong(key, 0)
+		s.inFlight = nil
+		for _, node := range s.nodes {
+			node.restart()
+		}
+		s.deliverAll(0, 1, 2)
+		require.True(t, s.nodes[1].findReplica(key).isBehindRecoveredPosition())
+		s.nodes[0].restartFrom(image)
+	})
+}
+
+// The image predates the split, so node 0 creates the right side a second time.
+func TestRightSideOfReplayedSplitRecovers(t *testing.T) {
+	requireRecoveryPrevents(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		image := s.nodes[0].takeImage()
+		s.nodes[1].startChange(key, &pb.ChangeRangeRequest{SplitKey: key})
+		s.deliverAll(0, 1, 2)
+		require.True(t, s.writeAmong(key, 1, 0).isSuccess())
+		s.inFlight = nil
+		s.nodes[0].restartFrom(image)
+		leftKey := keys.SpaceObject.GetSpan().Start
+		s.blockedRangeID = s.nodes[1].findReplica(key).rangeID
+		s.deliverAll(0, 1, 2)
+		s.moveLeader(leftKey, 2)
+		s.blockedRangeID = 0
+		require.Equal(t, s.nodes[1].findReplica(key).rangeID, s.nodes[0].findReplica(key).rangeID)
+		s.electLeader(key, 2, 0)
+		s.writeAmong(key, 2, 0)
+	})
+}
+
+// The image predates the replica, which a snapshot then creates again under the same replica ID.
+func TestReplicaRecreatedBySnapshotRecovers(t *testing.T) {
+	requireScriptPasses(t, 3, 4, func(s *simulation, key keys.RangeKey) {
+		image, term := s.nodes[3].takeImage(), s.nodes[1].findReplica(key).log.term
+		s.nodes[3].restart()
+		outcome := s.nodes[1].startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()[1:]...)})
+		s.runTicks(5, s.listAll()...)
+		require.Equal(t, changeOutcome{isFinished: true}, *outcome)
+		require.Equal(t, term, s.nodes[1].findReplica(key).log.term, "a replica that was added in this boot needs no recovery")
+
+		s.nodes[3].restartFrom(image)
+		s.runTicks(100, 1, 3)
+		require.True(t, s.nodes[3].findReplica(key).recovery.isBlocking, "node 2 has not reported")
+	})
+}
+
+func TestRestartWithDeadPeerBlocksUntilDiskIsConfirmed(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.nodes[0].restart()
+		s.runTicks(50, 0, 1)
+		require.True(t, s.nodes[0].ListReplicas()[0].IsRecovering)
+		require.False(t, s.writeAmong(key, 1, 0).isSuccess())
+
+		s.nodes[0].ConfirmDisk()
+		s.runTicks(30, 0, 1)
+		require.True(t, s.writeAmong(key, s.findLeader(key).index, 0, 1).isSuccess())
+	})
+}
+
+// In a joint configuration the old voters alone are not enough: the new ones commit too.
+func TestRecoveryAsksBothHalvesOfJointConfiguration(t *testing.T) {
+	requireScriptPasses(t, 3, 5, func(s *simulation, key keys.RangeKey) {
+		stores := s.getStores()
+		s.nodes[1].startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(stores[0], stores[3], stores[4])})
+		s.runUntil(func() bool { return isJoint(s.nodes[1].findReplica(key).record.Range) })
+		s.nodes[1].abandonChanges()
+		s.runTicks(heartbeatTicks, s.listAll()...)
+		s.nodes[0].restart()
+		s.runTicks(4, 0, 1, 2, 3)
+		require.True(t, s.nodes[0].findReplica(key).recovery.isBlocking)
+		s.runTicks(4, 0, 1, 2, 3, 4)
+		require.False(t, s.nodes[0].findReplica(key).recovery.isBlocking)
+	})
+}

@@ -1,0 +1,457 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// simulation runs real stores without their goroutines: one seeded thread decides every step, every
+// fsync and every delivery. It panics with a violation when a safety property fails.
+type simulation struct {
+	random *rand.Rand
+	nodes  []*simulatedNode
+	// skipsRecovery confirms every disk at restart, which leaves plain Raft.
+	skipsRecovery bool
+
+	inFlight []simulatedBatch
+	// connected are the nodes that exchange batches and snapshots now. Other batches stay delayed.
+	connected []int
+	// The Raft messages of blockedRangeID are lost.
+	blockedRangeID uint64
+	// onSnapshotRequest, if set, runs before each delivery of one.
+	onSnapshotRequest func(*pb.SnapshotRequest)
+	// Counts of what was sent, for assertions.
+	snapshotChunkCount, messageCount int
+
+	commandCount int
+	commands     map[listElement]string
+	acknowledged map[string]uint64
+	leaderBoots  map[rangeEvent]uint64
+	entryTerms   map[rangeEvent]uint64
+}
+
+type violation string
+
+type listElement struct {
+	key    string
+	length uint64
+}
+
+// rangeEvent is a term or an index of a range.
+type rangeEvent struct{ rangeID, number uint64 }
+
+type simulatedBatch struct {
+	from, to int
+	batch    *pb.RaftBatch
+}
+
+type simulatedNode struct {
+	*Store
+	simulation *simulation
+	index      int
+	fs         *vfs.MemFS
+	// isDiskSlow leaves log writes queued.
+	isDiskSlow bool
+	// areReadersBusy leaves confirmed reads queued.
+	areReadersBusy bool
+	changes        []simulatedChange
+}
+
+type simulatedChange struct {
+	replica *replica
+	change  *rangeChange
+	outcome *changeOutcome
+}
+
+type changeOutcome struct {
+	isFinished bool
+	err        error
+}
+
+// requestOutcome is filled in when a simulated request is answered.
+type requestOutcome struct {
+	listResult
+	isAnswered bool
+}
+
+func (o *requestOutcome) isSuccess() bool { return o.isAnswered && o.err == nil }
+
+func newSimulation(seed uint64, nodeCount int) *simulation {
+	s := &simulation{
+		random: rand.New(rand.NewPCG(seed, 0)), commands: map[listElement]string{}, acknowledged: map[string]uint64{},
+		leaderBoots: map[rangeEvent]uint64{}, entryTerms: map[rangeEvent]uint64{},
+	}
+	for index := range nodeCount {
+		node := &simulatedNode{simulation: s, index: index, fs: vfs.NewCrashableMem()}
+		s.nodes = append(s.nodes, node)
+		node.open()
+	}
+	return s
+}
+
+// bootstrap creates rangeCount ranges of 100 keys on the first voterCount nodes.
+func (s *simulation) bootstrap(voterCount, rangeCount int) {
+	plan := makeTestPlan(s.getStores()[:voterCount], rangeCount, 100)
+	for _, node := range s.nodes {
+		requireNoError(node.Bootstrap(plan))
+	}
+	s.runTicks(2, s.listAll()...)
+}
+
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// run returns the violation, error or Raft panic that ended script, and closes the stores.
+func (s *simulation) run(script func()) (failure any) {
+	defer func() {
+		failure = recover()
+		for _, node := range s.nodes {
+			if failure == nil {
+				requireNoError(node.Close())
+			} else {
+				_ = node.engine.close() // The panic may have left a replica locked.
+			}
+		}
+	}()
+	script()
+	return nil
+}
+
+func (s *simulation) getStores() (stores []*Store) {
+	for _, node := range s.nodes {
+		stores = append(stores, node.Store)
+	}
+	return stores
+}
+
+func (s *simulation) listAll() (indexes []int) {
+	for index := range s.nodes {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+func (s *simulation) findNode(address string) *simulatedNode {
+	return s.nodes[slices.IndexFunc(s.nodes, func(node *simulatedNode) bool { return node.options.Address == address })]
+}
+
+func (n *simulatedNode) open() {
+	s, address := n.simulation, fmt.Sprint("node-", n.index)
+	newMachine := func(span keys.Span, state []byte) (statemachine.Machine, error) {
+		machine, err := newAppendMachine(span, state)
+		machine.(*appendMachine).onApply = func(key keys.RangeKey, length uint64, command []byte) {
+			checkSameValue(s.commands, listElement{string(key), length}, string(command), "replicas applied different commands")
+		}
+		return machine, err
+	}
+	store, err := openStore(Options{
+		Directory: "/store", FS: n.fs, Address: address, Clock: &clock.Local{}, NewMachine: newMachine, Logger: newTestLogger(address),
+		OnFatal: func(err error) { panic(err) },
+	}, n, func() uint64 { return 1 + s.random.Uint64N(1<<62) })
+	requireNoError(err)
+	n.Store, n.changes = store, nil
+}
+
+func checkSameValue[Key, Value comparable](values map[Key]Value, key Key, value Value, description string) {
+	if previous, isKnown := values[key]; isKnown && previous != value {
+		panic(violation(fmt.Sprintf("%s: %v has %v and %v", description, key, previous, value)))
+	}
+	values[key] = value
+}
+
+// takeImage copies the durable state of the disk.
+func (n *simulatedNode) takeImage() *vfs.MemFS { return n.fs.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (n *simulatedNode) restartFrom(image *vfs.MemFS) {
+	n.fs = image.CrashClone(vfs.CrashCloneCfg{})
+	requireNoError(n.Close())
+	n.open()
+	if n.simulation.skipsRecovery {
+		n.ConfirmDisk()
+	}
+}
+
+func (n *simulatedNode) restart() { n.restartFrom(n.fs) }
+
+func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) {
+	s, sent := n.simulation, batch.CloneVT()
+	sent.Messages = nil
+	for input := (decoder{data: batch.Messages}); len(input.data) > 0; {
+		if m := input.readMessage(); m.rangeID != s.blockedRangeID {
+			sent.Messages = appendMessage(sent.Messages, m)
+			s.messageCount++
+		}
+	}
+	s.inFlight = append(s.inFlight, simulatedBatch{n.index, s.findNode(address).index, sent})
+}
+
+func (n *simulatedNode) sendSnapshotRequest(_ context.Context, address string, request *pb.SnapshotRequest) (*pb.SnapshotResponse, error) {
+	s := n.simulation
+	if s.onSnapshotRequest != nil {
+		s.onSnapshotRequest(request)
+	}
+	recipient := s.findNode(address)
+	if !s.areConnected(n.index, recipient.index) {
+		return nil, errors.New("not connected")
+	}
+	if request.Header == nil {
+		s.snapshotChunkCount++
+	}
+	return recipient.snapshots.handleRequest(request.CloneVT())
+}
+
+func (s *simulation) areConnected(from, to int) bool {
+	return slices.Contains(s.connected, from) && slices.Contains(s.connected, to)
+}
+
+// runUntilIdle does all work that needs no other node.
+func (n *simulatedNode) runUntilIdle() {
+	for hasWorked := true; hasWorked; {
+		n.changes = slices.DeleteFunc(n.changes, func(c simulatedChange) bool {
+			isFinished, err := c.replica.stepChange(c.change)
+			if *c.outcome = (changeOutcome{isFinished || err != nil, err}); c.outcome.isFinished {
+				c.replica.endChange(c.change)
+			}
+			return c.outcome.isFinished
+		})
+		hasWorked = n.scheduler.drain()+n.measurementQueue.drain() > 0
+		n.checkReplicas()
+		hasWorked = !n.areReadersBusy && n.readQueue.drain() > 0 || hasWorked
+		n.transport.flush()
+		hasWorked = !n.isDiskSlow && n.logWriter.flush() || hasWorked
+		hasWorked = n.snapshotQueue.handleNext(false) || hasWorked
+	}
+}
+
+func (n *simulatedNode) checkReplicas() {
+	s := n.simulation
+	for _, entry := range n.registry.listRoutes() {
+		r := entry.replica
+		checkSameValue(s.entryTerms, rangeEvent{r.rangeID, r.applied.Index}, r.applied.Term, "replicas applied different entries")
+		if r.isLeader() {
+			checkSameValue(s.leaderBoots, rangeEvent{r.rangeID, r.log.term}, n.bootID, "a term has two leaders")
+		}
+	}
+}
+
+// deliverSome connects only the given nodes and delivers up to limit batches between them.
+func (s *simulation) deliverSome(limit int, shouldReorder bool, indexes ...int) {
+	s.connected = indexes
+	for _, index := range indexes {
+		s.nodes[index].runUntilIdle()
+	}
+	for range limit {
+		var eligible []int
+		for offset, candidate := range s.inFlight {
+			if s.areConnected(candidate.from, candidate.to) {
+				if eligible = append(eligible, offset); !shouldReorder {
+					break
+				}
+			}
+		}
+		if len(eligible) == 0 {
+			return
+		}
+		offset := eligible[s.random.IntN(len(eligible))]
+		next := s.inFlight[offset]
+		s.inFlight = slices.Delete(s.inFlight, offset, offset+1)
+		s.nodes[next.to].receiveBatch(next.batch)
+		s.nodes[next.to].runUntilIdle()
+	}
+}
+
+func (s *simulation) deliverAll(indexes ...int) {
+	s.deliverSome(len(s.inFlight)+5000, false, indexes...)
+	if slices.ContainsFunc(s.inFlight, func(next simulatedBatch) bool { return s.areConnected(next.from, next.to) }) {
+		panic("the stores exchange messages forever")
+	}
+}
+
+// deliverOneWay delivers what from has sent to one recipient, but no response.
+func (s *simulation) deliverOneWay(from, to int) {
+	s.connected = nil
+	s.nodes[from].runUntilIdle()
+	s.inFlight = slices.DeleteFunc(s.inFlight, func(next simulatedBatch) bool {
+		if next.from == from && next.to == to {
+			s.nodes[to].receiveBatch(next.batch)
+		}
+		return next.from == from && next.to == to
+	})
+	s.nodes[to].runUntilIdle()
+}
+
+// runTicks lets time pass on the given nodes. The others are paused.
+func (s *simulation) runTicks(count int, indexes ...int) {
+	for range count {
+		for _, index := range indexes {
+			s.nodes[index].tick()
+		}
+		s.deliverAll(indexes...)
+	}
+}
+
+// runUntil connects all nodes and stops at the first delivery after which isDone holds.
+func (s *simulation) runUntil(isDone func() bool) {
+	for range 10_000 {
+		if s.deliverSome(1, false, s.listAll()...); isDone() {
+			return
+		}
+		if len(s.inFlight) == 0 {
+			for _, node := range s.nodes {
+				node.tick()
+			}
+		}
+	}
+	panic("the condition was not reached:\n" + s.describeReplicas())
+}
+
+func (n *simulatedNode) findReplica(key keys.RangeKey) *replica { return n.registry.findByKey(key) }
+
+func (n *simulatedNode) isLeaderOf(key keys.RangeKey) bool {
+	_, isLeader := n.Locate(key)
+	return isLeader
+}
+
+func (s *simulation) findLeader(key keys.RangeKey) *simulatedNode {
+	for _, index := range s.random.Perm(len(s.nodes)) {
+		if s.nodes[index].isLeaderOf(key) {
+			return s.nodes[index]
+		}
+	}
+	return nil
+}
+
+// startCampaign acts as if the leader had timed out on candidate and on voters.
+func (s *simulation) startCampaign(key keys.RangeKey, candidate int, voters ...int) {
+	for _, index := range append([]int{candidate}, voters...) {
+		if r := s.nodes[index].findReplica(key); r != nil {
+			r.update(func() {
+				r.forgetLeader()
+				if index == candidate && !r.recovery.isBlocking && r.canLead() {
+					requireNoError(r.node.Campaign())
+				}
+			})
+		}
+	}
+}
+
+// moveLeader transfers leadership while all nodes are connected.
+func (s *simulation) moveLeader(key keys.RangeKey, index int) {
+	s.findLeader(key).startChange(key, &pb.ChangeRangeRequest{TransferToStoreId: s.nodes[index].storeID})
+	s.runTicks(heartbeatTicks+1, s.listAll()...)
+	if !s.nodes[index].isLeaderOf(key) {
+		panic("the leadership transfer failed")
+	}
+}
+
+// startWrite checks that the command is ordered after everything acknowledged before.
+func (n *simulatedNode) startWrite(key keys.RangeKey) *requestOutcome {
+	s := n.simulation
+	s.commandCount++
+	outcome := &requestOutcome{}
+	startProposal(n.Store, key, fmt.Append(nil, s.commandCount), s.makeResultCheck(key, s.acknowledged[string(key)]+1, outcome))
+	return outcome
+}
+
+// startRead checks that the read reflects everything acknowledged before.
+func (n *simulatedNode) startRead(key keys.RangeKey) *requestOutcome {
+	outcome := &requestOutcome{}
+	startRead(n.Store, key, n.simulation.makeResultCheck(key, n.simulation.acknowledged[string(key)], outcome))
+	return outcome
+}
+
+func (s *simulation) makeResultCheck(key keys.RangeKey, minLength uint64, outcome *requestOutcome) func(listResult) {
+	return func(result listResult) {
+		if outcome.isAnswered {
+			panic(violation("a request was answered twice"))
+		}
+		*outcome = requestOutcome{result, true}
+		if _, isRedirect := errors.AsType[*RedirectError](result.err); isRedirect {
+			return
+		}
+		if requireNoError(result.err); result.length < minLength {
+			panic(violation(fmt.Sprintf("key %v has length %d, expected at least %d", key, result.length, minLength)))
+		}
+		s.acknowledged[string(key)] = max(s.acknowledged[string(key)], result.length)
+	}
+}
+
+// startChange begins a ChangeRange that advances whenever the node runs. It is not forwarded.
+func (n *simulatedNode) startChange(key keys.RangeKey, request *pb.ChangeRangeRequest) *changeOutcome {
+	location, _ := n.Locate(key)
+	request.RangeId, request.Generation = location.GetRange().GetRangeId(), location.GetRange().GetGeneration()
+	r, change, err := n.beginChange(context.Background(), request)
+	outcome := &changeOutcome{err != nil, err}
+	if err == nil {
+		n.changes = append(n.changes, simulatedChange{r, change, outcome})
+	}
+	return outcome
+}
+
+// abandonChanges acts as if the callers of ChangeRange had timed out.
+func (n *simulatedNode) abandonChanges() {
+	for _, c := range n.changes {
+		c.replica.endChange(c.change)
+	}
+	n.changes = nil
+}
+
+// forceTruncation makes the log look so large that it is truncated without regard to followers.
+func (n *simulatedNode) forceTruncation(key keys.RangeKey) {
+	if r := n.findReplica(key); r != nil {
+		r.update(func() { r.log.size, r.truncationIndex = 1<<40, r.applied.Index })
+		r.log.size = 0
+	}
+}
+
+// checkLiveness connects all nodes, and expects every key to take a write and all replicas to converge.
+func (s *simulation) checkLiveness(checkedKeys ...keys.RangeKey) {
+	for _, node := range s.nodes {
+		node.isDiskSlow, node.areReadersBusy = false, false
+	}
+	s.onSnapshotRequest = nil
+	err := errors.New("no write succeeded")
+	for range descriptorQueryTicks {
+		s.runTicks(heartbeatTicks, s.listAll()...)
+		checkedKeys = slices.DeleteFunc(slices.Clone(checkedKeys), func(key keys.RangeKey) bool {
+			leader := s.findLeader(key)
+			if leader == nil {
+				return false
+			}
+			outcome := leader.startWrite(key)
+			s.deliverAll(s.listAll()...)
+			return outcome.isSuccess()
+		})
+		if len(checkedKeys) == 0 {
+			if err = checkConvergence(s.getStores()); err == nil {
+				return
+			}
+		}
+	}
+	panic(fmt.Errorf("no convergence: %w\n%s", err, s.describeReplicas()))
+}
+
+func (s *simulation) describeReplicas() (text string) {
+	for _, node := range s.nodes {
+		for _, entry := range node.registry.listRoutes() {
+			r := entry.replica
+			text += fmt.Sprintf("node %d range %x replica %d: generation %d (newest %d) {%v} %v leader %d log %+v applied %d recovery %+v election %+v\n",
+				node.index, r.rangeID, r.replicaID, r.record.Range.Generation, r.newest.Generation, makeConfState(r.record.Range), r.role, r.leaderID,
+				r.log.logState, r.applied.Index, r.recovery, r.election)
+		}
+	}
+	return text
+}
