@@ -12,13 +12,11 @@ import (
 )
 
 // DefaultBufferSize is the default of Options.BufferSize.
-const DefaultBufferSize = 512 << 20
+const DefaultBufferSize = 256 << 20
 
 const (
 	// maxSmallSize is the largest transfer that uses a small pool and is hashed inline.
 	maxSmallSize = 128 << 10
-	// maxChunksInFlight bounds the chunks that one request holds.
-	maxChunksInFlight = 4
 	// reservationTimeout stays under the 60-second socket timeout of the AWS clients.
 	reservationTimeout = 30 * time.Second
 	maxWaiterCount     = 16384
@@ -37,7 +35,7 @@ func newBudget(size int64) budget {
 	share := size / 16
 	return budget{
 		writes: poolPair{small: newMemoryPool(share, maxSmallSize), large: newMemoryPool(9*share, object.ChunkSize)},
-		reads:  poolPair{small: newMemoryPool(share, maxSmallSize), large: newMemoryPool(5*share, object.ChunkSize)},
+		reads:  poolPair{small: newMemoryPool(share, maxSmallSize), large: newMemoryPool(5*share, maxFetchSize)},
 	}
 }
 
@@ -58,12 +56,14 @@ func (p poolPair) reserve(ctx context.Context, size int64) (reservation, error) 
 // memoryPool grants bytes in order of arrival.
 type memoryPool struct {
 	bytes       *semaphore.Weighted
+	size        int64
 	waiterCount atomic.Int32
 	timeout     time.Duration
 }
 
 func newMemoryPool(size, largestReservation int64) *memoryPool {
-	return &memoryPool{bytes: semaphore.NewWeighted(max(size, largestReservation)), timeout: reservationTimeout}
+	size = max(size, largestReservation)
+	return &memoryPool{bytes: semaphore.NewWeighted(size), size: size, timeout: reservationTimeout}
 }
 
 func (p *memoryPool) acquire(ctx context.Context, size int64) error {
@@ -88,12 +88,15 @@ type reservation struct {
 	size int64
 }
 
-// tryGrow raises the reservation to at least size, unless that would wait or pass a waiting request.
+// tryGrow raises the reservation to at least size if half of the pool then remains free. A request
+// whose client stalls keeps what it has, so pipelining must leave room for other requests to start.
 func (r *reservation) tryGrow(size int64) bool {
 	if size > r.size {
-		if !r.pool.bytes.TryAcquire(size - r.size) {
+		headroom := r.pool.size / 2
+		if !r.pool.bytes.TryAcquire(size - r.size + headroom) {
 			return false
 		}
+		r.pool.bytes.Release(headroom)
 		r.size = size
 	}
 	return true

@@ -59,7 +59,7 @@ func (c *fakeCluster) newGateway(bufferSize int64) *Gateway {
 	g := New(Options{Metadata: c, Volumes: c, Cluster: c, BufferSize: bufferSize, Logger: slog.New(slog.DiscardHandler)})
 	c.t.Cleanup(func() {
 		for _, pool := range []*memoryPool{g.budget.writes.small, g.budget.writes.large, g.budget.reads.small, g.budget.reads.large} {
-			require.Panics(c.t, func() { pool.bytes.Release(1) }, "a reservation was not released")
+			require.True(c.t, pool.bytes.TryAcquire(pool.size), "a reservation was not released")
 		}
 	})
 	return g

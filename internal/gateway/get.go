@@ -29,9 +29,9 @@ func (g *Gateway) GetObject(ctx context.Context, request *GetObjectRequest) (Obj
 	if err != nil || result.IsNotModified {
 		return result, err
 	}
-	size, isComplete := min(result.Length, object.ChunkSize), coversSelection(layout)
+	size, isComplete := min(result.Length, maxFetchSize), coversSelection(layout)
 	if !isComplete {
-		size = object.ChunkSize
+		size = maxFetchSize
 	}
 	memory, err := g.budget.reads.reserve(ctx, size)
 	if err != nil {

@@ -11,8 +11,13 @@ import (
 	"github.com/rangestore/rangestore/internal/volume"
 )
 
-// maxFetchCount bounds the read-ahead across small parts.
-const maxFetchCount = 64
+const (
+	// maxFetchSize is also the memory that a long read holds for its whole duration.
+	maxFetchSize = 1 << 20
+	// The read-ahead is bounded in bytes and, for small parts, in fetches.
+	maxReadAheadSize = 16 << 20
+	maxFetchCount    = 64
+)
 
 // ObjectReader streams the selected bytes of a version, and reads ahead within its reservation. It
 // is not safe for concurrent use.
@@ -167,8 +172,8 @@ func (r *ObjectReader) startFetches() {
 		part := r.parts[0]
 		index, offset := r.partOffset/object.ChunkSize, r.partOffset%object.ChunkSize
 		chunkSize := min(object.ChunkSize, part.Size-index*object.ChunkSize)
-		length := min(chunkSize-offset, r.unrequestedSize)
-		if r.heldSize+length > maxChunksInFlight*object.ChunkSize || !r.memory.tryGrow(r.heldSize+length) {
+		length := min(chunkSize-offset, r.unrequestedSize, maxFetchSize)
+		if r.heldSize+length > maxReadAheadSize || !r.memory.tryGrow(r.heldSize+length) {
 			return
 		}
 		next := &fetch{

@@ -11,6 +11,9 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
+// maxChunksInFlight bounds the chunks that one write holds.
+const maxChunksInFlight = 4
+
 // partWrite stores one body and proposes the command that references it.
 type partWrite struct {
 	gateway *Gateway
@@ -141,7 +144,7 @@ type chunkOutcome struct {
 }
 
 // writeChunks reads the body while earlier chunks are hashed and stored. It holds more than one
-// chunk only while no other request waits for memory.
+// chunk only while memory is plentiful.
 func (w *partWrite) writeChunks(ctx context.Context, owner *pb.ChunkOwner, digests digester, memory *reservation) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var pending []chan chunkOutcome

@@ -203,6 +203,22 @@ func TestStalledLargeUploadsDelayNoOtherKindOfRequest(t *testing.T) {
 	require.Error(t, uploads.Wait())
 }
 
+// A restore can last for hours at its client's pace, so neither its reservation nor its read-ahead
+// may keep further restores from starting.
+func TestStalledReadsLeaveMemoryForMoreReads(t *testing.T) {
+	cluster, _ := newFakeCluster(t)
+	g := cluster.newGateway(64 << 20)
+	g.budget.reads.large.timeout = time.Millisecond
+	data := generateBytes(3 * object.ChunkSize)
+	putBytes(t, g, testName.Key, data)
+	for index := range 10 {
+		result, err := g.GetObject(t.Context(), &GetObjectRequest{VersionName: VersionName{ObjectName: testName}})
+		require.NoError(t, err, "read %d", index)
+		defer result.Body.Close()
+	}
+	requireContent(t, g, nil, data)
+}
+
 func TestExhaustedBudgetEndsInSlowDownBeforeBodyIsRead(t *testing.T) {
 	cluster, _ := newFakeCluster(t)
 	g := cluster.newGateway(1)
