@@ -11,11 +11,7 @@ import (
 	"github.com/rangestore/rangestore/test/fault/cluster"
 )
 
-const (
-	flippedBitCount = 20
-	// slowRecoveryTime is the time from the end of a fault after which the recovery is logged.
-	slowRecoveryTime = 5 * time.Second
-)
+const flippedBitCount = 20
 
 // fault disturbs a node for a while and then ends the disturbance.
 type fault struct {
@@ -56,12 +52,8 @@ func (s *scenario) injectFaults(faults []fault, selectNode func() *cluster.Node,
 		current, node := faults[count%len(faults)], selectNode()
 		s.logEvent("%s %v", current.name, node)
 		current.inject(s, node)
-		faultEnd := time.Now()
 		require.NoError(s, s.cluster.WaitUntilHealthy())
-		recoveryTime := time.Since(faultEnd)
-		if s.waitForWrites(); time.Since(faultEnd) > slowRecoveryTime {
-			s.logEvent("slow recovery: healthy after %v, writes after %v", recoveryTime, time.Since(faultEnd))
-		}
+		s.waitForWrites()
 		// Load without a fault lets leaders rebalance and connections reopen.
 		time.Sleep(selectSize(0, time.Second))
 	}

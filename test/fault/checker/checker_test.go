@@ -123,6 +123,7 @@ func TestCheckVersions(t *testing.T) {
 		{"intact", "", operations{newInventory(1)}},
 		{"read concurrent with deletion", "", operations{newDeletion(11, 13), missingRead, newVersionRead(12, 14, 1), newInventory()}},
 		{"missing before deletion", LostVersion, operations{missingRead, newDeletion(13, 14)}},
+		{"unreadable", LostVersion, operations{{Request: missingRead.Request, IsTimedOut: true}}},
 		{"missing from inventory", LostVersion, operations{newInventory()}},
 		{"doubled write", UnexpectedVersion, operations{newInventory(2, 1)}},
 		{"aborted upload is readable", UnexpectedVersion, operations{newRead(5, 6, 2)}},

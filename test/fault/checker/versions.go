@@ -39,12 +39,19 @@ func indexVersions(operations []*history.Operation) (versions map[versionID]*ver
 // acknowledged versions that were not deleted.
 func CheckVersions(operations []*history.Operation) Violations {
 	versions, violations := indexVersions(operations)
+	isWritten := map[objectID]bool{}
+	for id := range versions {
+		isWritten[id.objectID] = true
+	}
 	for _, operation := range operations {
 		switch {
 		case operation.Request.Kind == history.Inventory:
 			checkInventory(operation, versions, &violations)
-		case operation.Request.Kind == history.GetObject && operation.Response.Status != 0:
+		case operation.Request.Kind != history.GetObject:
+		case operation.Response.IsDefinitive():
 			checkVersionRead(operation, versions, &violations)
+		case operation.IsTimedOut && isWritten[getObjectID(operation)]:
+			violations.add(LostVersion, "unreadable for the whole operation timeout: %v", operation)
 		}
 	}
 	for _, record := range versions {
@@ -61,7 +68,6 @@ func checkVersionRead(read *history.Operation, versions map[versionID]*versionRe
 		requested.isRead = true
 	}
 	if !read.Response.IsSuccess() {
-		// This includes a 5xx response that lasted until the operation timeout.
 		if requested != nil && !requested.write.Request.MayExpire && (requested.deletion == nil || requested.deletion.Call > read.Return) {
 			violations.add(LostVersion, "write %v, read %v", requested.write, read)
 		}

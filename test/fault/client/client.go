@@ -148,6 +148,7 @@ func (c *Client) Send(affinity int, request history.Request) *history.Operation 
 			continue
 		}
 		if c.history.GetTime()-start > c.options.OperationTimeout {
+			operation.IsTimedOut = true
 			c.cancel(fmt.Errorf("no definitive response within %v: %v", c.options.OperationTimeout, operation))
 		}
 		if c.GetError() != nil {

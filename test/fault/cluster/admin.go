@@ -16,6 +16,7 @@ const (
 	commandTimeout = time.Minute
 	// ProgressTimeout bounds each wait for the cluster to recover. It detects a stall and is no performance target.
 	ProgressTimeout = 3 * time.Minute
+	firstLogTime    = 5 * time.Second
 	pollInterval    = 200 * time.Millisecond
 )
 
@@ -77,7 +78,8 @@ func (c *Cluster) queryJSON(result any, arguments ...string) error {
 
 // WaitUntil calls check until it returns nil. It fails after ProgressTimeout, or when a process has crashed.
 func (c *Cluster) WaitUntil(check func() error) error {
-	for deadline := time.Now().Add(ProgressTimeout); ; time.Sleep(pollInterval) {
+	logTime := firstLogTime
+	for start := time.Now(); ; time.Sleep(pollInterval) {
 		if err := c.CheckProcesses(); err != nil {
 			return err
 		}
@@ -85,8 +87,12 @@ func (c *Cluster) WaitUntil(check func() error) error {
 		if err == nil {
 			return nil
 		}
-		if time.Now().After(deadline) {
+		if time.Since(start) > ProgressTimeout {
 			return fmt.Errorf("timeout after %v: %w", ProgressTimeout, err)
+		}
+		if time.Since(start) > logTime {
+			c.options.Logf("waiting for over %v: %v", logTime, err)
+			logTime *= 3
 		}
 	}
 }
@@ -109,7 +115,7 @@ func (c *Cluster) WaitUntilHealthy() error {
 		}
 		status, err := c.GetStatus()
 		if err == nil && (!status.Healthy || slices.ContainsFunc(c.ListNodes(Metadata, Storage), func(node *Node) bool { return !status.isLive(node) })) {
-			err = fmt.Errorf("cluster is not healthy: nodes %+v, checks %s", status.Nodes, strings.Join(strings.Fields(string(status.Checks)), " "))
+			err = fmt.Errorf("cluster is not healthy: %s", strings.Join(strings.Fields(string(status.Checks)), " "))
 		}
 		return err
 	})

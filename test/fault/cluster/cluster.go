@@ -40,6 +40,8 @@ type Options struct {
 	MetadataCount, StorageCount, GatewayCount int
 	// InitFlags are passed to rangestore init.
 	InitFlags []string
+	// Logf receives the cause of each wait that lasts for several seconds.
+	Logf func(format string, arguments ...any)
 }
 
 // Credentials is the output of rangestore init and rangestore key create.

@@ -165,6 +165,8 @@ type Operation struct {
 	Attempt
 	// OtherAttempts holds failed attempts and the retries that followed a dropped response.
 	OtherAttempts []Attempt `json:",omitzero"`
+	// IsTimedOut is set if no attempt had a definitive response within the operation timeout.
+	IsTimedOut bool `json:",omitzero"`
 }
 
 // String formats the operation as JSON, without the entries of a page.
