@@ -3,14 +3,22 @@ package admin
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata"
 	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	splitTimeout       = 30 * time.Second
+	splitRetryInterval = 50 * time.Millisecond
 )
 
 // Client administers a cluster over the internal protocol.
@@ -103,8 +111,18 @@ func (c *Client) GetBucket(ctx context.Context, name string) (*pb.Bucket, error)
 	return result.Buckets[0], nil
 }
 
-// SplitRange makes key the start of a range.
+// SplitRange makes key the start of a range. It retries, because the controller's directory lags
+// behind splits and leader changes.
 func (c *Client) SplitRange(ctx context.Context, key keys.RangeKey) error {
+	for deadline := time.Now().Add(splitTimeout); ; time.Sleep(splitRetryInterval) {
+		err := c.trySplitRange(ctx, key)
+		if err == nil || ctx.Err() != nil || errors.Is(err, object.InvalidArgument) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (c *Client) trySplitRange(ctx context.Context, key keys.RangeKey) error {
 	reports, err := listRangeReports(ctx, c.Metadata, keys.Span{Start: key, End: append(slices.Clone(key), 0)})
 	if err != nil {
 		return err
