@@ -78,7 +78,7 @@ func BenchmarkPutObject(b *testing.B) {
 	for _, hasToken := range []bool{false, true} {
 		b.Run(fmt.Sprintf("token=%t", hasToken), func(b *testing.B) {
 			timeRequests(b, newLockedBucket(b, objectstatetest.NewDiskStore(b)), func(index int) (string, *pb.Command) {
-				command := addToken(objectstatetest.NewPut(makeTime(0), objectstatetest.NewPart(1, 4096, startUptime, testVolumeID), nil))
+				command := addToken(objectstatetest.NewPut(makeTime(0), objectstatetest.NewPart(1, 4096, startUptime+int64(index)*30, testVolumeID), nil))
 				command.Token.IsGenerated = !hasToken
 				return makeImageKey(index), command
 			})

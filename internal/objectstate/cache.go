@@ -1,15 +1,20 @@
 package objectstate
 
 import (
+	"encoding/binary"
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
 	maxCachedBuckets = 1024
 	maxCachedUploads = 16384
+	// A generation of recentWrites ends at this count or span of start uptimes.
+	maxGenerationCount = 32768
+	maxGenerationSpan  = int64(time.Second / time.Microsecond)
 	// cacheIdlePeriod is how long a cache must be unused, at least, before it is dropped.
 	cacheIdlePeriod = 30 * time.Second
 )
@@ -19,6 +24,7 @@ const (
 type cache struct {
 	buckets     map[uint64]*pb.BucketConfig
 	uploads     map[identifier]*openUpload
+	recentPuts  recentWrites
 	transaction transaction
 	isUsed      atomic.Bool
 }
@@ -61,7 +67,27 @@ func insertBounded[Key comparable, Value any](entries map[Key]Value, maxCount in
 	entries[key] = value
 }
 
-func (c *cache) decodeCommand(encoded []byte) (*pb.Command, error) {
-	command := &pb.Command{}
-	return command, command.UnmarshalVT(encoded)
+// recentWrites proves without a read that a write ID has never been applied. Every applied ID that
+// began after forgottenUptime is in one of its two generations.
+type recentWrites struct {
+	current, previous map[uint64]struct{}
+	forgottenUptime   int64
+	// No ID in previous began after previousUptime.
+	previousUptime int64
+}
+
+// addWrite returns true only if writeID is new. No ID before it began after latestUptime.
+func (w *recentWrites) addWrite(writeID object.WriteID, latestUptime int64) (isNew bool) {
+	if w.current == nil {
+		w.previousUptime = latestUptime
+	}
+	if w.current == nil || len(w.current) >= maxGenerationCount || latestUptime-w.previousUptime > maxGenerationSpan {
+		w.forgottenUptime, w.previousUptime = w.previousUptime, latestUptime
+		w.previous, w.current = w.current, make(map[uint64]struct{}, len(w.current))
+	}
+	randomBits := binary.BigEndian.Uint64(writeID[8:])
+	_, isInCurrent := w.current[randomBits]
+	_, isInPrevious := w.previous[randomBits]
+	w.current[randomBits] = struct{}{}
+	return !isInCurrent && !isInPrevious && writeID.GetStartUptime() > w.forgottenUptime
 }

@@ -54,7 +54,8 @@ func (m *machine) EncodeState() []byte {
 func (m *machine) Apply(batch *pebble.Batch, key keys.RangeKey, command []byte, needsResult bool) ([]byte, error) {
 	t := m.beginTransaction(batch, key)
 	var outcome *pb.Outcome
-	if decoded, err := t.cache.decodeCommand(command); err != nil {
+	decoded := &pb.Command{}
+	if err := decoded.UnmarshalVT(command); err != nil {
 		outcome = makeRejection(object.NewError(object.InvalidArgument, "decode command: %v", err))
 	} else {
 		outcome = t.applyCommand(decoded)

@@ -36,6 +36,25 @@ func TestCorruptRecordIsStorageFailure(t *testing.T) {
 	})
 }
 
+// Apply skips the lookup of a write ID that it knows to be new. That knowledge must stay right while
+// start times arrive out of order and old IDs are forgotten.
+func TestDuplicatePutIsRecognizedAtAnyAge(t *testing.T) {
+	const putCount = 4000
+	store, random := newLockedBucket(t, objectstatetest.NewStore(t)), rand.New(rand.NewPCG(1, 0))
+	var commands []*pb.Command
+	for index := range int64(putCount) {
+		part := objectstatetest.NewPart(1, 1, startUptime+index*5000-random.Int64N(second), testVolumeID)
+		commands = append(commands, objectstatetest.NewPut(makeTime(0), part, nil))
+		applySuccessfully(t, store, "k", commands[index])
+		duplicateIndex := max(0, index-random.Int64N(800))
+		require.Equal(t, uint64(duplicateIndex+1), applySuccessfully(t, store, "k", commands[duplicateIndex]).Version.Id.Sequence)
+		if index%1500 == 0 {
+			store.RecreateMachines()
+		}
+	}
+	require.Equal(t, putCount, store.CountRecords(keys.ColumnVersion))
+}
+
 func computeChecksum(algorithm pb.ChecksumAlgorithm, inputs ...[]byte) []byte {
 	hasher := checksum.New(algorithm)
 	hasher.Write(bytes.Join(inputs, nil))

@@ -44,6 +44,10 @@ func (t *transaction) putObject(request *pb.PutObject) *pb.Outcome {
 
 // findPutOutcome looks for the write ID of a PutObject among the parts, then among the fences.
 func (t *transaction) findPutOutcome(writeID object.WriteID) (outcome *pb.Outcome, found bool) {
+	isNew := t.cache.recentPuts.addWrite(writeID, t.state.LatestPutUptimeUs)
+	if t.state.LatestPutUptimeUs = max(t.state.LatestPutUptimeUs, writeID.GetStartUptime()); isNew {
+		return nil, false
+	}
 	if part, found := t.getPart(t.key, writeID, 1); found {
 		if v := t.getVersion(t.key, part.sequence); v != nil {
 			return &pb.Outcome{Version: v.describeOutcome(), Versioning: t.getBucket().GetVersioning()}, true

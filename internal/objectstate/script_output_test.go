@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -21,7 +20,7 @@ func formatDate(wall int64) string {
 
 // formatETag names an ETag that no body has "unique1", "unique2" and so on.
 func (s *script) formatETag(digest []byte, partCount uint32) string {
-	text := string(object.AppendETag(nil, digest, partCount))
+	text := formatETag(digest, partCount)
 	if s.names[text] == "" {
 		s.uniqueCount++
 		s.nameETag(fmt.Sprintf("unique%d", s.uniqueCount), digest, partCount)

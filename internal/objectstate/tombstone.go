@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -92,7 +93,7 @@ func (t *tombstoneTracker) rewriteDenseSpans(db *pebble.DB) error {
 			if c.deleteCount < c.passDeleteCount {
 				continue
 			}
-			c.cursor, c.end = c.lowest, append(c.highest, 0)
+			c.cursor, c.end = c.lowest, slices.Concat(c.highest, []byte{0})
 			c.lowest, c.highest, c.deleteCount, c.passLiveCount = nil, nil, 0, 0
 		}
 		deadCount, err := c.runStep(db, maxEntryCount)

@@ -18,6 +18,10 @@ func (r *reader) getHead(key keys.RangeKey) head {
 			h.column = column
 			break
 		}
+		// The range state of a View may be older than its records.
+		if r.batch != nil && !r.state.HasNonliveHeads {
+			break
+		}
 	}
 	return h
 }
@@ -27,7 +31,7 @@ func (t *transaction) saveHead(h *head) {
 	if h.hasObject() {
 		column = keys.ColumnLive
 	} else if h.current.sequence != 0 || h.hasConsumedETags {
-		column = keys.ColumnETag
+		column, t.state.HasNonliveHeads = keys.ColumnETag, true
 	}
 	if h.column != 0 && h.column != column {
 		t.deleteRecord(h.column, h.key, nil)

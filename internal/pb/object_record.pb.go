@@ -40,8 +40,12 @@ type ObjectRangeState struct {
 	GarbageWriteCount   uint64 `protobuf:"varint,6,opt,name=garbage_write_count,json=garbageWriteCount,proto3" json:"garbage_write_count,omitempty"`
 	TokenWriteCount     uint64 `protobuf:"varint,7,opt,name=token_write_count,json=tokenWriteCount,proto3" json:"token_write_count,omitempty"`
 	LifecycleWriteCount uint64 `protobuf:"varint,8,opt,name=lifecycle_write_count,json=lifecycleWriteCount,proto3" json:"lifecycle_write_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The next two let apply skip reads. No PutObject in the range has begun after this uptime.
+	LatestPutUptimeUs int64 `protobuf:"varint,9,opt,name=latest_put_uptime_us,json=latestPutUptimeUs,proto3" json:"latest_put_uptime_us,omitempty"`
+	// A head record has been written to the ETag column.
+	HasNonliveHeads bool `protobuf:"varint,10,opt,name=has_nonlive_heads,json=hasNonliveHeads,proto3" json:"has_nonlive_heads,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ObjectRangeState) Reset() {
@@ -128,6 +132,20 @@ func (x *ObjectRangeState) GetLifecycleWriteCount() uint64 {
 		return x.LifecycleWriteCount
 	}
 	return 0
+}
+
+func (x *ObjectRangeState) GetLatestPutUptimeUs() int64 {
+	if x != nil {
+		return x.LatestPutUptimeUs
+	}
+	return 0
+}
+
+func (x *ObjectRangeState) GetHasNonliveHeads() bool {
+	if x != nil {
+		return x.HasNonliveHeads
+	}
+	return false
 }
 
 // VersionDetails are the fields of a version that listings do not need.
@@ -382,7 +400,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\"\xc3\x02\n" +
+	"rangestore\x1a\fobject.proto\"\xa0\x03\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -391,7 +409,10 @@ const file_object_record_proto_rawDesc = "" +
 	"\awall_us\x18\x05 \x01(\x03R\x06wallUs\x12.\n" +
 	"\x13garbage_write_count\x18\x06 \x01(\x04R\x11garbageWriteCount\x12*\n" +
 	"\x11token_write_count\x18\a \x01(\x04R\x0ftokenWriteCount\x122\n" +
-	"\x15lifecycle_write_count\x18\b \x01(\x04R\x13lifecycleWriteCount\"\xb7\x01\n" +
+	"\x15lifecycle_write_count\x18\b \x01(\x04R\x13lifecycleWriteCount\x12/\n" +
+	"\x14latest_put_uptime_us\x18\t \x01(\x03R\x11latestPutUptimeUs\x12*\n" +
+	"\x11has_nonlive_heads\x18\n" +
+	" \x01(\bR\x0fhasNonliveHeads\"\xb7\x01\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +

@@ -32,6 +32,8 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.GarbageWriteCount = m.GarbageWriteCount
 	r.TokenWriteCount = m.TokenWriteCount
 	r.LifecycleWriteCount = m.LifecycleWriteCount
+	r.LatestPutUptimeUs = m.LatestPutUptimeUs
+	r.HasNonliveHeads = m.HasNonliveHeads
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -159,6 +161,12 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 		return false
 	}
 	if this.LifecycleWriteCount != that.LifecycleWriteCount {
+		return false
+	}
+	if this.LatestPutUptimeUs != that.LatestPutUptimeUs {
+		return false
+	}
+	if this.HasNonliveHeads != that.HasNonliveHeads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -300,6 +308,21 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasNonliveHeads {
+		i--
+		if m.HasNonliveHeads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.LatestPutUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestPutUptimeUs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.LifecycleWriteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LifecycleWriteCount))
@@ -592,6 +615,12 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if m.LifecycleWriteCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LifecycleWriteCount))
 	}
+	if m.LatestPutUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestPutUptimeUs))
+	}
+	if m.HasNonliveHeads {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -860,6 +889,45 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestPutUptimeUs", wireType)
+			}
+			m.LatestPutUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestPutUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNonliveHeads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNonliveHeads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1608,6 +1676,45 @@ func (m *ObjectRangeState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestPutUptimeUs", wireType)
+			}
+			m.LatestPutUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestPutUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNonliveHeads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNonliveHeads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

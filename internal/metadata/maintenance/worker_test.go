@@ -112,9 +112,9 @@ func (f *fixture) applyCommand(objectKey string, command *pb.Command) *pb.Outcom
 	return outcome
 }
 
-func (f *fixture) putObject(objectKey string, attributes *pb.ObjectAttributes) *pb.Part {
+func (f *fixture) putObject(objectKey string) *pb.Part {
 	part := objectstatetest.NewPart(1, 1, f.GetTime().UptimeUs, healthyVolumeID)
-	f.applyCommand(objectKey, objectstatetest.NewPut(f.GetTime(), part, attributes))
+	f.applyCommand(objectKey, objectstatetest.NewPut(f.GetTime(), part, nil))
 	return part
 }
 
@@ -138,7 +138,7 @@ func passTime(duration time.Duration) {
 
 func TestReclaimerWaitsForGracePeriod(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
-		overwritten, current := f.putObject("a", nil), f.putObject("a", nil)
+		overwritten, current := f.putObject("a"), f.putObject("a")
 		passTime(reclaimDelay / 2)
 		aborted := f.abortUpload("z", healthyVolumeID)
 		passTime(reclaimDelay/2 - time.Second)
@@ -201,7 +201,7 @@ func TestLifecycleAndExpiryLeaveIdleRangesAlone(t *testing.T) {
 	lifecycle := &pb.Lifecycle{Rules: []*pb.LifecycleRule{{IsEnabled: true, AbortUploadDays: 1}, {IsEnabled: true, Prefix: new("a"), ExpirationDays: 2}}}
 	runWithWorker(t, lifecycle, func(t *testing.T, f *fixture) {
 		_, abandoned := f.startUpload("z", healthyVolumeID)
-		expired, kept := f.putObject("a", nil), f.putObject("b", nil)
+		expired, kept := f.putObject("a"), f.putObject("b")
 		passTime(lifecycleDay - time.Second)
 		require.Zero(t, f.proposalCount.Load())
 		passTime(lifecycleDay / 2)
@@ -212,8 +212,8 @@ func TestLifecycleAndExpiryLeaveIdleRangesAlone(t *testing.T) {
 		require.False(t, f.isDeleted(kept))
 
 		// The overwritten write leaves a fence until the floor passes it.
-		f.putObject("b", nil)
-		f.putObject("b", nil)
+		f.putObject("b")
+		f.putObject("b")
 		passTime(commitFloor - time.Second)
 		require.Positive(t, f.CountRecords(keys.ColumnToken))
 		passTime(commitFloor)
