@@ -46,3 +46,22 @@ A durable cursor by write ID was the first plan. It leaks: a slow gateway adds c
 pass now starts at the first chunk. A digest of the inventories skips unchanged volumes, the next pass waits at least 10 times as
 long as the last one took, and one bit in the record ends sweeping of a sealed volume. A volume that fills in minutes is checked
 once.
+
+## Measured
+
+`rangestore dev` with `s3bench nightly`, single runs on one 32-core AMD EPYC virtual machine that other work had overloaded (load
+average 100 to 280), so the times are upper bounds. `rangestore verify` passed on every bucket after each run.
+
+| Fault | Nodes | Result |
+|---|---|---|
+| 3 nodes wiped under load, default commit floor and repair delay | 8 | Healthy after 9 s; 440 MiB rebuilt |
+| 1 node wiped, 4 KiB parts, under load | 4 | Healthy after 18 s; 256 MiB rebuilt |
+| The same, idle | 4 | Healthy after 7 s; 405 MiB rebuilt |
+| A disk image 4 s old restored under load | 8 | Healthy within 1.5 s |
+| 528 bits flipped on two nodes, scrub interval 5 s | 8 | Healthy after 6 s |
+| Gateway killed 100 MiB into a PUT, commit floor 6 s | 8 | Stored bytes back to the former value after 11 s |
+| A node added to 246 MiB | 8 + 1 | Every disk within 15% of the mean after 15 s |
+| A node with 42 members decommissioned | 9 | 1 s |
+| 9 rounds of 3 nodes paused, killed, wiped or rolled back, repair delay 2 s | 8 | Healthy within 3.3 s of each round |
+
+While clients use a disk, it limits repair to 48 MiB/s, which is about 12,000 shards of 4 KiB a second.

@@ -20,7 +20,7 @@ const (
 	// minCodedNodeCount is the number of live nodes from which coded volumes open.
 	minCodedNodeCount = 8
 	maxOpeningCount   = 256
-	// suspensionTime keeps new members off a disk that has failed to create one.
+	// suspensionTime keeps new members off a disk that has failed to create or rebuild one.
 	suspensionTime = 2 * time.Second
 	// openReportTimeout is how long a member of an open volume may be absent from its disk's reports.
 	openReportTimeout = 5 * time.Second

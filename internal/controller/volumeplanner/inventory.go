@@ -202,7 +202,7 @@ func (p *Planner) dispatchStaleMembers() {
 		isNamed := v != nil && slices.Contains(v.disks, d)
 		isReportedOpen := slices.Contains(d.report.GetOpenVolumeIds(), member.volumeID)
 		switch {
-		case d.condition == conditionLost, d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED,
+		case d.condition == conditionLost, d.condition != conditionOnline && d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED,
 			isNamed && (!v.isSealed || !isReportedOpen):
 			delete(p.isStale, member.memberKey)
 		case p.now < member.dueAt, d.condition != conditionOnline, d.node.isSaturated(),

@@ -125,7 +125,7 @@ func (p *Planner) handleRepairError(v *volume, failed action, err error) {
 	if failed.kind == actionReplace {
 		p.addStaleMember(failed.target, v.id)
 		if v.partialTarget = failed.target; isTargetAtFault {
-			v.partialTarget = nil
+			v.partialTarget, failed.target.suspendedUntil = nil, p.now+suspensionTime
 		}
 	} else if _, isAnswer := errors.AsType[*object.Error](err); isAnswer && isTargetAtFault {
 		v.unhealable |= 1 << failed.slot
