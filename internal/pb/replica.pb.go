@@ -638,6 +638,8 @@ type RaftBatch struct {
 	Descriptors       []*RangeDescriptor `protobuf:"bytes,13,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
 	// The sender is shutting down and accepts no leadership.
 	IsHandingOver bool `protobuf:"varint,14,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
+	// A write of the sender's log has not finished in time, so its ranges should fail over.
+	IsDiskStalled bool `protobuf:"varint,15,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +768,13 @@ func (x *RaftBatch) GetDescriptors() []*RangeDescriptor {
 func (x *RaftBatch) GetIsHandingOver() bool {
 	if x != nil {
 		return x.IsHandingOver
+	}
+	return false
+}
+
+func (x *RaftBatch) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
 	}
 	return false
 }
@@ -1154,7 +1163,7 @@ const file_replica_proto_rawDesc = "" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xeb\x04\n" +
+	"generation\"\x93\x05\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1173,7 +1182,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x10recovery_reports\x18\v \x03(\v2\x1a.rangestore.RecoveryReportR\x0frecoveryReports\x12J\n" +
 	"\x12descriptor_queries\x18\f \x03(\v2\x1b.rangestore.DescriptorQueryR\x11descriptorQueries\x12=\n" +
 	"\vdescriptors\x18\r \x03(\v2\x1b.rangestore.RangeDescriptorR\vdescriptors\x12&\n" +
-	"\x0fis_handing_over\x18\x0e \x01(\bR\risHandingOver\"\xde\x01\n" +
+	"\x0fis_handing_over\x18\x0e \x01(\bR\risHandingOver\x12&\n" +
+	"\x0fis_disk_stalled\x18\x0f \x01(\bR\risDiskStalled\"\xde\x01\n" +
 	"\x0eSnapshotHeader\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.rangestore.RangeRecordR\x06record\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.rangestore.AppliedRecordR\aapplied\x12\x1d\n" +

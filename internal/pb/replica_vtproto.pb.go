@@ -207,6 +207,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.EchoedTick = m.EchoedTick
 	r.SharesRange = m.SharesRange
 	r.IsHandingOver = m.IsHandingOver
+	r.IsDiskStalled = m.IsDiskStalled
 	if rhs := m.Messages; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -696,6 +697,9 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		}
 	}
 	if this.IsHandingOver != that.IsHandingOver {
+		return false
+	}
+	if this.IsDiskStalled != that.IsDiskStalled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1340,6 +1344,16 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskStalled {
+		i--
+		if m.IsDiskStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsHandingOver {
 		i--
@@ -2013,6 +2027,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 		}
 	}
 	if m.IsHandingOver {
+		n += 2
+	}
+	if m.IsDiskStalled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3665,6 +3682,26 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHandingOver = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5879,6 +5916,26 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsHandingOver = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,7 +32,7 @@ type electionState struct {
 // hasUsableLeader reports whether the known leader is another replica that seems to work.
 func (r *replica) hasUsableLeader() bool {
 	leader := r.findMember(r.leaderID)
-	if leader == nil || leader.peer == nil || leader.peer.isSilent() {
+	if leader == nil || leader.peer == nil || leader.peer.isFailed() {
 		return false
 	}
 	return r.isQuiescent || r.store.getTick() < r.election.leaderContactTick+leaderTimeoutTicks
@@ -47,6 +47,12 @@ func (r *replica) hasLiveQuorum() bool {
 	return hasQuorum(r.record.Range, func(replicaID uint64) bool { return !r.findMember(replicaID).peer.isSilent() })
 }
 
+// canElect reports whether an election can finish. When all disks are slow at once, as when they
+// are shared, none can, and the leaders stay.
+func (r *replica) canElect() bool {
+	return !r.store.logWriter.isStalled() && hasQuorum(r.record.Range, func(replicaID uint64) bool { return !r.findMember(replicaID).peer.isFailed() })
+}
+
 // getRank orders the live voters, differently for each range, so that leaders spread evenly.
 func (r *replica) getRank() (rank uint64) {
 	replicas := r.record.Range.Replicas
@@ -55,7 +61,7 @@ func (r *replica) getRank() (rank uint64) {
 		if listed.ReplicaId == r.replicaID {
 			break
 		}
-		if listed.Role != roleLearner && !r.findMember(listed.ReplicaId).peer.isSuspect() {
+		if p := r.findMember(listed.ReplicaId).peer; listed.Role != roleLearner && !p.isSuspect() && !p.isFailed() {
 			rank++
 		}
 	}
@@ -90,7 +96,7 @@ func (r *replica) follow() (hasStepped bool) {
 		return false
 	}
 	// An isolated store keeps its leaders, so that nothing has to wake when it is reachable again.
-	if !r.hasLiveQuorum() {
+	if !r.canElect() {
 		r.election.campaignTick, r.election.attemptCount = 0, 0
 		r.redirectQueuedRequests(tick)
 		return false

@@ -166,10 +166,24 @@ func TestOneWayPartitionFailsOver(t *testing.T) {
 func TestStalledDiskFailsOver(t *testing.T) {
 	runManyRanges(t, func(s *simulation) {
 		s.nodes[0].logWriter.startTick.Store(s.nodes[0].getTick())
-		s.runTicks(diskStallTicks+silenceTicks+1, 0, 1, 2)
+		s.runTicks(diskStallTicks+2, 0, 1, 2)
 		require.Equal(t, 30, s.nodes[1].countLeaderships()+s.nodes[2].countLeaderships())
 		s.nodes[0].logWriter.startTick.Store(0)
 		s.checkLiveness(makeTestKey(0))
+	})
+}
+
+// No election could finish, so the leaders stay and go on serving reads.
+func TestLeadersStayWhenAllDisksStall(t *testing.T) {
+	runManyRanges(t, func(s *simulation) {
+		for _, node := range s.nodes {
+			node.logWriter.startTick.Store(node.getTick())
+		}
+		s.runTicks(5*diskStallTicks, 0, 1, 2)
+		require.Zero(t, s.messageCount)
+		outcome := s.findLeader(makeTestKey(0)).startRead(makeTestKey(0))
+		s.deliverAll(0, 1, 2)
+		require.True(t, outcome.isSuccess())
 	})
 }
 

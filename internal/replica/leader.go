@@ -95,7 +95,7 @@ func (r *replica) getEvictionIndex() uint64 {
 }
 
 func (r *replica) isKeepingUp(m *member) bool {
-	return m.peer == nil || !m.peer.isSilent() && m.state == tracker.StateReplicate && m.match+maxFollowerLag >= r.log.commit
+	return m.peer == nil || !m.peer.isFailed() && m.state == tracker.StateReplicate && m.match+maxFollowerLag >= r.log.commit
 }
 
 func (r *replica) listLaggingStores() (storeIDs []uint64) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"flag"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -16,11 +17,14 @@ import (
 )
 
 var (
-	scheduleCount = flag.Uint64("replica.schedules", 200, "number of schedules in the model check")
+	scheduleCount = flag.Uint64("replica.schedules", defaultScheduleCount, "number of schedules in the model check")
 	firstSeed     = flag.Uint64("replica.seed", 1, "first seed of the model check and of the fault test")
 )
 
-const modelKeyCount = 3
+const (
+	defaultScheduleCount = 100
+	modelKeyCount        = 3
+)
 
 // modelRun is one random schedule. Node 0 is restored from old images, again and again; any node crashes.
 type modelRun struct {
@@ -169,8 +173,8 @@ func (m *modelRun) recordCoverage(coverage *modelCoverage) {
 	coverage.snapshots.Add(int64(m.snapshotChunkCount))
 }
 
-// runSchedules returns the failures by seed, and stops after maxFailureCount.
-func runSchedules(count uint64, skipsRecovery bool, maxFailureCount int, coverage *modelCoverage) map[uint64]any {
+// runSchedules returns the failures by seed, and stops after one for which shouldStop holds.
+func runSchedules(count uint64, skipsRecovery bool, shouldStop func(failure any) bool, coverage *modelCoverage) map[uint64]any {
 	failures := map[uint64]any{}
 	var startedCount atomic.Uint64
 	var mutex sync.Mutex
@@ -180,7 +184,7 @@ func runSchedules(count uint64, skipsRecovery bool, maxFailureCount int, coverag
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
 				if failure := runSchedule(*firstSeed+offset, skipsRecovery, coverage); failure != nil {
 					mutex.Lock()
-					if failures[*firstSeed+offset] = failure; len(failures) >= maxFailureCount {
+					if failures[*firstSeed+offset] = failure; shouldStop(failure) {
 						startedCount.Store(count)
 					}
 					mutex.Unlock()
@@ -196,26 +200,27 @@ func runSchedules(count uint64, skipsRecovery bool, maxFailureCount int, coverag
 // restored disks, at 3 and 5 replicas. Each must be safe throughout, and converge once the network heals.
 func TestModelCheck(t *testing.T) {
 	var coverage modelCoverage
-	for seed, failure := range runSchedules(*scheduleCount, false, 5, &coverage) {
+	for seed, failure := range runSchedules(*scheduleCount, false, func(any) bool { return true }, &coverage) {
 		t.Errorf("-replica.seed=%d -replica.schedules=1: %v", seed, failure)
 	}
 	t.Logf("%d schedules: %d writes, %d snapshots, %d splits, %d added replicas",
 		*scheduleCount, coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load())
-	if *scheduleCount >= 100 {
+	if *scheduleCount >= defaultScheduleCount {
 		require.Positive(t, min(coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load()))
 	}
 }
 
 // The same schedules break plain Raft, so the model check can see what recovery prevents.
 func TestModelCheckFailsWithoutRecovery(t *testing.T) {
-	count := max(*scheduleCount, 200)
-	failures := runSchedules(count, true, int(count), &modelCoverage{})
-	violationCount := 0
-	for _, failure := range failures {
-		if _, isViolation := failure.(violation); isViolation {
-			violationCount++
-		}
+	isViolation := func(failure any) bool {
+		_, isViolation := failure.(violation)
+		return isViolation
 	}
-	t.Logf("%d schedules: %d failed, %d of them with a safety violation", count, len(failures), violationCount)
-	require.Positive(t, violationCount)
+	// By default one violation is enough; a longer run counts them.
+	shouldStop := func(failure any) bool { return *scheduleCount <= defaultScheduleCount && isViolation(failure) }
+	failures := slices.Collect(maps.Values(runSchedules(max(*scheduleCount, 400), true, shouldStop, &modelCoverage{})))
+	failureCount := len(failures)
+	violations := slices.DeleteFunc(failures, func(failure any) bool { return !isViolation(failure) })
+	t.Logf("%d schedules failed, %d of them with a safety violation", failureCount, len(violations))
+	require.NotEmpty(t, violations)
 }

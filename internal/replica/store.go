@@ -32,7 +32,7 @@ const (
 	// A peer is dead after silenceTicks; for ranges with waiting requests, after suspicionTicks.
 	silenceTicks   = 6
 	suspicionTicks = 4
-	diskStallTicks = 6
+	diskStallTicks = 10
 	// A range that is not quiescent has its own heartbeats, which repair lost messages.
 	heartbeatTicks     = 3
 	checkQuorumTicks   = 15
@@ -332,6 +332,7 @@ func (s *Store) Close() (err error) {
 		for _, entry := range s.registry.listRoutes() {
 			entry.replica.process()
 		}
+		s.scheduler.drain()
 		s.readQueue.drain()
 		s.snapshots.discardAll()
 		err = s.engine.close()

@@ -53,7 +53,8 @@ type peer struct {
 	silentTicks atomic.Int32
 	// referenceCount is the number of local replicas and membership changes that list the peer.
 	referenceCount atomic.Int32
-	isHandingOver  atomic.Bool
+	// The flags of the peer's last batch.
+	isHandingOver, isDiskStalled atomic.Bool
 
 	mutex          sync.Mutex
 	outbox         *pb.RaftBatch
@@ -62,7 +63,8 @@ type peer struct {
 	receivedTick   uint64
 	echoedTick     uint64
 	hasNewEcho     bool
-	hasRestarted   bool
+	// hasChanged is set by a restart, and when a disk stall begins or ends.
+	hasChanged bool
 	// demandTicks is the number of heartbeats still owed to a peer that lists this store.
 	demandTicks int
 
@@ -74,6 +76,8 @@ type peer struct {
 type transport struct {
 	store  *Store
 	wakeup signal
+	// wasDiskStalled belongs to tick.
+	wasDiskStalled bool
 
 	mutex      sync.Mutex
 	peersByID  map[uint64]*peer
@@ -94,6 +98,9 @@ func (t *transport) getPeer(storeID uint64, address string) *peer {
 
 // isSilent reports whether the peer is considered dead. A nil peer is the local store.
 func (p *peer) isSilent() bool { return p != nil && p.silentTicks.Load() >= silenceTicks }
+
+// isFailed reports whether the peer cannot lead.
+func (p *peer) isFailed() bool { return p != nil && (p.isSilent() || p.isDiskStalled.Load()) }
 
 // isSuspect reports whether the peer is silent enough for a range with waiting requests to fail over.
 func (p *peer) isSuspect() bool { return p != nil && p.silentTicks.Load() >= suspicionTicks }
@@ -131,10 +138,9 @@ func (p *peer) sendDescriptor(descriptor *pb.RangeDescriptor) {
 }
 
 // flush sends one batch to each peer that has something queued.
-// A store with a stalled disk sends nothing, so that its ranges fail over.
 func (t *transport) flush() {
 	s := t.store
-	if s.logWriter.isStalled() || s.isStopped() {
+	if s.isStopped() {
 		return
 	}
 	t.mutex.Lock()
@@ -150,7 +156,8 @@ func (t *transport) flush() {
 
 		batch.ClusterId, batch.FromStoreId, batch.ToStoreId = s.clusterID.Load(), s.storeID, p.storeID
 		batch.FromBootId, batch.FromAddress = s.bootID, s.options.Address
-		batch.Tick, batch.SharesRange, batch.IsHandingOver = s.getTick(), p.referenceCount.Load() > 0, s.isHandingOver.Load()
+		batch.Tick, batch.SharesRange = s.getTick(), p.referenceCount.Load() > 0
+		batch.IsHandingOver, batch.IsDiskStalled = s.isHandingOver.Load(), s.logWriter.isStalled()
 		s.network.sendBatch(p.address, batch)
 
 		buffer := batch.Messages[:0]
@@ -173,11 +180,14 @@ func (p *peer) recordBatch(batch *pb.RaftBatch) bool {
 			p.previousBootID = 0
 			return false
 		}
-		p.previousBootID, p.hasRestarted = bootID, bootID != 0
+		p.previousBootID, p.hasChanged = bootID, p.hasChanged || bootID != 0
 		p.bootID.Store(batch.FromBootId)
 	}
 	p.receivedTick = batch.Tick
 	p.isHandingOver.Store(batch.IsHandingOver)
+	if p.isDiskStalled.Swap(batch.IsDiskStalled) != batch.IsDiskStalled {
+		p.hasChanged = true
+	}
 	if batch.EchoedTick != p.echoedTick {
 		p.echoedTick, p.hasNewEcho = batch.EchoedTick, true
 	}
@@ -202,20 +212,23 @@ func (t *transport) listPeers() []*peer {
 	return t.peers
 }
 
-// tick queues the heartbeats, and reports whether a peer became silent, became live or restarted.
+// tick queues the heartbeats, and reports whether the health of a peer or of the local disk changed.
 func (t *transport) tick() (hasChanged bool) {
-	isStalled := t.store.logWriter.isStalled()
+	if isStalled := t.store.logWriter.isStalled(); isStalled != t.wasDiskStalled {
+		t.wasDiskStalled, hasChanged = isStalled, true
+		t.store.logger.Info("disk health changed", "is_stalled", isStalled)
+	}
 	for _, p := range t.listPeers() {
 		wasSilent := p.isSilent()
 		p.mutex.Lock()
 		needsHeartbeat := p.referenceCount.Load() > 0 || p.demandTicks > 0
 		if p.hasNewEcho || !needsHeartbeat {
 			p.silentTicks.Store(0)
-		} else if !isStalled && !wasSilent {
+		} else if !wasSilent {
 			p.silentTicks.Add(1)
 		}
-		hasChanged = hasChanged || p.hasRestarted
-		p.hasNewEcho, p.hasRestarted, p.demandTicks = false, false, max(0, p.demandTicks-1)
+		hasChanged = hasChanged || p.hasChanged
+		p.hasNewEcho, p.hasChanged, p.demandTicks = false, false, max(0, p.demandTicks-1)
 		p.mutex.Unlock()
 		if needsHeartbeat {
 			p.queue(func(*pb.RaftBatch) {})
@@ -227,6 +240,5 @@ func (t *transport) tick() (hasChanged bool) {
 			}
 		}
 	}
-	t.wakeup.notify() // Batches may be left from a disk stall.
 	return hasChanged
 }
