@@ -54,13 +54,21 @@ func (d *directory) mergeReport(report *pb.RangeReport, reporterStoreID uint64) 
 	d.entries.Set(string(descriptor.StartKey), report)
 }
 
-// isNewerReport orders by generation and term. Within one term only the leader's own reports
-// replace one that names it, because a follower has neither its measurements nor its progress.
+// isNewerReport orders by generation and then by term, with two exceptions. Within one term only
+// the leader's reports count, because a follower has neither its measurements nor its progress. And
+// a replica that knows no leader may be cut off with a term that nobody wins, so it hides no leader
+// but itself.
 func isNewerReport(reported, known *pb.RangeLocation, reporterStoreID uint64) bool {
-	if order := cmp.Or(cmp.Compare(reported.Range.Generation, known.Range.Generation), cmp.Compare(reported.Term, known.Term)); order != 0 {
-		return order > 0
+	switch {
+	case reported.Range.Generation != known.Range.Generation:
+		return reported.Range.Generation > known.Range.Generation
+	case reported.LeaderStoreId == 0:
+		return reporterStoreID == known.LeaderStoreId
+	case reporterStoreID == reported.LeaderStoreId:
+		return reported.Term >= known.Term || known.LeaderStoreId == 0
+	default:
+		return reported.Term > known.Term
 	}
-	return reporterStoreID == known.LeaderStoreId || reporterStoreID == reported.LeaderStoreId
 }
 
 // visitSpan visits the entries that overlap span in key order, while visit returns true. A nil

@@ -47,3 +47,23 @@ func TestDirectoryConvergesInAnyReportOrder(t *testing.T) {
 		require.Len(t, findGaps(slices.Delete(listed, 4, 6)), 1)
 	}
 }
+
+// If the leaderless report of a candidate that was cut off won by its term, the range would look
+// unavailable, and its replica on that candidate would never be replaced.
+func TestCutOffCandidateDoesNotHideTheLeader(t *testing.T) {
+	var d directory
+	span := keys.SpaceObject.GetSpan()
+	for index, step := range []struct{ reporter, leader, term, expectedLeader uint64 }{
+		{3, 0, 6, 0},
+		{1, 1, 5, 1},
+		{3, 0, 6, 1},
+		{1, 0, 5, 0},
+		{2, 1, 5, 0},
+		{3, 2, 7, 2},
+		{1, 1, 5, 2},
+	} {
+		descriptor := &pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End}
+		d.mergeReports([]*pb.RangeReport{{Location: &pb.RangeLocation{Range: descriptor, LeaderStoreId: step.leader, Term: step.term}}}, step.reporter)
+		require.Equal(t, step.expectedLeader, d.listAll()[0].Location.LeaderStoreId, "step %d", index)
+	}
+}

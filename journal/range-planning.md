@@ -1,0 +1,57 @@
+# Range planning
+
+## Problem
+
+Replicas and leaders must be repaired, drained and balanced by count and by load, from reports that are up to a second
+old, by a controller that can fail over at any step, at 15,000 ranges.
+
+## Choices
+
+**No stored plan.** Each pass derives the work from descriptors and node states. An interrupted change shows as a
+learner or a joint configuration. Every request names a generation, so one planned from a stale report is refused: 5
+of 263 changes in a loaded run with splits. A finished change stays in the projection for 1.5 s, until reports show it.
+Otherwise the next pass would see the old imbalance and move a second range.
+
+**A lost store is derived, not recorded.** A store is lost while another store is registered at its address. A
+permanent list of lost stores was rejected: a node that boots once without its disk mounted could never bring the
+real disk back, and if that happened to all nodes the cluster would be gone. Restart recovery already makes an old
+disk safe.
+
+**Exchanges for load.** A new cluster has 4 object ranges per node, so moving any leader breaks the count tolerance. The
+balancer then exchanges a busy range for a less busy one. It shifts at most 80% of the difference, so the two stores
+cannot trade places, and holds a range's rate for 5 s after a transfer, because the new leader measures from zero.
+
+**A full pass, not incremental state.** A pass over 15,000 ranges is mostly cache misses on descriptors. The loop idles
+nine times as long as a pass took, which caps it near 10% of a core. Incremental indexes were not worth their invariants.
+
+**Reports without a leader rank last.** Ordering reports by generation and term alone has a flaw, found by reading: a
+candidate that is cut off after raising its term reports "no leader" above the real leader's term. If it then dies, the
+range looks unavailable and is never repaired. Such a report now replaces only its sender's own claim to lead.
+
+**One name, one process.** Accepting the newest boot ID lets two live processes alternate. Remembering retired boot IDs
+fails differently: a late heartbeat of a dead process retires the live one forever. The holder now keeps its
+registration until it has been silent. A first version left a wiped node "live" for that second, with a healthy status;
+now the first refused heartbeat at its address ends its liveness until it answers again.
+
+## Measurements
+
+One shared 32-core virtual machine, single runs. `go test -bench PlanChanges ./internal/controller/rangeplanner`, 15,000 ranges:
+
+| Metadata nodes | One pass, balanced | Simulated time from 3 to 5 replicas, balanced | Moves, transfers |
+|---|---|---|---|
+| 15 | 57 ms | 87 s | 15,000, 0 |
+| 200 | 44 ms | 14 s | 15,000, 284 |
+| 1,000 | 58 ms | 15 s | 15,000, 1,629 |
+
+Real processes, at a load average of 170 to 250, with ranges of at most 256 KiB:
+
+| Event | Result |
+|---|---|
+| A metadata node wiped under 200 agents, 29 to 36 ranges | Healthy 2.7 s after its restart |
+| From 3 to 7 nodes under that load | 5 replicas after 2.5 s; counts within 12% of the mean 3 s later |
+| Whole run, with a decommission too | No request error; longest write gap 414 ms |
+| Controller killed 3 times and paused twice during 1,374 requests, 916 of them bucket changes | No error; slowest 1.05 s |
+| 1,000 simulated gateways with their own TLS connections | Controller's process at 0.47 to 0.57 cores, from 0.05; no failed heartbeat when it was killed |
+
+In that last run the controller's own code took 10% of the profile. The rest is one read, one write and the
+scheduler's wake-ups per heartbeat.
