@@ -32,7 +32,7 @@ clients, TLS and nodes.
 
 Direct writes followed by `fdatasync`, with no preallocation. Buffered writes were about 10% faster while
 the disk was the limit, but cost 20% more CPU for small chunks and twice the CPU for large ones, and the
-whole cluster is bound by CPU. They would also fill the page cache with backups that nobody reads.
+cluster has a tight CPU budget. They would also fill the page cache with backups that nobody reads.
 Preallocation and `O_DSYNC` gained nothing beyond the noise. The variants differ from the committed code by
 one line in `openOSFile` (two for `O_DSYNC`), so none has a commit of its own.
 
@@ -49,3 +49,16 @@ arrived. That costs up to 1.6% of padding, and saves a copy.
 - A direct `pwritev` with an empty segment fails with `EINVAL`. The in-memory file system accepted it, and
   only the tests that also run on the real disk found it.
 - Not measured: hard disks, and whether files that grow together fragment enough there to need preallocation.
+
+## Large reads
+
+Reading an 8 MiB shard and then verifying it checksums memory that has left the CPU cache. CPU-seconds per GiB,
+4 readers, three alternating runs on an overloaded machine:
+
+| Variant | From the page cache | First read |
+|---|---|---|
+| Read all, then verify | 0.38, 0.47, 0.36 | 3.6, 3.1, 2.8 |
+| **Read and verify 1 MiB at a time** | 0.29, 0.23, 0.23 | 2.9, 3.4, 3.2 |
+
+A first read is dominated by filling the page cache. Not tried: reading a large shard directly the first time,
+and through the cache only when it is read again.

@@ -147,10 +147,11 @@ func (s checksumSeed) parseTrailer(content []byte, end int64) (trailer, bool) {
 	if !ok || header.kind != kindTrailer || len(header.descriptor) != trailerSize-fixedHeaderSize {
 		return trailer{}, false
 	}
-	return trailer{
+	parsed := trailer{
 		batchStart:   int64(binary.LittleEndian.Uint64(header.descriptor)),
 		footerOffset: int64(binary.LittleEndian.Uint64(header.descriptor[8:])),
 		digestBefore: binary.LittleEndian.Uint64(header.descriptor[16:]),
 		digestAfter:  binary.LittleEndian.Uint64(header.descriptor[24:]),
-	}, true
+	}
+	return parsed, parsed.batchStart >= BlockSize && parsed.batchStart < end && parsed.footerOffset < end
 }

@@ -99,7 +99,7 @@ func (f *memberFile) isFooterDue() bool {
 // appendFooter durably appends the whole index. The caller passes the result to installFooter.
 func (f *memberFile) appendFooter() (footer, error) {
 	next := footer{pagesOffset: f.end, offset: f.end}
-	pages := AllocateBlocks(int(min(256, f.totals.ShardCount/entriesPerPage+1)) * BlockSize)[:0]
+	pages := AllocateBlocks(min(256, len(f.footer.firstIDs)+f.delta.Len()/entriesPerPage+1) * BlockSize)[:0]
 	var pending []entry
 	for position := (cursor{}); !position.isDone; {
 		entries, err := f.readEntries(&position)
@@ -160,10 +160,10 @@ func (f *memberFile) loadFooter(reader *sequentialReader, offset int64) error {
 		return errFooterDamaged
 	}
 	payload, ok := reader.readPayload(header.layout)
-	if !ok {
+	firstIDs := decodeIDs(payload)
+	if pageCount := int64(len(firstIDs)); !ok || uint64(stored.ShardCount) > uint64(pageCount*entriesPerPage) || pageCount >= offset/BlockSize {
 		return errFooterDamaged
 	}
-	firstIDs := decodeIDs(payload)
 	f.totals = stored
 	f.footer = footer{offset - int64(len(firstIDs))*BlockSize, offset, alignUp(header.getEnd()) + BlockSize, firstIDs}
 	return nil

@@ -65,8 +65,11 @@ func (f *memberFile) readCached(destination []byte, offset int64) error {
 	return err
 }
 
-// parseEntryHeader verifies that content starts with the header of found.
-func (f *memberFile) parseEntryHeader(content []byte, found entry) (recordHeader, error) {
+// readEntryHeader fills content from the start of the record of found, and verifies its header.
+func (f *memberFile) readEntryHeader(content []byte, found entry) (recordHeader, error) {
+	if err := f.readCached(content, found.offset); err != nil {
+		return recordHeader{}, err
+	}
 	header, ok := f.seed.parseHeader(content, found.offset)
 	if !ok || header.kind != kindShard || header.payloadSize != found.payloadSize || !bytes.Contains(header.descriptor, found.id[:object.IDSize]) {
 		return recordHeader{}, errRecordDamaged
@@ -84,23 +87,24 @@ func (f *memberFile) readRange(found entry, offset, length int) (buffer.Slice, e
 	end := min(payloadSize, (offset+length+checksumBlockSize-1)&^(checksumBlockSize-1))
 
 	// One read serves both the header and the blocks if they are adjacent.
-	var headerBytes, blocks []byte
+	isAdjacent := start == 0 && payloadSize < alignedPayloadSize
 	var owner *buffer.Buffer
-	var err error
-	if start == 0 && payloadSize < alignedPayloadSize {
+	var head, blocks []byte
+	if isAdjacent {
 		owner = buffer.Get(int(found.headerSize) + end)
-		headerBytes, blocks = owner.Bytes[:found.headerSize], owner.Bytes[found.headerSize:]
-		err = f.readCached(owner.Bytes, found.offset)
+		head, blocks = owner.Bytes, owner.Bytes[found.headerSize:]
 	} else {
 		owner = buffer.Get(end - start)
-		headerBytes, blocks = make([]byte, found.headerSize), owner.Bytes
-		if err = f.readCached(headerBytes, found.offset); err == nil {
-			err = f.readCached(blocks, found.getPayloadOffset()+int64(start))
-		}
+		head, blocks = make([]byte, found.headerSize), owner.Bytes
 	}
-	if err == nil {
-		var header recordHeader
-		if header, err = f.parseEntryHeader(headerBytes, found); err == nil && !header.verifyPayload(blocks, start) {
+	header, err := f.readEntryHeader(head, found)
+	// Each step is verified while it is still in the CPU cache.
+	for position := 0; position < len(blocks) && err == nil; position += maxReadSize {
+		step := blocks[position:min(len(blocks), position+maxReadSize)]
+		if !isAdjacent {
+			err = f.readCached(step, found.getPayloadOffset()+int64(start+position))
+		}
+		if err == nil && !header.verifyPayload(step, start+position) {
 			err = errRecordDamaged
 		}
 	}
@@ -153,11 +157,7 @@ func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, 
 }
 
 func (f *memberFile) readShardHeader(found entry) (*pb.ShardHeader, error) {
-	content := make([]byte, found.headerSize)
-	if err := f.readCached(content, found.offset); err != nil {
-		return nil, err
-	}
-	header, err := f.parseEntryHeader(content, found)
+	header, err := f.readEntryHeader(make([]byte, found.headerSize), found)
 	if err != nil {
 		return nil, err
 	}
