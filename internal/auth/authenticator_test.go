@@ -178,6 +178,9 @@ func TestPresignedURLVersion2(t *testing.T) {
 	for _, suffix := range []string{"&legal-hold", "&x-amz-copy-source=a/b"} {
 		require.ErrorIs(t, authenticateAt(newHTTPRequest(t, target+suffix), testTime), SignatureDoesNotMatch)
 	}
+	for _, suffix := range []string{"&response-expires=0%26versionId%3D1", "&x-amz-meta-a=b%0Ax-amz-object-lock-legal-hold:ON"} {
+		require.ErrorIs(t, authenticateAt(newHTTPRequest(t, target+suffix), testTime), object.InvalidRequest)
+	}
 }
 
 // FuzzAuthenticate checks that arbitrary input gives an S3 error, and succeeds only with the valid signature.

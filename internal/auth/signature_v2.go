@@ -32,6 +32,12 @@ func (a *Authenticator) verifyV2(request *Request, now time.Time, identity *Iden
 	if err != nil {
 		return err
 	}
+	// Version 2 signs decoded text, in which these characters would let two parameters pass as one.
+	for _, parameter := range request.Query {
+		if strings.ContainsAny(parameter.Name, "&=:\n") || strings.ContainsAny(parameter.Value, "&\n") {
+			return object.NewError(object.InvalidRequest, "The query parameter %.64q has a character that requires Signature Version 4.", parameter.Name)
+		}
+	}
 	moveQueryHeaders(request)
 	request.Query = slices.DeleteFunc(request.Query, func(parameter httpserver.Field) bool {
 		// boto3 repeats the two signed standard headers in the query.

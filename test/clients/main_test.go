@@ -45,7 +45,7 @@ func createLockedBucket(t *testing.T, client *s3.Client) *string {
 }
 
 func putText(t *testing.T, client *s3.Client, bucket *string, key, text string) *s3.PutObjectOutput {
-	output, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: &key, Body: strings.NewReader(text)})
+	output, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: &key, Body: strings.NewReader(text), ChecksumAlgorithm: "CRC32"})
 	require.NoError(t, err)
 	return output
 }

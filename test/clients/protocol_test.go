@@ -97,12 +97,13 @@ func TestResponseHeaders(t *testing.T) {
 	bucket, key, retainUntil := createLockedBucket(t, client), new("report"), time.Now().Add(time.Hour).Truncate(time.Millisecond).UTC()
 	stored, err := client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: bucket, Key: key, Body: strings.NewReader("0123456789"), ContentType: new("text/plain"), ContentEncoding: new("aws-chunked, br"),
-		CacheControl: new("no-store"), Tagging: new("b=2&a=x%20y"), ObjectLockMode: types.ObjectLockModeGovernance, ObjectLockRetainUntilDate: &retainUntil,
+		ChecksumAlgorithm: "CRC32", CacheControl: new("no-store"), Tagging: new("b=2&a=x%20y"), ObjectLockMode: types.ObjectLockModeGovernance, ObjectLockRetainUntilDate: &retainUntil,
 	})
 	require.NoError(t, err)
-	text, output := readText(t, client, &s3.GetObjectInput{Bucket: bucket, Key: key, Range: new("bytes=-3"), ResponseContentType: new("text/csv")})
+	text, output := readText(t, client, &s3.GetObjectInput{Bucket: bucket, Key: key, Range: new("bytes=-3"), ChecksumMode: "ENABLED", ResponseContentType: new("text/csv")})
 	require.Equal(t, []any{"789", "bytes 7-9/10", "text/csv", "br", "no-store", int32(2), retainUntil, *stored.VersionId},
 		[]any{text, *output.ContentRange, *output.ContentType, *output.ContentEncoding, *output.CacheControl, *output.TagCount, *output.ObjectLockRetainUntilDate, *output.VersionId})
+	require.NotNil(t, stored.ChecksumCRC32)
 	require.Nil(t, output.ChecksumCRC32, "the checksum of the whole object does not describe a range")
 
 	for validator, expected := range map[string]string{*stored.ETag: "9", `"stale"`: "0123456789"} {
