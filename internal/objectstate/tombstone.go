@@ -21,6 +21,12 @@ const (
 	maxPassDeleteCount   = 65536
 	liveRecordsPerDelete = 4
 
+	// Deletes in key order leave almost no live record in the span of a pass, and each range tombstone
+	// then costs a listing one seek. So the passes of such a stream grow, up to maxStreamDeleteCount.
+	streamDeletesPerLive = 64
+	streamGrowthDivisor  = 8
+	maxStreamDeleteCount = 16384
+
 	// Density is judged per window of live records.
 	windowLiveCount   = 256
 	minDeadPerLive    = 8
@@ -102,7 +108,7 @@ func (t *tombstoneTracker) rewriteDenseSpans(db *pebble.DB) error {
 		}
 		t.unflushedDeadCount += deadCount
 		if c.cursor == nil {
-			c.end, c.passDeleteCount = nil, min(max(c.passLiveCount/liveRecordsPerDelete, minPassDeleteCount), maxPassDeleteCount)
+			c.end, c.passDeleteCount = nil, c.computeNextPassDeleteCount()
 		}
 	}
 	if t.unflushedDeadCount < flushDeadCount {
@@ -111,6 +117,13 @@ func (t *tombstoneTracker) rewriteDenseSpans(db *pebble.DB) error {
 	t.unflushedDeadCount = 0
 	_, err := db.AsyncFlush()
 	return err
+}
+
+func (c *columnTombstones) computeNextPassDeleteCount() int {
+	if c.passLiveCount*streamDeletesPerLive < c.passDeleteCount {
+		return min(c.passDeleteCount+c.passDeleteCount/streamGrowthDivisor, maxStreamDeleteCount)
+	}
+	return min(max(c.passLiveCount/liveRecordsPerDelete, minPassDeleteCount), maxPassDeleteCount)
 }
 
 // countEntries returns the LSM entries that iterator has visited, and those of them that no range
