@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"testing"
 	"time"
@@ -45,6 +46,8 @@ func TestMain(m *testing.M) {
 	if *seed == 0 {
 		*seed = rand.Uint64N(1e9) + 1
 	}
+	// The histories only grow, so frequent collections would free little.
+	debug.SetGCPercent(300)
 	os.Exit(runTests(m))
 }
 

@@ -5,14 +5,19 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 )
 
-// shutdownTimeout bounds a graceful shutdown.
-const shutdownTimeout = time.Minute
+const (
+	// shutdownTimeout bounds a graceful shutdown.
+	shutdownTimeout = time.Minute
+	// maxThreadCount keeps the runtimes of dozens of nodes from each scheduling on every core.
+	maxThreadCount = 4
+)
 
 // Node is one rangestore process and its files.
 type Node struct {
@@ -52,6 +57,7 @@ func (n *Node) Start() error {
 	defer logFile.Close()
 	command := exec.Command(n.binary, n.arguments...)
 	command.Stdout, command.Stderr = logFile, logFile
+	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxThreadCount)))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
