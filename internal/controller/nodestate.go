@@ -49,10 +49,8 @@ func (t *term) setNodeState(change *pb.SetNodeState, requestID []byte) error {
 }
 
 func (t *term) checkDecommission(node *pb.NodeStatus) error {
-	for _, other := range t.nodes.listNodes(node.Report.Role) {
-		if other.IsLive && !other.HasReported {
-			return object.NewError(object.ServiceUnavailable, "node %q has not reported to the new controller", other.Report.Name)
-		}
+	if name := t.findAwaitedNode(node.Report.Role); name != "" {
+		return object.NewError(object.ServiceUnavailable, "node %q has not reported to the new controller", name)
 	}
 	switch node.Report.Role {
 	case pb.NodeRole_NODE_ROLE_METADATA:
@@ -62,6 +60,16 @@ func (t *term) checkDecommission(node *pb.NodeStatus) error {
 	default:
 		return nil
 	}
+}
+
+// findAwaitedNode returns the name of a node that has neither reported in this term nor timed out, or "".
+func (t *term) findAwaitedNode(role pb.NodeRole) string {
+	for _, node := range t.nodes.listNodes(role) {
+		if node.IsLive && !node.HasReported {
+			return node.Report.Name
+		}
+	}
+	return ""
 }
 
 // storeNodeState reads the states back, because a replayed outcome need not be the current state.
@@ -131,7 +139,9 @@ func (t *term) getProgress(node *pb.NodeStatus, topology *rangeplanner.Topology)
 	switch node.Report.Role {
 	case pb.NodeRole_NODE_ROLE_METADATA:
 		t.ranges.FillProgress(topology, node, progress)
-		if progress.BlockingCause == "" && len(findGaps(topology.Ranges)) > 0 {
+		if name := t.findAwaitedNode(node.Report.Role); name != "" {
+			progress.BlockingCause = name + " has not reported to the new controller yet"
+		} else if progress.BlockingCause == "" && len(findGaps(topology.Ranges)) > 0 {
 			progress.BlockingCause = "some ranges have not been reported to the controller"
 		}
 		isEmpty = progress.RemainingReplicaCount == 0 && progress.BlockingCause == ""
