@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -50,10 +52,45 @@ func (g *Gateway) CreateBucket(ctx context.Context, caller Caller, name string, 
 	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_Create{Create: create}})
 }
 
-// DeleteBucket deletes a bucket that has no version, delete marker or open upload.
+// DeleteBucket deletes a bucket that has no version or delete marker, and aborts its open uploads.
+// If a write arrives meanwhile, it fails with BucketNotEmpty, and those uploads stay aborted.
 func (g *Gateway) DeleteBucket(ctx context.Context, caller Caller, name string) error {
 	defer g.bucketIDs.removeID(name)
+	// NoSuchBucket is left to the controller, which may have a recorded success for this request.
+	if err := g.abortUploadsOfEmptyBucket(ctx, name); err != nil && !errors.Is(err, object.NoSuchBucket) {
+		return err
+	}
 	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_Delete{Delete: true}})
+}
+
+// abortUploadsOfEmptyBucket does nothing once it sees a version. S3 counts a bucket with only open
+// uploads as empty, but a range that has one refuses to freeze.
+func (g *Gateway) abortUploadsOfEmptyBucket(ctx context.Context, name string) error {
+	for request := (&ListRequest{Bucket: name, MaxEntries: MaxPageSize}); ; {
+		uploads, err := g.ListUploads(ctx, request)
+		if err != nil || len(uploads.Entries) == 0 {
+			return err
+		}
+		versions, err := g.ListVersions(ctx, &ListRequest{Bucket: name, MaxEntries: 1})
+		if err != nil || len(versions.Entries) > 0 {
+			return err
+		}
+		var aborts errgroup.Group
+		aborts.SetLimit(maxDeleteConcurrency)
+		for _, entry := range uploads.Entries {
+			aborts.Go(func() error {
+				upload := UploadName{ObjectName: ObjectName{Bucket: name, Key: string(entry.Key)}, UploadID: string(AppendUploadID(nil, entry.UploadId))}
+				if err := g.AbortUpload(ctx, Caller{}, upload); !errors.Is(err, object.NoSuchUpload) {
+					return err
+				}
+				return nil
+			})
+		}
+		if err := aborts.Wait(); err != nil || !uploads.IsTruncated {
+			return err
+		}
+		request.KeyMarker, request.IDMarker = uploads.NextKeyMarker, uploads.NextIDMarker
+	}
 }
 
 // PutBucketVersioning enables or suspends versioning.

@@ -67,7 +67,12 @@ func TestSummarizePartsBuildsRunsAndNamesBadInput(t *testing.T) {
 	require.Equal(t, []*pb.PartRun{{First: 1, Count: 2}, {First: 10_000, Count: 1}}, complete.Parts)
 	require.Equal(t, []*pb.PartRun{{First: 2, Count: 1}}, complete.ChecksumParts)
 
-	_, err = summarizeParts([]CompletedPart{{Number: 2, ETag: etag}, {Number: 2, ETag: etag}})
+	resent, err := summarizeParts([]CompletedPart{{Number: 1, ETag: strings.Repeat("00", 16)}, {Number: 1, ETag: etag}, {Number: 2, ETag: etag}, {Number: 10_000, ETag: etag}})
+	require.NoError(t, err)
+	require.Equal(t, complete.Parts, resent.Parts)
+	require.Equal(t, complete.EtagDigest, resent.EtagDigest)
+
+	_, err = summarizeParts([]CompletedPart{{Number: 2, ETag: etag}, {Number: 1, ETag: etag}})
 	require.ErrorIs(t, err, object.InvalidPartOrder)
 	_, err = summarizeParts([]CompletedPart{{Number: 10_001, ETag: etag}})
 	require.ErrorIs(t, err, object.InvalidPart)

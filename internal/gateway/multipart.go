@@ -96,8 +96,12 @@ func summarizeParts(parts []CompletedPart) (*pb.CompleteUpload, error) {
 	etagDigest, checksumDigest := md5.New(), md5.New()
 	partMD5 := make([]byte, md5.Size)
 	for index, part := range parts {
-		if index > 0 && part.Number <= parts[index-1].Number {
+		if index > 0 && part.Number < parts[index-1].Number {
 			return nil, object.NewError(object.InvalidPartOrder, "part %d is listed after part %d", part.Number, parts[index-1].Number)
+		}
+		// A client that has resent a part may list it again; the last entry counts.
+		if index+1 < len(parts) && parts[index+1].Number == part.Number {
+			continue
 		}
 		if part.Number < 1 || part.Number > object.MaxPartCount {
 			return nil, object.NewError(object.InvalidPart, "part number %d is not between 1 and %d", part.Number, object.MaxPartCount)

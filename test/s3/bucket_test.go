@@ -34,23 +34,24 @@ func TestBucketIsVisibleFromCreationUntilDeletion(t *testing.T) {
 	f.expectError(404, "NotFound")(f.reader.HeadBucket(f.ctx, &s3.HeadBucketInput{Bucket: f.bucket}))
 }
 
-func TestDeleteBucketSeesHiddenVersionsAndUploadsInEveryRange(t *testing.T) {
+func TestDeleteBucketSeesHiddenVersionsInEveryRangeAndAbortsUploads(t *testing.T) {
 	f := newFixture(t, versionedBucket)
 	f.splitRange("m")
+	upload := f.openUpload("b", []byte("a"))
 	requireNotEmpty := func() {
 		f.expectError(409, "BucketNotEmpty")(f.reader.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: f.bucket}))
 		// The range that was frozen for the attempt accepts writes again.
 		f.deleteObject("a", f.putObject("a", "a").VersionId)
+		f.requireSuccess(f.tryPart(upload, 1, []byte("a")))
 	}
 	version, marker := f.putObject("z", "a"), f.deleteObject("z", nil)
 	requireNotEmpty()
 	f.deleteObject("z", version.VersionId)
 	requireNotEmpty()
 	f.deleteObject("z", marker.VersionId)
-	upload := f.openUpload("z", []byte("a"))
-	requireNotEmpty()
-	f.requireSuccess(f.writer.AbortMultipartUpload(f.ctx, makeAbort(upload)))
+	f.openUpload("z", []byte("a"))
 	f.requireSuccess(f.reader.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: f.bucket}))
+	f.expectError(404, "NoSuchBucket")(f.writer.CompleteMultipartUpload(f.ctx, upload))
 }
 
 // A third gateway deletes and recreates the bucket while the writer and the reader have its old ID.
