@@ -1,0 +1,28 @@
+# The benchmark's HTTP client
+
+## Problem
+
+`rangestore bench` must offer 100,000 parts/s from few cores. The first client, `http.Transport` with the AWS SDK's signer, was
+assumed to be cheap enough. It used more than half as much CPU as the seven server processes together.
+
+## Options
+
+500 agents, 4 KiB parts, 5 s, run alternately on a machine with a load average of 80 on 32 cores, which inflates both rows.
+The figure is the client's whole CPU time per acknowledged part.
+
+| Client | User | User and system |
+|---|---|---|
+| One `http.Transport` and SDK signer per worker (edf088e) | 169, 179 µs | 231, 238 µs |
+| **Own connection, signer with reused memory, `http.ReadResponse`** | 61, 64 µs | 104, 108 µs |
+
+The two changes were measured only together. Response parsing stays with `net/http`, so any server's framing works.
+
+## Payloads
+
+A buffer per agent would need 24 GiB at 3,000 agents and 8 MiB, and a generated stream needs two passes for Content-MD5. Each
+part is a window into one random array instead. A store that deduplicates at arbitrary offsets would benefit from that.
+
+## Retries
+
+A failed request goes to the next endpoint under the same `amz-sdk-invocation-id`. Other stores ignore that ID, so a refusal
+after a retry counts as an unknown outcome, not as a wrong answer.
