@@ -88,6 +88,11 @@ func (s *scenario) killNode(node *cluster.Node) {
 	s.startNodes(node)
 }
 
+func (s *scenario) restartAllNodes() {
+	cluster.Kill(s.cluster.ListNodes()...)
+	s.startNodes(s.cluster.ListNodes()...)
+}
+
 func (s *scenario) restartGracefully(node *cluster.Node) {
 	require.NoError(s, node.Terminate())
 	s.startNodes(node)
@@ -154,6 +159,15 @@ func (s *scenario) eraseDisks(whileStopped func(), nodes ...*cluster.Node) {
 	}
 	whileStopped()
 	s.startNodes(nodes...)
+}
+
+// eraseMinority erases as many metadata disks at once as the replication factor tolerates, and pauses node meanwhile.
+func (s *scenario) eraseMinority(node *cluster.Node) {
+	count := 1
+	if len(s.cluster.ListNodes(cluster.Metadata)) >= 7 {
+		count = 2
+	}
+	s.eraseDisks(func() { s.pauseNode(node) }, s.selectNodes(cluster.Metadata, count, node)...)
 }
 
 // restoreOldDisk restarts a node on an image that lacks several seconds of writes that it has acknowledged.

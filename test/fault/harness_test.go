@@ -167,8 +167,7 @@ func (s *scenario) waitForWrites() {
 func (s *scenario) verifyAfterRestart() {
 	s.stopLoad()
 	s.logEvent("kill and restart all nodes")
-	cluster.Kill(s.cluster.ListNodes()...)
-	s.startNodes(s.cluster.ListNodes()...)
+	s.restartAllNodes()
 	var group sync.WaitGroup
 	for _, current := range s.workloads {
 		group.Go(func() { assert.NoError(s, current.Verify(), "workload %s", current.GetName()) })

@@ -214,10 +214,9 @@ func TestMixedFaults(t *testing.T) {
 		workload.NewLocks(config, true), workload.NewObjects(config, true),
 		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 1000, PartSize: partSize, LifecycleDay: lifecycleDay}))
 	s.startLoad()
-	faults := append(listAllFaults(), fault{"kill all nodes, including", func(s *scenario, _ *cluster.Node) {
-		cluster.Kill(s.cluster.ListNodes()...)
-		s.startNodes(s.cluster.ListNodes()...)
-	}})
+	faults := append(listAllFaults(),
+		fault{"kill all nodes, including", func(s *scenario, _ *cluster.Node) { s.restartAllNodes() }},
+		fault{"erase a metadata minority and pause", (*scenario).eraseMinority})
 	s.injectFaults(faults, s.selectRandomNode, len(faults), selectSize(0, 8*time.Minute))
 	s.verifyAfterRestart()
 }
