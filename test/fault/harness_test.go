@@ -183,6 +183,17 @@ func (s *scenario) startNodes(nodes ...*cluster.Node) {
 	}
 }
 
+func (s *scenario) checkPeakMemory() {
+	const maxResidentBytes = (256 + 64 + 1024) << 20 // the default buffers and caches, plus 1 GiB
+	peaks := map[cluster.Role]int64{}
+	for _, node := range s.cluster.ListNodes() {
+		peaks[node.Role] = max(peaks[node.Role], node.GetPeakMemory()>>20)
+		assert.Positive(s, node.GetPeakMemory(), "peak resident bytes of %v", node)
+		assert.Less(s, node.GetPeakMemory(), int64(maxResidentBytes), "peak resident bytes of %v", node)
+	}
+	s.Logf("highest resident memory in MiB: %v", peaks)
+}
+
 func (s *scenario) checkHistories() {
 	for _, current := range s.workloads {
 		current.GetClient().Close()
@@ -191,6 +202,7 @@ func (s *scenario) checkHistories() {
 	assert.NoError(s, s.cluster.CheckProcesses())
 	s.cluster.Close()
 	isAborted := s.Failed()
+	s.checkPeakMemory()
 	for _, current := range s.workloads {
 		violations := current.Check()
 		if isAborted {

@@ -106,7 +106,6 @@ func (s *scenario) corruptObjects(objects *workload.Objects, nodes []*cluster.No
 // A gateway receives far more 8 MiB bodies at once than it can buffer, first
 // while it cannot reach any storage node, then at full speed.
 func TestOverload(t *testing.T) {
-	const maxResidentBytes = (256 + 64 + 1024) << 20 // the default buffers and cache, plus 1 GiB
 	t.Parallel()
 	diskBandwidth.RLock()
 	defer diskBandwidth.RUnlock()
@@ -125,13 +124,6 @@ func TestOverload(t *testing.T) {
 	objects.WriteObjects(4)
 	counts = s.sendBurst(objects, connectionCount, "OK", selectSize(16, 300))
 	assert.Positive(t, counts["OK"], "writes acknowledged under overload")
-
-	for _, node := range s.cluster.ListNodes() {
-		residentBytes, err := node.GetPeakMemory()
-		require.NoError(t, err)
-		s.Logf("peak resident memory of %v: %d MiB", node, residentBytes>>20)
-		assert.Less(t, residentBytes, int64(maxResidentBytes), "peak resident bytes of %v", node)
-	}
 	objects.WriteObjects(4)
 	s.verifyAfterRestart()
 }

@@ -34,6 +34,7 @@ type Node struct {
 	exited         chan struct{}
 	isExitExpected bool
 	crashError     error
+	peakMemory     int64
 }
 
 func (n *Node) getDataDirectory() string { return n.pathPrefix + ".data" }
@@ -110,6 +111,7 @@ func (n *Node) sendSignal(signal syscall.Signal) <-chan struct{} {
 		return exited
 	}
 	n.isExitExpected = n.isExitExpected || signal == syscall.SIGKILL || signal == syscall.SIGTERM
+	n.peakMemory = max(n.peakMemory, readPeakMemory(n.process.Pid))
 	_ = n.process.Signal(signal) // fails only if the process has just exited
 	return n.exited
 }
@@ -147,14 +149,18 @@ func (n *Node) SetClockOffset(offset time.Duration) error {
 	return errors.Join(os.WriteFile(temporaryFile, []byte(offset.String()), 0o644), os.Rename(temporaryFile, n.getClockFile()))
 }
 
-// GetPeakMemory returns the highest resident set size of the running process, in bytes.
-func (n *Node) GetPeakMemory() (int64, error) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.getProcessID()))
-	if err != nil {
-		return 0, err
-	}
+// GetPeakMemory returns the highest resident set size, in bytes, of the node's processes that were signaled.
+func (n *Node) GetPeakMemory() int64 {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.peakMemory
+}
+
+// readPeakMemory returns 0 for a process that has exited.
+func readPeakMemory(processID int) int64 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
 	_, field, _ := strings.Cut(string(status), "VmHWM:")
 	var kibibytes int64
-	_, err = fmt.Sscan(field, &kibibytes)
-	return kibibytes << 10, err
+	_, _ = fmt.Sscan(field, &kibibytes)
+	return kibibytes << 10
 }
