@@ -41,8 +41,9 @@ type clientConnection struct {
 }
 
 func newClientConnection(client *Client, address string, slot *atomic.Pointer[clientConnection]) *clientConnection {
-	return &clientConnection{client: client, address: address, slot: slot, stop: make(chan error, 1),
-		queue: sendQueue{wakeup: make(chan struct{}, 1)}}
+	connection := &clientConnection{client: client, address: address, slot: slot, stop: make(chan error, 1)}
+	connection.queue.wakeup, connection.queue.callCount = make(chan struct{}, 1), &connection.calls.callCount
+	return connection
 }
 
 func (c *clientConnection) sendFrame(header frameHeader, message Message, payload buffer.Slice) error {

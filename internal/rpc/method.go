@@ -1,8 +1,9 @@
 // Package rpc carries typed calls between nodes over long-lived mutual-TLS connections.
 //
 // A frame is a protobuf message and an optional payload that bypasses protobuf. Each connection has
-// one writer that sends whatever is queued when its previous write ends, so calls batch without a
-// timer. Connections open on demand and close when idle.
+// one writer that sends whatever is queued when its previous write ends, so calls batch by
+// themselves; only a connection with many calls in progress holds requests back briefly. Connections
+// open on demand and close when idle.
 //
 // Invariants:
 //

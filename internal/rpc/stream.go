@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"crypto/tls"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
@@ -17,6 +19,11 @@ const (
 	// Payloads up to maxCopiedPayloadSize are copied into the queue, so that they share TLS records.
 	maxCopiedPayloadSize = 8 << 10
 	maxQueuedBytes       = 128 << 20
+	// Requests wait up to maxLingerTime until they are 1/lingerDivisor of the calls in progress, if those
+	// are at least minLingerCallCount. See journal/main-job.md.
+	lingerDivisor      = 8
+	minLingerCallCount = 32
+	maxLingerTime      = time.Millisecond
 )
 
 // socket buffers beneath TLS, which would otherwise make a system call for each 16 KiB record.
@@ -75,9 +82,9 @@ type attachment struct {
 }
 
 type frameBatch struct {
-	bytes       []byte
-	attachments []attachment
-	size        int
+	bytes            []byte
+	attachments      []attachment
+	size, frameCount int
 }
 
 func (b *frameBatch) resetBatch() {
@@ -85,7 +92,7 @@ func (b *frameBatch) resetBatch() {
 		attached.payload.Release()
 	}
 	clear(b.attachments)
-	b.bytes, b.attachments, b.size = b.bytes[:0], b.attachments[:0], 0
+	b.bytes, b.attachments, b.size, b.frameCount = b.bytes[:0], b.attachments[:0], 0, 0
 	if cap(b.bytes) > 4*maxRetainedSize {
 		b.bytes = nil
 	}
@@ -117,10 +124,15 @@ type sendQueue struct {
 	wakeup chan struct{}
 	// unsentBytes includes the batch that is being written.
 	unsentBytes atomic.Int64
+	// callCount, if set, is the number of calls in progress on the connection.
+	callCount *atomic.Int64
 
 	mutex  sync.Mutex
 	queued frameBatch
-	err    error
+	// lingerTimer wakes the writer for a batch that stays incomplete.
+	lingerTimer *time.Timer
+	isLingering bool
+	err         error
 }
 
 func (q *sendQueue) enqueueFrame(header frameHeader, message Message, payload buffer.Slice) error {
@@ -150,11 +162,38 @@ func (q *sendQueue) enqueueFrame(header frameHeader, message Message, payload bu
 	frameSize := headerSize + messageSize + payloadSize
 	batch.size += frameSize
 	q.unsentBytes.Add(int64(frameSize))
+	batch.frameCount++
+	shouldWake := wasEmpty || q.isLingering
+	if shouldWake {
+		q.isLingering = q.shouldLinger()
+		if q.isLingering && wasEmpty {
+			q.startLingerTimer()
+		}
+		shouldWake = !q.isLingering
+	}
 	q.mutex.Unlock()
-	if wasEmpty {
+	if shouldWake {
 		q.wakeWriter()
 	}
 	return nil
+}
+
+// shouldLinger reports whether the queued requests wait for more. Holding back a fraction of the
+// calls in progress adds at most that fraction to their mean latency.
+func (q *sendQueue) shouldLinger() bool {
+	if q.callCount == nil || q.queued.size >= socketWriteSize {
+		return false
+	}
+	callCount := q.callCount.Load()
+	return callCount >= minLingerCallCount && int64(q.queued.frameCount)*lingerDivisor < callCount
+}
+
+func (q *sendQueue) startLingerTimer() {
+	if q.lingerTimer == nil {
+		q.lingerTimer = time.AfterFunc(maxLingerTime, q.wakeWriter)
+	} else {
+		q.lingerTimer.Reset(maxLingerTime)
+	}
 }
 
 func (q *sendQueue) wakeWriter() {
@@ -177,7 +216,13 @@ func (q *sendQueue) runWriter(secured *tls.Conn, raw *socket) error {
 	var batch frameBatch
 	for {
 		<-q.wakeup
+		// Goroutines that are ready to run add their frames first.
+		runtime.Gosched()
 		q.mutex.Lock()
+		if q.lingerTimer != nil {
+			q.lingerTimer.Stop()
+		}
+		q.isLingering = false
 		batch, q.queued = q.queued, batch
 		err := q.err
 		q.mutex.Unlock()
