@@ -227,7 +227,6 @@ func (r *replica) continueMembershipChange(change *rangeChange, next *pb.RangeRe
 		case !isAdded && m.applied == 0:
 			// Only the snapshot has been acknowledged, so the learner may still be recovering.
 			r.wakeLeader()
-			r.sendHeartbeat(m, 0)
 			return nil
 		}
 	}

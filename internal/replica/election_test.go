@@ -199,3 +199,29 @@ func TestQueuedCommandsShareOneEntryAndFewMessages(t *testing.T) {
 		require.Equal(t, messageCount+4, s.messageCount, "one append and one response per follower")
 	})
 }
+
+// Raft repeats a probe, with its entries, after every heartbeat response, and every read causes one.
+func TestReadsDoNotMultiplyProbesOfLaggingFollower(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.nodes[2].isDiskSlow = true
+		s.writeAmong(key, 1, 0)
+		s.nodes[1].startChange(key, &pb.ChangeRangeRequest{TransferToStoreId: s.nodes[0].storeID})
+		s.deliverAll(0, 1)
+		require.True(t, s.nodes[0].isLeaderOf(key))
+		s.inFlight = nil
+		s.runTicks(1, 0, 1, 2)
+		appendCount := s.appendCount
+		for range 100 {
+			outcome := s.nodes[0].startRead(key)
+			s.deliverAll(0, 1, 2)
+			require.True(t, outcome.isSuccess())
+		}
+		require.LessOrEqual(t, s.appendCount-appendCount, 1)
+
+		// A read that needs this follower is delayed by at most a tick.
+		outcome := s.nodes[0].startRead(key)
+		s.deliverAll(0, 2)
+		s.runTicks(1, 0, 2)
+		require.True(t, outcome.isSuccess())
+	})
+}

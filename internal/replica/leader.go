@@ -83,6 +83,37 @@ func (r *replica) refreshFollowers() {
 	}
 }
 
+func (r *replica) handleResponse(sender *member, m message) {
+	if m.GetTerm() != r.log.term || !r.isLeader() {
+		r.step(m.Message)
+		return
+	}
+	sender.applied = max(sender.applied, m.progress)
+	if m.GetType() == raftpb.MsgHeartbeatResp {
+		// A response with a context acknowledges every earlier read too, so the last one is enough.
+		if sender.heldResponse == nil || len(m.Context) > 0 {
+			sender.heldResponse = m.Message
+		}
+		r.releaseHeartbeatResponse(sender)
+		return
+	}
+	if r.step(m.Message); m.GetReject() {
+		r.refreshFollowers()
+	}
+}
+
+// releaseHeartbeatResponse steps the held response, but only once per tick while Raft probes the
+// sender's log. Raft answers each with another full append, and each round of reads causes one.
+func (r *replica) releaseHeartbeatResponse(sender *member) (hasStepped bool) {
+	response, tick := sender.heldResponse, r.store.getTick()
+	if response == nil || sender.state == tracker.StateProbe && sender.probeTick == tick {
+		return false
+	}
+	sender.heldResponse, sender.probeTick = nil, tick
+	r.step(response)
+	return true
+}
+
 // getEvictionIndex returns the last entry that neither apply nor a follower that keeps up needs.
 func (r *replica) getEvictionIndex() uint64 {
 	index := r.applied.Index
@@ -114,7 +145,10 @@ func (r *replica) lead() (hasStepped bool) {
 	if r.requests.hasQueued() && !r.hasLiveQuorum() {
 		r.redirectQueuedRequests(r.store.getTick())
 	}
-	hasStepped = r.serveReads()
+	for _, m := range r.members {
+		hasStepped = r.releaseHeartbeatResponse(m) || hasStepped
+	}
+	hasStepped = r.serveReads() || hasStepped
 	if transfer := r.leadership.transfer; transfer != nil {
 		hasStepped = r.continueTransfer(transfer) || hasStepped
 	}

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	maxAppendSize       = 1 << 20
+	maxAppendSize       = 512 << 10
 	maxInflightAppends  = 256
-	maxInflightSize     = 8 << 20
+	maxInflightSize     = 2 << 20
 	maxApplyBatchSize   = 2 << 20
 	maxReadiesPerWakeup = 8
 )
@@ -61,6 +61,9 @@ type follower struct {
 	// needsProbe lets one empty append through, which detects lost ones.
 	needsProbe  bool
 	missingTick uint64
+	// probeTick is when a heartbeat response last triggered a probe. heldResponse is a later one.
+	probeTick    uint64
+	heldResponse *raftpb.Message
 }
 
 // replica is one range on one store. One scheduler worker at a time processes it.
@@ -357,10 +360,7 @@ func (r *replica) handleMessage(m message) {
 	case m.GetType() == raftpb.MsgTimeoutNow:
 		r.election.transferMessage = m.Message
 	default:
-		if m.GetTerm() == r.log.term {
-			sender.applied = max(sender.applied, m.progress)
-		}
-		r.step(m.Message)
+		r.handleResponse(sender, m)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -31,7 +32,7 @@ type simulation struct {
 	// onSnapshotRequest, if set, runs before each delivery of one.
 	onSnapshotRequest func(*pb.SnapshotRequest)
 	// Counts of what was sent, for assertions.
-	snapshotChunkCount, messageCount int
+	snapshotChunkCount, messageCount, appendCount int
 
 	commandCount int
 	commands     map[listElement]string
@@ -193,6 +194,10 @@ func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) {
 		if m := input.readMessage(); m.rangeID != s.blockedRangeID {
 			sent.Messages = appendMessage(sent.Messages, m)
 			s.messageCount++
+			s.appendCount += min(1, len(m.Entries))
+			if *shouldLog {
+				n.logger.Debug("send", "range", m.rangeID, "flags", m.flags, "message", raft.DescribeMessage(m.Message, func([]byte) string { return "" }))
+			}
 		}
 	}
 	s.inFlight = append(s.inFlight, simulatedBatch{n.index, s.findNode(address).index, sent})
@@ -276,7 +281,7 @@ func (s *simulation) deliverSome(limit int, shouldReorder bool, indexes ...int) 
 func (s *simulation) deliverAll(indexes ...int) {
 	s.deliverSome(len(s.inFlight)+5000, false, indexes...)
 	if slices.ContainsFunc(s.inFlight, func(next simulatedBatch) bool { return s.areConnected(next.from, next.to) }) {
-		panic("the stores exchange messages forever")
+		panic("the stores exchange messages forever:\n" + s.describeReplicas())
 	}
 }
 

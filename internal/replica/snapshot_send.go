@@ -94,6 +94,9 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 			acknowledgment.Index = new(header.Applied.Index)
 			r.step(acknowledgment)
 			r.truncationIndex = min(r.truncationIndex, header.Applied.Index)
+			if r.isLeader() && r.log.term == header.SenderTerm {
+				r.sendHeartbeat(recipient, 0) // Its response lets a learner be promoted without waiting for a tick.
+			}
 		}
 		// This does nothing after a success. Otherwise the next heartbeat leads to another attempt.
 		r.node.ReportSnapshot(recipient.replicaID, raft.SnapshotFailure)

@@ -121,7 +121,9 @@ func TestCandidateSendsSnapshotToVoterWithoutReplica(t *testing.T) {
 		s.runTicks(2*silenceTicks, 0, 1)
 		s.writeAmong(keys.SpaceObject.GetSpan().Start, 1, 0)
 		s.nodes[1].forceTruncation(keys.SpaceObject.GetSpan().Start)
-		s.electLeader(key, 0, 1)
+		s.nodes[1].startChange(key, &pb.ChangeRangeRequest{TransferToStoreId: s.nodes[0].storeID})
+		s.deliverAll(0, 1)
+		require.True(t, s.nodes[0].isLeaderOf(key))
 		s.inFlight = nil
 		s.runTicks(100, 1, 2)
 		require.True(t, s.writeAmong(key, 1, 2).isSuccess() || s.writeAmong(key, 2, 1).isSuccess())
