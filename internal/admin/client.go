@@ -61,16 +61,23 @@ func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (
 	return response.Settings, response.AccessKeys[0], nil
 }
 
+// GetSettings returns the cluster's settings.
+func (c *Client) GetSettings(ctx context.Context) (*pb.Settings, error) {
+	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetSettings{GetSettings: &pb.Empty{}}})
+	return response.GetSettings(), err
+}
+
 // UpdateSettings applies change to the cluster's settings, stores them if they differ, and returns them.
 func (c *Client) UpdateSettings(ctx context.Context, change func(*pb.Settings)) (*pb.Settings, error) {
-	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetSettings{GetSettings: &pb.Empty{}}})
+	stored, err := c.GetSettings(ctx)
 	if err != nil {
 		return nil, err
 	}
-	settings := response.Settings.CloneVT()
-	if change(settings); !settings.EqualVT(response.Settings) {
-		response, err = c.sendChange(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_UpdateSettings{UpdateSettings: settings}})
+	settings := stored.CloneVT()
+	if change(settings); settings.EqualVT(stored) {
+		return stored, nil
 	}
+	response, err := c.sendChange(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_UpdateSettings{UpdateSettings: settings}})
 	return response.GetSettings(), err
 }
 
@@ -95,13 +102,6 @@ func (c *Client) SetNodeState(ctx context.Context, name string, state pb.NodeSta
 	return err
 }
 
-// ConfirmDisk tells the metadata node at address that its disk was not restored from an image. It
-// needs no controller, because the system range may be among the blocked ones.
-func (c *Client) ConfirmDisk(ctx context.Context, address string) error {
-	_, err := rpc.ManageStore.Call(ctx, c.Transport, address, &pb.StoreRequest{ConfirmDisk: true})
-	return err
-}
-
 // GetBucket returns the record of a bucket.
 func (c *Client) GetBucket(ctx context.Context, name string) (*pb.Bucket, error) {
 	result, err := c.Metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}})
@@ -114,9 +114,11 @@ func (c *Client) GetBucket(ctx context.Context, name string) (*pb.Bucket, error)
 // SplitRange makes key the start of a range. It retries, because the controller's directory lags
 // behind splits and leader changes.
 func (c *Client) SplitRange(ctx context.Context, key keys.RangeKey) error {
-	for deadline := time.Now().Add(splitTimeout); ; time.Sleep(splitRetryInterval) {
+	ctx, cancel := context.WithTimeout(ctx, splitTimeout)
+	defer cancel()
+	for ; ; time.Sleep(splitRetryInterval) {
 		err := c.trySplitRange(ctx, key)
-		if err == nil || ctx.Err() != nil || errors.Is(err, object.InvalidArgument) || time.Now().After(deadline) {
+		if err == nil || ctx.Err() != nil || errors.Is(err, object.InvalidArgument) {
 			return err
 		}
 	}

@@ -18,7 +18,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge := func(name, help string, value float64, labels prometheus.Labels) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("rangestore_"+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
-	addGauge("ready", "1 if the node has a recent heartbeat response from the controller.", convertBool(c.options.IsReady()), nil)
+	addGauge("ready", "1 if the readiness probe passes.", convertBool(c.options.checkReadiness() == nil), nil)
 	addGauge("internal_connections", "Outgoing connections to other nodes.", float64(c.options.Transport.GetConnectionCount()), nil)
 	if !c.options.IsController() {
 		return

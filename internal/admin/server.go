@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +41,8 @@ type ServerOptions struct {
 	Metadata  *metadataclient.Client
 	Transport *rpc.Client
 	IsReady   func() bool
+	// Stopping is closed when a graceful stop begins.
+	Stopping <-chan struct{}
 	// IsController selects the one node that exports the metrics of the whole cluster.
 	IsController func() bool
 	S3Metrics    prometheus.Gatherer
@@ -60,12 +63,7 @@ func NewServer(options ServerOptions) *http.Server {
 	public.Handle("/", requireToken(options.Token, private))
 	public.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{registry, options.S3Metrics}, promhttp.HandlerOpts{}))
 	public.Handle("GET /health/live", newProbe(func(context.Context) error { return nil }))
-	public.Handle("GET /health/ready", newProbe(func(context.Context) error {
-		if !options.IsReady() {
-			return fmt.Errorf("node %s has no recent heartbeat response from the controller", options.NodeName)
-		}
-		return nil
-	}))
+	public.Handle("GET /health/ready", newProbe(func(context.Context) error { return options.checkReadiness() }))
 	public.Handle("GET /health/safe-to-stop", newProbe(func(ctx context.Context) error {
 		response, err := options.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_CheckSafeToStop{CheckSafeToStop: options.NodeName}})
 		if err != nil || response.StopSafety.GetIsSafe() {
@@ -73,11 +71,23 @@ func NewServer(options ServerOptions) *http.Server {
 		}
 		message := "stopping node " + options.NodeName + " is not safe"
 		for _, check := range response.StopSafety.GetChecks() {
-			message += "\n" + check.Code + ": " + check.Summary
+			message += "\n" + check.Code + ": " + strings.Join(check.Details, "; ")
 		}
 		return errors.New(message)
 	}))
 	return &http.Server{Handler: public, ReadHeaderTimeout: headerTimeout, ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug)}
+}
+
+func (o *ServerOptions) checkReadiness() error {
+	select {
+	case <-o.Stopping:
+		return fmt.Errorf("node %s is stopping", o.NodeName)
+	default:
+	}
+	if !o.IsReady() {
+		return fmt.Errorf("node %s has no recent heartbeat response from the controller", o.NodeName)
+	}
+	return nil
 }
 
 // newProbe answers 200, or 503 with the error of check.

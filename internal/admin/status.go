@@ -29,11 +29,13 @@ type Status struct {
 
 // Check is a health check that does not pass.
 type Check struct {
-	Code     string   `json:"code"`
-	Severity string   `json:"severity"`
-	Summary  string   `json:"summary"`
-	Remedy   string   `json:"remedy"`
-	Details  []string `json:"details,omitempty"`
+	Code     string `json:"code"`
+	Severity string `json:"severity"`
+	Summary  string `json:"summary"`
+	// Count is the number of affected ranges, volumes, nodes, disks or records.
+	Count   uint64   `json:"count"`
+	Remedy  string   `json:"remedy"`
+	Details []string `json:"details,omitempty"`
 }
 
 // NodeStatus describes one node.
@@ -46,6 +48,8 @@ type NodeStatus struct {
 	Live         bool   `json:"live"`
 	ReplicaCount uint32 `json:"replica_count"`
 	LeaderCount  uint32 `json:"leader_count"`
+	// RecoveringCount counts the replicas in restart recovery.
+	RecoveringCount uint32 `json:"recovering_count"`
 	// StoredBytes is the size of a storage node's shards. MetadataBytes is a metadata node's disk usage.
 	StoredBytes   int64 `json:"stored_bytes"`
 	MetadataBytes int64 `json:"metadata_bytes"`
@@ -113,13 +117,13 @@ func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, e
 			progress.RemainingReplicaCount, progress.RemainingMemberCount, progress.MovesPerMinute, progress.BlockingCause})
 	}
 	for _, check := range cluster.Checks {
-		status.Checks = append(status.Checks, Check{check.Code, formatEnum(check.Severity), check.Summary, check.Remedy, check.Details})
+		status.Checks = append(status.Checks, Check{check.Code, formatEnum(check.Severity), check.Summary, check.Count, check.Remedy, check.Details})
 	}
 	for _, node := range cluster.Nodes {
 		report := node.Report
 		entry := NodeStatus{Name: report.Name, Role: formatEnum(report.Role), State: formatEnum(node.State), Address: report.Address, AdminURL: report.AdminUrl,
 			Live: node.IsLive, ReplicaCount: report.ReplicaCount, LeaderCount: report.LeaderCount, MetadataBytes: report.StoreBytes,
-			FailureDomain: report.FailureDomain, Version: report.Version}
+			FailureDomain: report.FailureDomain, Version: report.Version, RecoveringCount: report.RecoveringCount}
 		for _, disk := range report.Disks {
 			entry.StoredBytes += disk.StoredBytes
 			if disk.CapacityBytes > 0 {
