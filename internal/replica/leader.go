@@ -314,7 +314,10 @@ func (r *replica) handleMissingNotice(sender *member, term uint64) {
 		}
 	case term != r.log.term:
 	case sender.match == 0:
-		r.requestSnapshot(sender, true)
+		if sender.probeTick != tick { // Every round of reads causes a notice.
+			sender.probeTick = tick
+			r.requestSnapshot(sender, true)
+		}
 	case sender.missingTick == 0 || tick > sender.missingTick+leaderTimeoutTicks:
 		sender.missingTick = tick // One notice may have been overtaken by the snapshot's response.
 		r.wakeLeader()

@@ -61,7 +61,7 @@ type follower struct {
 	// needsProbe lets one empty append through, which detects lost ones.
 	needsProbe  bool
 	missingTick uint64
-	// probeTick is when a heartbeat response last triggered a probe. heldResponse is a later one.
+	// probeTick is when a heartbeat response last triggered a probe or a snapshot. heldResponse is a later one.
 	probeTick    uint64
 	heldResponse *raftpb.Message
 }
