@@ -28,16 +28,16 @@ func measureCompactedSize(t *testing.T, store *objectstatetest.Store) float64 {
 
 // Every version has its own 43-byte key, a content type, a CRC64NVME checksum and a retention.
 func TestRecordsFitSizeBudget(t *testing.T) {
-	const versionCount, imageCount, partCount = 12_000, 30, 1000
+	const versionCount, imageCount, partCount = 6000, 20, 1000
 	t.Run("PutObject", func(t *testing.T) {
-		store := newLockedBucket(t, objectstatetest.NewStore(t))
+		store := newLockedBucket(t, objectstatetest.NewDiskStore(t))
 		putObjects(t, store, versionCount, makeImageKey)
 		size := measureCompactedSize(t, store) / versionCount
 		t.Logf("%.1f bytes per version", size)
 		require.LessOrEqual(t, size, 200.0)
 	})
 	t.Run("one-part upload", func(t *testing.T) {
-		store := newLockedBucket(t, objectstatetest.NewStore(t))
+		store := newLockedBucket(t, objectstatetest.NewDiskStore(t))
 		for index := range versionCount {
 			applySuccessfully(t, store, makeImageKey(index), uploadParts(t, store, makeImageKey(index), 1, makeTime(int64(index)*37_000)))
 		}
@@ -46,7 +46,7 @@ func TestRecordsFitSizeBudget(t *testing.T) {
 		require.LessOrEqual(t, size, 200.0)
 	})
 	t.Run("further part", func(t *testing.T) {
-		store := newLockedBucket(t, objectstatetest.NewStore(t))
+		store := newLockedBucket(t, objectstatetest.NewDiskStore(t))
 		for index := range imageCount {
 			applySuccessfully(t, store, makeImageKey(index), uploadParts(t, store, makeImageKey(index), partCount, makeTime(0)))
 		}

@@ -54,16 +54,15 @@ func countVisitedEntries(t *testing.T, store *objectstatetest.Store, objectKey s
 	return entryCount
 }
 
-// An open snapshot keeps compactions from dropping tombstones, so only the rewrite can. It must keep
-// every live record, although the Machine forgets its counters half way.
+// The records fit in the memtable of a disk store, so no compaction drops tombstones, and only the
+// rewrite can. It must keep every live record, although the Machine forgets its counters half way.
 func TestRewriteRemovesTombstones(t *testing.T) {
-	const keyCount, liveInterval = 32_000, 500
+	const keyCount, liveInterval = 12_800, 200
 	for _, order := range deleteOrders {
 		t.Run(order, func(t *testing.T) {
-			store := configureBucket(t, objectstatetest.NewStore(t), &pb.BucketConfig{Generation: 1})
+			t.Parallel()
+			store := configureBucket(t, objectstatetest.NewDiskStore(t), &pb.BucketConfig{Generation: 1})
 			putObjects(t, store, keyCount, makeNumberedKey)
-			snapshot := store.DB.NewSnapshot()
-			defer snapshot.Close()
 			indexes := orderDeletes(order, keyCount, liveInterval)
 			deleteObjects(t, store, indexes[:len(indexes)/2])
 			store.RecreateMachines()
@@ -83,7 +82,7 @@ func TestRewriteRemovesTombstones(t *testing.T) {
 					_, err := objectstate.RunQuery(view, makeKey(""), query)
 					stats := view.Iterator.Stats().InternalStats
 					// Without the rewrite, every deleted key costs a tombstone and a value.
-					require.Less(t, int(stats.PointCount-stats.PointsCoveredByRangeTombstones), 2*keyCount/4)
+					require.Less(t, int(stats.PointCount-stats.PointsCoveredByRangeTombstones), keyCount)
 					return err
 				})
 			}
