@@ -146,7 +146,7 @@ func (u *imageUpload) uploadPart(ctx context.Context, index int64) bool {
 		w.reportWrongAnswer("part ETag", "part %d of %s has ETag %q, expected %q", index+1, u.image.key, answer.getETag(), expected)
 		return false
 	}
-	w.statistics.partLatency.addSample(time.Since(start))
+	w.statistics.partLatency.AddSample(time.Since(start))
 	w.statistics.acknowledgedPartCount.Add(1)
 	u.partMD5s = append(u.partMD5s, answer.requestMD5[:]...)
 	u.image.size += w.payload.partSize

@@ -46,7 +46,7 @@ type workload struct {
 	statistics  statistics
 }
 
-// Run executes the workload in new buckets, which it leaves behind, and reports its progress on
+// Run executes the workload in new buckets or in Options.Bucket, leaves its data behind, and reports its progress on
 // progress. An error means that the run could not be set up or verified; see Result.Check for its outcome.
 func Run(ctx context.Context, options Options, progress io.Writer) (*Result, error) {
 	w, err := newWorkload(options)
@@ -54,9 +54,11 @@ func Run(ctx context.Context, options Options, progress io.Writer) (*Result, err
 		return nil, err
 	}
 	display := newDisplay(progress)
-	display.showMessage("Creating %d buckets with object lock", len(w.customers))
-	if err := w.visitCustomers(ctx, w.createBucket); err != nil {
-		return nil, err
+	if options.Bucket == "" {
+		display.showMessage("Creating %d buckets with object lock", len(w.customers))
+		if err := w.visitCustomers(ctx, w.createBucket); err != nil {
+			return nil, err
+		}
 	}
 	display.showMessage("Backing up with %d agents for %v", options.Agents, options.Duration)
 	partRates := w.runWindow(ctx, display)
@@ -90,11 +92,18 @@ func newWorkload(options Options) (*workload, error) {
 	}
 	runID := rand.Uint32()
 	for index := range min(options.Customers, options.Agents) {
-		w.customers = append(w.customers, &customer{bucket: fmt.Sprintf("bench-%08x-%d", runID, index), hasBacklog: make(chan struct{}, 1)})
+		owner := &customer{bucket: fmt.Sprintf("bench-%08x-%d", runID, index), hasBacklog: make(chan struct{}, 1)}
+		if options.Bucket != "" {
+			owner.bucket, owner.keyPrefix = options.Bucket, owner.bucket+"/"
+		}
+		if len(options.KeyPrefixes) > 0 {
+			owner.keyPrefix = options.KeyPrefixes[index%len(options.KeyPrefixes)] + owner.keyPrefix
+		}
+		w.customers = append(w.customers, owner)
 	}
 	for index := range options.Agents {
 		owner := w.customers[index%len(w.customers)]
-		host := &agent{customer: owner, prefix: fmt.Sprintf("%shost-%06d/", imagePrefix, index)}
+		host := &agent{customer: owner, prefix: fmt.Sprintf("%shost-%06d/", owner.keyPrefix+imagePrefix, index)}
 		w.agents, owner.agents = append(w.agents, host), append(owner.agents, host)
 	}
 	return w, nil

@@ -123,11 +123,11 @@ func TestFlagsParseAndBadOptionsNameTheirCause(t *testing.T) {
 }
 
 func TestHistogramQuantilesAreWithinOneBucket(t *testing.T) {
-	var samples histogram
+	var samples Histogram
 	for milliseconds := range 1000 {
-		samples.addSample(time.Duration(milliseconds+1) * time.Millisecond)
+		samples.AddSample(time.Duration(milliseconds+1) * time.Millisecond)
 	}
-	summary := samples.summarizeSamples()
+	summary := samples.SummarizeSamples()
 	require.EqualValues(t, 1000, summary.Count)
 	require.InEpsilonSlice(t, []float64{500, 990, 1000}, []float64{summary.P50, summary.P99, summary.Max}, 0.025)
 }

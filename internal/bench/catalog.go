@@ -18,7 +18,9 @@ const (
 // customer is one bucket with its agents, in key order, and its manifest.
 type customer struct {
 	bucket string
-	agents []*agent
+	// keyPrefix is empty unless the bucket is shared.
+	keyPrefix string
+	agents    []*agent
 	// manifest belongs to the catalog worker.
 	manifest manifestState
 
@@ -75,7 +77,7 @@ func (w *workload) runCatalog(ctx context.Context, c *client, owner *customer, a
 			continue
 		}
 		for _, commitTime := range commitTimes {
-			w.statistics.catalogLag.addSample(time.Since(commitTime))
+			w.statistics.catalogLag.AddSample(time.Since(commitTime))
 		}
 		commitTimes = nil
 		if w.statistics.manifestUpdateCount.Add(1)%staleWriteInterval == 0 && previousETag != "" {
@@ -88,7 +90,7 @@ func (w *workload) runCatalog(ctx context.Context, c *client, owner *customer, a
 func (w *workload) readManifest(ctx context.Context, c *client, owner *customer) error {
 	manifest := &owner.manifest
 	answer, err := c.sendRequest(ctx, &request{
-		operation: "GetManifest", method: http.MethodGet, bucket: owner.bucket, key: manifestKey, expectsRefusal: manifest.body == "",
+		operation: "GetManifest", method: http.MethodGet, bucket: owner.bucket, key: owner.keyPrefix + manifestKey, expectsRefusal: manifest.body == "",
 	})
 	if answer.errorCode == "NoSuchKey" {
 		answer = response{}
@@ -116,7 +118,7 @@ func (w *workload) writeManifest(ctx context.Context, c *client, owner *customer
 		condition = []header{{"if-match", `"` + manifest.etag + `"`}}
 	}
 	answer, err := c.sendRequest(ctx, &request{
-		operation: "PutManifest", method: http.MethodPut, bucket: owner.bucket, key: manifestKey, headers: condition, body: []byte(body),
+		operation: "PutManifest", method: http.MethodPut, bucket: owner.bucket, key: owner.keyPrefix + manifestKey, headers: condition, body: []byte(body),
 	})
 	switch {
 	case err == nil:
@@ -133,7 +135,7 @@ func (w *workload) writeManifest(ctx context.Context, c *client, owner *customer
 // writeStaleManifest acts as a second catalog that has missed an update.
 func (w *workload) writeStaleManifest(ctx context.Context, c *client, owner *customer, staleETag string) {
 	_, err := c.sendRequest(ctx, &request{
-		operation: "PutStaleManifest", method: http.MethodPut, bucket: owner.bucket, key: manifestKey,
+		operation: "PutStaleManifest", method: http.MethodPut, bucket: owner.bucket, key: owner.keyPrefix + manifestKey,
 		headers: []header{{"if-match", `"` + staleETag + `"`}}, body: []byte(`{"generation":0}`), expectsRefusal: true,
 	})
 	if err == nil {

@@ -35,7 +35,7 @@ func (w *workload) listRandomPage(ctx context.Context, c *client, random *rand.R
 // verifyCustomer checks every image key and the manifest after the workers have ended.
 func (w *workload) verifyCustomer(ctx context.Context, c *client, owner *customer) error {
 	err := w.readManifest(ctx, c, owner)
-	for startAfter := imagePrefix; err == nil && startAfter != ""; {
+	for startAfter := owner.keyPrefix + imagePrefix; err == nil && startAfter != ""; {
 		startAfter, err = w.checkImages(ctx, c, owner, startAfter)
 	}
 	if err != nil {
@@ -51,13 +51,13 @@ func (w *workload) fetchPage(ctx context.Context, c *client, owner *customer, qu
 		committed = append(committed, images)
 	}
 	query.Set("list-type", "2")
-	query.Set("prefix", imagePrefix)
+	query.Set("prefix", owner.keyPrefix+imagePrefix)
 	start := time.Now()
 	answer, err := c.sendRequest(ctx, &request{operation: "ListObjectsV2", method: http.MethodGet, bucket: owner.bucket, query: query.Encode()})
 	if err != nil {
 		return page, nil, err
 	}
-	w.statistics.listingLatency.addSample(time.Since(start))
+	w.statistics.listingLatency.AddSample(time.Since(start))
 	if err = xml.Unmarshal(answer.body, &page); err != nil {
 		w.reportWrongAnswer("malformed response", "listing of %s: %v", owner.bucket, err)
 	}

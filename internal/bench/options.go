@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -25,8 +27,13 @@ type Options struct {
 	PartsPerImage int           `default:"16" help:"Mean number of parts in an image."`
 	Duration      time.Duration `default:"30s" help:"Length of the backup window."`
 	Retention     time.Duration `default:"1h" help:"COMPLIANCE retention of each image. Nothing can delete the images before it ends."`
+	Bucket        string        `help:"Existing bucket with object lock that all customers share, each under a new key prefix."`
+	KeyPrefixes   []string      `placeholder:"PREFIX" help:"Starts of the customers' key prefixes in --bucket, used in rotation. Only letters, digits and /._- are allowed."`
 	Seed          uint64        `default:"1" help:"Seed for image sizes, aborts and restores."`
 }
+
+// reservedCharacter matches what the client would have to escape in a request path.
+var reservedCharacter = regexp.MustCompile(`[^A-Za-z0-9/._-]`)
 
 // ByteSize is a number of bytes that parses from text such as "4KiB" or "5 MB".
 type ByteSize uint64
@@ -48,6 +55,10 @@ func (o *Options) validateValues() error {
 		return fmt.Errorf("part size %d is not between 1 byte and 5 GiB", o.PartSize)
 	case o.PartsPerImage < 1 || o.PartsPerImage > object.MaxPartCount:
 		return fmt.Errorf("parts per image (%d) is not between 1 and %d", o.PartsPerImage, object.MaxPartCount)
+	case len(o.KeyPrefixes) > 0 && o.Bucket == "":
+		return errors.New("key prefixes are given without a bucket")
+	case reservedCharacter.MatchString(o.Bucket + strings.Join(o.KeyPrefixes, "")):
+		return fmt.Errorf("bucket %q or key prefixes %q have a character other than letters, digits and /._-", o.Bucket, o.KeyPrefixes)
 	case o.Duration <= 0 || o.Retention <= 0:
 		return fmt.Errorf("duration (%v) and retention (%v) must be positive", o.Duration, o.Retention)
 	}

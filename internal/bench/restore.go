@@ -54,7 +54,7 @@ func (w *workload) restoreRandomRange(ctx context.Context, c *client, random *ra
 		}
 		return
 	}
-	w.statistics.restoreLatency.addSample(time.Since(start))
+	w.statistics.restoreLatency.AddSample(time.Since(start))
 	if int64(len(answer.body)) != length || !w.payload.matchesRange(stored.contentSeed, offset, answer.body) || answer.getETag() != stored.etag {
 		w.reportWrongAnswer("restored bytes", "%d bytes at offset %d of %s, or its ETag, differ from the upload", length, offset, stored.key)
 	}

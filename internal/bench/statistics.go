@@ -15,7 +15,7 @@ type statistics struct {
 	committedImageCount, abortedImageCount    atomic.Int64
 	manifestUpdateCount, refusedDeleteCount   atomic.Int64
 
-	partLatency, listingLatency, restoreLatency, catalogLag histogram
+	partLatency, listingLatency, restoreLatency, catalogLag Histogram
 	requestErrors, wrongAnswers                             eventCounter
 }
 
@@ -50,18 +50,19 @@ func (e *eventCounter) listCounts() []EventCount {
 // bucketsPerDoubling gives each histogram bucket a width of about 2%.
 const bucketsPerDoubling = 32
 
-// histogram counts durations from 1 µs to over an hour in logarithmic buckets.
-type histogram struct {
+// Histogram counts durations from 1 µs to over an hour in logarithmic buckets.
+type Histogram struct {
 	counts [32 * bucketsPerDoubling]atomic.Int64
 }
 
-func (h *histogram) addSample(duration time.Duration) {
+// AddSample is safe for concurrent use.
+func (h *Histogram) AddSample(duration time.Duration) {
 	index := math.Ceil(math.Log2(float64(max(duration.Microseconds(), 1))) * bucketsPerDoubling)
 	h.counts[min(int(index), len(h.counts)-1)].Add(1)
 }
 
-// summarizeSamples rounds each quantile up to the end of its bucket.
-func (h *histogram) summarizeSamples() (summary Latency) {
+// SummarizeSamples rounds each quantile up to the end of its bucket.
+func (h *Histogram) SummarizeSamples() (summary Latency) {
 	for index := range h.counts {
 		summary.Count += h.counts[index].Load()
 	}
@@ -96,10 +97,10 @@ func (s *statistics) buildResult(options *Options, partRates []int64) *Result {
 		AbortedImageCount:   s.abortedImageCount.Load(),
 		ManifestUpdateCount: s.manifestUpdateCount.Load(),
 		RefusedDeleteCount:  s.refusedDeleteCount.Load(),
-		UploadPart:          s.partLatency.summarizeSamples(),
-		Listing:             s.listingLatency.summarizeSamples(),
-		Restore:             s.restoreLatency.summarizeSamples(),
-		CatalogLag:          s.catalogLag.summarizeSamples(),
+		UploadPart:          s.partLatency.SummarizeSamples(),
+		Listing:             s.listingLatency.SummarizeSamples(),
+		Restore:             s.restoreLatency.SummarizeSamples(),
+		CatalogLag:          s.catalogLag.SummarizeSamples(),
 		RequestErrors:       s.requestErrors.listCounts(),
 		WrongAnswers:        s.wrongAnswers.listCounts(),
 	}

@@ -34,6 +34,15 @@ func (c *Client) LookupRanges(key keys.RangeKey, limit int) (spans []keys.Span) 
 	return spans
 }
 
+// GetLeaderAddress returns the cached address of the leader of key's range, or "". It is a hint for
+// callers that start many requests at once; any typed request for key refreshes it.
+func (c *Client) GetLeaderAddress(key keys.RangeKey) string {
+	if cached := c.cache.findRoute(key); cached != nil {
+		return cached.getAddress(int(cached.leaderIndex.Load()))
+	}
+	return ""
+}
+
 // GetSystemLocation returns the cached location of the system range, or nil.
 func (c *Client) GetSystemLocation() *pb.RangeLocation {
 	cached := c.cache.findRoute(keys.MakeSystemKey())
