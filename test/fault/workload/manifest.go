@@ -34,16 +34,14 @@ func NewManifest(config Config, writerCount int) *Manifest {
 
 // Run implements Workload. Writers first compete to create the key.
 func (m *Manifest) Run(ctx context.Context) {
-	var creators sync.WaitGroup
-	for index := range m.writerCount {
-		creators.Go(func() {
-			m.newWorker(index).send(history.Request{Kind: history.PutObject, Key: ManifestKey, IfNoneMatch: true, Content: m.newContent(smallObjectSize)})
-		})
-	}
-	creators.Wait()
+	hasStarted := make([]bool, m.writerCount)
 	var group sync.WaitGroup
 	group.Go(func() {
 		m.runWorkers(ctx, m.writerCount, func(w *worker) {
+			if !hasStarted[w.index] {
+				hasStarted[w.index] = true
+				w.send(history.Request{Kind: history.PutObject, Key: ManifestKey, IfNoneMatch: true, Content: m.newContent(smallObjectSize)})
+			}
 			time.Sleep(w.getRandomDuration(maxManifestDelay))
 			if read := w.send(history.Request{Kind: history.GetObject, Key: ManifestKey}); read.IsSuccess() {
 				w.send(history.Request{Kind: history.PutObject, Key: ManifestKey, IfMatch: read.ETag, Content: m.newContent(smallObjectSize)})
@@ -60,10 +58,12 @@ func (m *Manifest) runProbes(ctx context.Context) {
 	var probes errgroup.Group
 	probes.SetLimit(maxConcurrentProbes)
 	for index := 0; ctx.Err() == nil; index++ {
-		probes.TryGo(func() error {
-			m.newWorker(index).send(history.Request{Kind: history.GetObject, Key: ManifestKey})
-			return nil
-		})
+		if m.client.GetWriteCount() > 0 {
+			probes.TryGo(func() error {
+				m.newWorker(index).send(history.Request{Kind: history.GetObject, Key: ManifestKey})
+				return nil
+			})
+		}
 		time.Sleep(probeInterval)
 	}
 	m.end = m.client.GetHistory().GetTime()
