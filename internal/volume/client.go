@@ -10,6 +10,8 @@
 //     ID, so it never names other bytes, even if volume IDs repeat after a restore.
 //  4. Volume records and open volumes are hints: a member refuses a request that they misroute,
 //     also if its disk now holds another slot of the same volume.
+//  5. Slowness does not multiply writes. A full queue causes a resend of the refused shard only,
+//     and second attempts for large chunks draw on a budget that successful writes refill.
 package volume
 
 import (
@@ -17,6 +19,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -81,6 +84,9 @@ type Client struct {
 	// writtenBytes counts the chunks passed to WriteChunk.
 	writtenBytes atomic.Int64
 	largeWrites  *semaphore.Weighted
+	hedges       hedgeBudget
+	// codedOutageStart is nil unless the last search for a coded volume failed.
+	codedOutageStart atomic.Pointer[time.Time]
 
 	records       *cache[uint64, *volumeRecord]
 	recordLookups singleflight.Group
@@ -91,12 +97,13 @@ type Client struct {
 // NewClient returns a client and starts its background work.
 func NewClient(options Options) *Client {
 	c := &Client{
-		options: options, health: newHealthMonitor(options.Client, options.Logger),
+		options:         options,
 		refreshRequests: make(chan struct{}, 1), largeWrites: semaphore.NewWeighted(maxLargeWriteBytes),
 		records: newCache[uint64](maxCachedRecords, func(*volumeRecord) int64 { return 1 }),
 		chunks:  newCache[ChunkAddress](options.CacheSize, func(content []byte) int64 { return int64(cap(content)) + 128 }),
 		reads:   readCoalescer{flights: map[readKey]*readFlight{}},
 	}
+	c.health = newHealthMonitor(options.Client, options.Logger, c.listOpenDisks)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.openVolumes.Store(&openVolumeSet{})
 	c.workers.Go(func() { c.health.runMonitor(c.ctx) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,26 +18,43 @@ import (
 // Durations are counted in ticks of the monitor, so a pause of this process blames no other node.
 const (
 	tickInterval = 50 * time.Millisecond
-	stallTimeout = 500 * time.Millisecond
-	stallTicks   = int(stallTimeout / tickInterval)
-	probeTicks   = 3
-	// recoveryTicks is how long a node that answers again is used only if no other will do.
+	// A disk is stalled after a delay of twice the typical one, within these limits.
+	minStallTicks = 10
+	maxStallTicks = 80
+	probeTicks    = 3
+	// decayTicks is how often a disk's peak delay falls by one tick.
+	decayTicks = 10
+	// activeTicks is how long after its last write a disk counts toward the typical delay.
+	activeTicks = 200
+	// recoveryTicks is how long a node that answers again, or had a full queue, is the last choice.
 	recoveryTicks = 40
 	// maxStalledTicks ends the probing of a node that may have left the cluster.
 	maxStalledTicks = 6000
 	broadcastTicks  = 10
 )
 
-var errNoProgress = errors.New("no progress for " + stallTimeout.String())
+var errNoProgress = errors.New("no progress within the timeout")
 
 // healthMonitor detects stalled nodes. A disk with unanswered calls is probed: if the node answers
 // and its running batch is recent, the disk is merely busy, and moving writes would only add load.
+// The same holds if most disks are slow, so the timeout follows their median delay.
 type healthMonitor struct {
 	client *rpc.Client
 	logger *slog.Logger
 	// changed is closed and replaced when waiting requests should reconsider their volumes, and
 	// periodically, so that they need no timers of their own.
 	changed atomic.Pointer[chan struct{}]
+	// listOpenDisks returns the disks that are probed after a stall, because failures are correlated.
+	listOpenDisks    func() []*diskHealth
+	stalledDiskCount atomic.Int32
+	// stallCount counts the calls of markStalled that had an effect.
+	stallCount atomic.Int64
+	// stallTicks is the current stall timeout.
+	stallTicks atomic.Int64
+
+	// Only the monitor uses these.
+	tickCount      int
+	lastStallCount int64
 
 	mutex    sync.Mutex
 	nodes    map[string]*nodeHealth
@@ -60,17 +78,21 @@ type diskHealth struct {
 	writes, reads callCounter
 	isStalled     atomic.Bool
 	isProbing     atomic.Bool
-	// probeResult is set by a probe's callback and consumed by the monitor.
-	probeResult atomic.Int32
+	// hasRefused is set when a write meets a full queue, and consumed by the monitor.
+	hasRefused atomic.Bool
+	// probeResult is set by a probe's callback and consumed by the monitor: probeNone, probeFailed,
+	// or 1 more than the age of the running batch in ticks.
+	probeResult atomic.Int64
 
-	// Only the monitor uses these.
-	silentTicks, stalledTicks, remainingRecoveryTicks int
+	// Only the monitor uses these. delayTicks is the time without evidence of progress, longestDelayTicks
+	// its maximum since the last answered write, and peakDelayTicks the decaying maximum of those.
+	delayTicks, longestDelayTicks, peakDelayTicks              int
+	stalledTicks, remainingRecoveryTicks, remainingActiveTicks int
 }
 
 const (
-	probeNone = iota
-	probeProgressing
-	probeStalled
+	probeNone   = 0
+	probeFailed = -1
 )
 
 type callCounter struct {
@@ -87,8 +109,12 @@ func (c *callCounter) sampleSilence() bool {
 	return isSilent
 }
 
-func newHealthMonitor(client *rpc.Client, logger *slog.Logger) *healthMonitor {
-	h := &healthMonitor{client: client, logger: logger, nodes: map[string]*nodeHealth{}, disks: map[diskKey]*diskHealth{}}
+func newHealthMonitor(client *rpc.Client, logger *slog.Logger, listOpenDisks func() []*diskHealth) *healthMonitor {
+	h := &healthMonitor{
+		client: client, logger: logger, listOpenDisks: listOpenDisks,
+		nodes: map[string]*nodeHealth{}, disks: map[diskKey]*diskHealth{},
+	}
+	h.stallTicks.Store(minStallTicks)
 	h.changed.Store(new(make(chan struct{})))
 	return h
 }
@@ -130,6 +156,8 @@ func (d *diskHealth) isNodeRecovering() bool { return d.node.recoveringDiskCount
 func (h *healthMonitor) markStalled(disk *diskHealth, cause error) {
 	if disk.isStalled.CompareAndSwap(false, true) {
 		disk.node.stalledDiskCount.Add(1)
+		h.stalledDiskCount.Add(1)
+		h.stallCount.Add(1)
 		h.broadcastChange()
 		go h.logger.Warn("Avoiding a storage node", "address", disk.address, "cause", cause)
 	}
@@ -143,58 +171,115 @@ func isNodeFailure(err error) bool {
 func (h *healthMonitor) runMonitor(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for tickCount := 1; ; tickCount++ {
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-		}
-		h.mutex.Lock()
-		disks := h.diskList
-		h.mutex.Unlock()
-		for _, disk := range disks {
-			h.checkDisk(disk)
-		}
-		if tickCount%broadcastTicks == 0 {
-			h.broadcastChange()
+			h.runTick()
 		}
 	}
 }
 
+func (h *healthMonitor) runTick() {
+	h.tickCount++
+	h.mutex.Lock()
+	disks := h.diskList
+	h.mutex.Unlock()
+	for _, disk := range disks {
+		h.checkDisk(disk)
+	}
+	h.stallTicks.Store(int64(computeStallTicks(disks)))
+	if count := h.stallCount.Load(); count != h.lastStallCount {
+		h.lastStallCount = count
+		for _, disk := range h.listOpenDisks() {
+			h.startProbe(disk)
+		}
+	}
+	if h.tickCount%broadcastTicks == 0 {
+		h.broadcastChange()
+	}
+}
+
+func computeStallTicks(disks []*diskHealth) int {
+	var peaks []int
+	for _, disk := range disks {
+		if disk.remainingActiveTicks > 0 {
+			peaks = append(peaks, disk.peakDelayTicks)
+		}
+	}
+	if len(peaks) == 0 {
+		return minStallTicks
+	}
+	slices.Sort(peaks)
+	return min(max(2*peaks[(len(peaks)-1)/2], minStallTicks), maxStallTicks)
+}
+
+// updatePeakDelay counts only delays that have ended, so a paused node does not raise the timeout.
+// The peak at most doubles, so one long pause raises it little.
+func (d *diskHealth) updatePeakDelay(hasAnsweredWrite, isDecayDue bool) {
+	d.remainingActiveTicks = max(0, d.remainingActiveTicks-1)
+	if isDecayDue {
+		d.peakDelayTicks = max(0, d.peakDelayTicks-1)
+	}
+	if hasAnsweredWrite {
+		d.peakDelayTicks = max(d.peakDelayTicks, min(d.longestDelayTicks, max(2*d.peakDelayTicks, minStallTicks), maxStallTicks))
+		d.longestDelayTicks, d.remainingActiveTicks = 0, activeTicks
+	}
+}
+
 func (h *healthMonitor) checkDisk(disk *diskHealth) {
+	disk.updatePeakDelay(disk.writes.finished.Load() != disk.writes.lastFinished, h.tickCount%decayTicks == 0)
 	areWritesSilent, areReadsSilent := disk.writes.sampleSilence(), disk.reads.sampleSilence()
+	isProbing := disk.isProbing.Load()
 	probeResult := disk.probeResult.Swap(probeNone)
+	switch {
+	case probeResult > 0:
+		disk.delayTicks = int(probeResult - 1)
+	case areWritesSilent || areReadsSilent || isProbing:
+		disk.delayTicks++
+	default:
+		disk.delayTicks = 0
+	}
+	disk.longestDelayTicks = max(disk.longestDelayTicks, disk.delayTicks)
 	if disk.remainingRecoveryTicks > 0 {
 		if disk.remainingRecoveryTicks--; disk.remainingRecoveryTicks == 0 {
 			disk.node.recoveringDiskCount.Add(-1)
 		}
 	}
+	if disk.hasRefused.Swap(false) {
+		// A stalled disk also refuses writes once its queue is full.
+		disk.startRecovery()
+		h.startProbe(disk)
+	}
 	switch {
 	case disk.isStalled.Load():
 		// The result of a probe that began before the stall does not count.
 		disk.stalledTicks++
-		if probeResult == probeProgressing && disk.stalledTicks > 1 || disk.stalledTicks > maxStalledTicks {
+		if probeResult > 0 && disk.delayTicks < int(h.stallTicks.Load()) && disk.stalledTicks > 1 || disk.stalledTicks > maxStalledTicks {
 			h.markRecovering(disk)
 		} else if disk.stalledTicks%probeTicks == 1 {
 			h.startProbe(disk)
 		}
-	case !areWritesSilent && !areReadsSilent || probeResult == probeProgressing:
-		disk.silentTicks = 0
-	default:
-		if disk.silentTicks++; disk.silentTicks >= stallTicks || probeResult == probeStalled {
-			h.markStalled(disk, errNoProgress)
-		} else if disk.silentTicks >= probeTicks-1 {
-			h.startProbe(disk)
-		}
+	case probeResult == probeFailed || disk.delayTicks >= int(h.stallTicks.Load()):
+		h.markStalled(disk, errNoProgress)
+	case disk.delayTicks >= probeTicks-1:
+		h.startProbe(disk)
 	}
 }
 
-func (h *healthMonitor) markRecovering(disk *diskHealth) {
-	if disk.remainingRecoveryTicks == 0 {
-		disk.node.recoveringDiskCount.Add(1)
+func (d *diskHealth) startRecovery() {
+	if d.remainingRecoveryTicks == 0 {
+		d.node.recoveringDiskCount.Add(1)
 	}
-	disk.silentTicks, disk.stalledTicks, disk.remainingRecoveryTicks = 0, 0, recoveryTicks
+	d.remainingRecoveryTicks = recoveryTicks
+}
+
+func (h *healthMonitor) markRecovering(disk *diskHealth) {
+	disk.startRecovery()
+	disk.delayTicks, disk.stalledTicks = 0, 0
 	disk.node.stalledDiskCount.Add(-1)
+	h.stalledDiskCount.Add(-1)
 	disk.isStalled.Store(false)
 	h.broadcastChange()
 }
@@ -205,10 +290,10 @@ func (h *healthMonitor) startProbe(disk *diskHealth) {
 	}
 	ProbeDisk.Start(h.client, disk.address, &pb.MemberID{DiskId: disk.diskID}, buffer.Slice{}, func(progress *pb.DiskProgress, _ buffer.Slice, err error) {
 		// A node that reports a failed disk is healthy: requests for that disk fail at once.
-		if isNodeFailure(err) || progress.GetCommitAgeUs() >= stallTimeout.Microseconds() {
-			disk.probeResult.Store(probeStalled)
+		if isNodeFailure(err) {
+			disk.probeResult.Store(probeFailed)
 		} else {
-			disk.probeResult.Store(probeProgressing)
+			disk.probeResult.Store(1 + progress.GetCommitAgeUs()/tickInterval.Microseconds())
 		}
 		disk.isProbing.Store(false)
 	})

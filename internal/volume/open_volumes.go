@@ -65,7 +65,7 @@ func (c *Client) runRefresher() {
 }
 
 func (c *Client) refreshOpenVolumes() error {
-	previous := c.openVolumes.Load()
+	previous, stallCount := c.openVolumes.Load(), c.health.stallCount.Load()
 	request := &pb.GetOpenVolumes{NodeName: c.options.NodeName, LocalAddress: c.options.LocalAddress, AvoidedAddresses: c.health.listStalledAddresses()}
 	known := map[uint64]*openVolume{}
 	for _, volume := range slices.Concat(previous.replicated, previous.coded) {
@@ -75,6 +75,7 @@ func (c *Client) refreshOpenVolumes() error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, refreshTimeout)
 	defer cancel()
+	go c.cancelOnStall(ctx, cancel, stallCount)
 	response, err := c.options.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Volume{
 		Volume: &pb.VolumeControlRequest{Operation: &pb.VolumeControlRequest_GetOpenVolumes{GetOpenVolumes: request}},
 	}})
@@ -87,11 +88,39 @@ func (c *Client) refreshOpenVolumes() error {
 		// A new controller may have nothing to offer yet.
 		next.replicated, next.coded = previous.replicated, previous.coded
 	}
+	if len(next.coded) == 0 && len(request.AvoidedAddresses) > 0 && !next.isFull {
+		// The avoided nodes may answer again before copies are due.
+		next.coded = previous.coded
+	}
 	if !slices.Equal(next.replicated, previous.replicated) || !slices.Equal(next.coded, previous.coded) || next.isFull != previous.isFull {
 		c.openVolumes.Store(next)
 		c.health.broadcastChange()
 	}
 	return nil
+}
+
+// cancelOnStall restarts a slow refresh after a further stall, because the controller may be waiting
+// for a volume to open on that very node.
+func (c *Client) cancelOnStall(ctx context.Context, cancel context.CancelFunc, stallCount int64) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(retryInterval):
+		}
+		if c.health.stallCount.Load() != stallCount {
+			c.requestRefresh()
+			cancel()
+		}
+	}
+}
+
+func (c *Client) listOpenDisks() (disks []*diskHealth) {
+	volumes := c.openVolumes.Load()
+	for _, volume := range slices.Concat(volumes.replicated, volumes.coded) {
+		disks = append(disks, volume.disks...)
+	}
+	return slices.DeleteFunc(disks, func(disk *diskHealth) bool { return disk == nil })
 }
 
 // adoptVolumes keeps the state of the volumes that are known already.

@@ -27,7 +27,7 @@ type volumeRecord struct {
 
 func (c *Client) newRecord(volume *pb.Volume) (*volumeRecord, error) {
 	code := volume.GetCode()
-	if code.GetDataCount() == 0 || len(volume.Members) != int(code.DataCount+code.ParityCount) {
+	if code.GetDataCount() == 0 || len(volume.Members) != int(code.DataCount+code.ParityCount) || len(volume.Members) > maxSlotCount {
 		return nil, object.NewError(object.InternalError, "volume %d has %d members for the code %d+%d",
 			volume.GetId(), len(volume.GetMembers()), code.GetDataCount(), code.GetParityCount())
 	}

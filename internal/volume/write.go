@@ -2,27 +2,26 @@ package volume
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/rpc"
 )
 
 const (
 	writeTimeout = 30 * time.Second
+	// slowWriteTimeout applies instead while an attempt waits for a node that makes progress. It stays
+	// under the 60-second socket timeout of the AWS clients.
+	slowWriteTimeout = 50 * time.Second
 	// attemptTimeout moves a write whose nodes answer probes but not the write itself.
 	attemptTimeout = 10 * time.Second
-	// refusalTimeout is how long a write retries while disks are full or their queues are.
-	refusalTimeout = 3 * time.Second
-	// replicationDelay is how long a large chunk waits for a usable coded volume before it is replicated.
-	replicationDelay   = time.Second
+	// refusalTimeout is how long a write retries while disks are full.
+	refusalTimeout     = 3 * time.Second
 	retryInterval      = 100 * time.Millisecond
-	maxRunningAttempts = 3
+	maxResendInterval  = 800 * time.Millisecond
+	maxRunningAttempts = 6
 )
 
 // chunkWrite is the state of one WriteChunk call.
@@ -35,21 +34,12 @@ type chunkWrite struct {
 	data      *buffer.Buffer
 	turn      int64
 	startedAt time.Time
-	// finished is signaled when an attempt has succeeded or failed.
+	// finished is signaled when an attempt has ended, or waits only for stalled nodes.
 	finished chan struct{}
 	running  []*writeAttempt
 	// failedVolumes are skipped until the next retry interval.
 	failedVolumes []*openVolume
 	lastErr       error
-}
-
-// writeAttempt writes the chunk to one volume.
-type writeAttempt struct {
-	volume    *openVolume
-	startedAt time.Time
-	// unansweredCount falls to 0 only after a failure has been stored in err.
-	unansweredCount atomic.Int32
-	err             atomic.Pointer[error]
 }
 
 // WriteChunk stores data, at most object.ChunkSize bytes, on every member of one volume, and returns
@@ -63,12 +53,27 @@ func (c *Client) WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data 
 		if err := c.largeWrites.Acquire(ctx, size); err != nil {
 			return 0, err
 		}
-		defer c.largeWrites.Release(size)
 	}
 	w := &chunkWrite{
 		client: c, header: pb.ShardHeader{Chunk: chunk, ChunkSize: uint32(size)}, data: data,
 		turn: c.writtenBytes.Add(max(size, 1024)) / rotationSize, startedAt: time.Now(), finished: make(chan struct{}, 1),
 	}
+	volumeID, err = w.runAttempts(ctx)
+	if size >= smallChunkLimit {
+		if err == nil {
+			c.hedges.addCredit(size)
+		}
+		if w.isUsingLiveNodes() {
+			go w.releaseAfterAnswers()
+		} else {
+			c.largeWrites.Release(size)
+		}
+	}
+	return volumeID, err
+}
+
+func (w *chunkWrite) runAttempts(ctx context.Context) (volumeID uint64, err error) {
+	c := w.client
 	var retry <-chan time.Time
 	for now := w.startedAt; ; now = time.Now() {
 		changed := c.health.getChangeSignal()
@@ -78,17 +83,22 @@ func (c *Client) WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data 
 		if err := w.checkTimeout(now); err != nil {
 			return 0, err
 		}
-		if w.isAttemptDue(now) {
-			if volume := w.selectVolume(now); volume != nil {
+		needsRetry, err := w.resendRefusedShards(now)
+		if err == nil && w.isAttemptDue(now) {
+			volume := w.selectVolume(now)
+			if volume != nil && w.admitAttempt() {
 				err = w.startAttempt(volume, now)
-			} else if c.requestRefresh(); len(w.running) == 0 && c.openVolumes.Load().isFull {
-				err = object.NewError(object.StorageFull, "no volume can be opened because the disks are full")
-			} else if retry == nil {
-				retry = time.After(retryInterval)
+			} else if needsRetry = true; volume == nil {
+				if c.requestRefresh(); len(w.running) == 0 && c.openVolumes.Load().isFull {
+					err = object.NewError(object.StorageFull, "no volume can be opened because the disks are full")
+				}
 			}
-			if err != nil {
-				return 0, err
-			}
+		}
+		if err != nil {
+			return 0, err
+		}
+		if needsRetry && retry == nil {
+			retry = time.After(retryInterval)
 		}
 		select {
 		case <-w.finished:
@@ -101,10 +111,28 @@ func (c *Client) WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data 
 	}
 }
 
+// isUsingLiveNodes reports whether a node that is not stalled has yet to answer a shard.
+func (w *chunkWrite) isUsingLiveNodes() bool {
+	return slices.ContainsFunc(w.running, func(attempt *writeAttempt) bool { return attempt.hasLiveSlot(attempt.unansweredSlots.Load()) })
+}
+
+// releaseAfterAnswers keeps abandoned shards in Client.largeWrites, since the disks still write them.
+func (w *chunkWrite) releaseAfterAnswers() {
+	defer w.client.largeWrites.Release(int64(w.header.ChunkSize))
+	for changed := w.client.health.getChangeSignal(); w.isUsingLiveNodes(); changed = w.client.health.getChangeSignal() {
+		select {
+		case <-w.finished:
+		case <-changed:
+		case <-w.client.ctx.Done():
+			return
+		}
+	}
+}
+
 // collectAttempts removes the failed attempts, and returns the volume of one that succeeded.
 func (w *chunkWrite) collectAttempts() (succeeded *openVolume) {
 	w.running = slices.DeleteFunc(w.running, func(attempt *writeAttempt) bool {
-		isAnswered := attempt.unansweredCount.Load() == 0
+		isAnswered := attempt.getMissingSlots() == 0
 		if err := attempt.err.Load(); err != nil {
 			w.failedVolumes, w.lastErr = append(w.failedVolumes, attempt.volume), *err
 			return true
@@ -121,9 +149,15 @@ func (w *chunkWrite) checkTimeout(now time.Time) error {
 	elapsed := now.Sub(w.startedAt)
 	if w.lastErr != nil && len(w.running) == 0 {
 		code := object.GetCode(w.lastErr)
-		if code == object.InvalidArgument || elapsed > refusalTimeout && (code == object.SlowDown || code == object.StorageFull) {
+		if code == object.InvalidArgument || elapsed > refusalTimeout && code == object.StorageFull {
 			return w.lastErr
 		}
+	}
+	if elapsed > writeTimeout && w.client.ctx.Err() == nil && slices.ContainsFunc(w.running, (*writeAttempt).isProgressing) {
+		if elapsed > slowWriteTimeout {
+			return object.NewError(object.SlowDown, "the disks did not write a chunk of %d bytes within %v", w.header.ChunkSize, slowWriteTimeout)
+		}
+		return nil
 	}
 	if elapsed > writeTimeout || w.client.ctx.Err() != nil {
 		return object.NewError(object.ServiceUnavailable, "no volume accepted a chunk of %d bytes within %v; last error: %v",
@@ -136,8 +170,15 @@ func (w *chunkWrite) checkTimeout(now time.Time) error {
 // and the first to succeed wins.
 func (w *chunkWrite) isAttemptDue(now time.Time) bool {
 	return len(w.running) < maxRunningAttempts && !slices.ContainsFunc(w.running, func(attempt *writeAttempt) bool {
-		return now.Sub(attempt.startedAt) < attemptTimeout && !attempt.volume.hasMember((*diskHealth).isNodeStalled)
+		return now.Sub(attempt.startedAt) < attemptTimeout && attempt.isProgressing()
 	})
+}
+
+// admitAttempt charges the hedge budget for a large chunk that may still succeed elsewhere. The
+// slower the cluster, the more likely a stall is spurious, and the higher the charge.
+func (w *chunkWrite) admitAttempt() bool {
+	return len(w.running) == 0 || w.header.ChunkSize < smallChunkLimit ||
+		w.client.hedges.takeCredit(int64(w.header.ChunkSize)*w.client.health.stallTicks.Load()/minStallTicks)
 }
 
 func (w *chunkWrite) selectVolume(now time.Time) *openVolume {
@@ -147,71 +188,27 @@ func (w *chunkWrite) selectVolume(now time.Time) *openVolume {
 	}
 	volumes := w.client.openVolumes.Load()
 	if w.header.ChunkSize >= smallChunkLimit && len(volumes.coded) > 0 {
-		volume := chooseVolume(volumes.coded, w.turn, isExcluded)
-		// Copies would add load to disks that are overloaded already.
-		if volume != nil || now.Sub(w.startedAt) < replicationDelay || errors.Is(w.lastErr, object.SlowDown) {
+		if volume := chooseVolume(volumes.coded, w.turn, isExcluded); volume != nil {
+			w.client.codedOutageStart.Store(nil)
 			return volume
+		}
+		if slices.ContainsFunc(w.running, (*writeAttempt).isProgressing) || !w.client.isReplicationDue(now) {
+			return nil
 		}
 	}
 	return chooseVolume(volumes.replicated, w.turn, isExcluded)
 }
 
-func (w *chunkWrite) startAttempt(volume *openVolume, now time.Time) error {
-	var shards []buffer.Slice
-	if volume.Code.DataCount > 1 {
-		var err error
-		if shards, err = w.client.encodeChunk(volume.Code, w.data); err != nil {
-			return err
-		}
-		defer releaseSlices(shards)
+// isReplicationDue records that no coded volume is usable, and reports whether that has lasted long
+// enough to store large chunks as copies. Copies add load, so a slow cluster waits longer.
+func (c *Client) isReplicationDue(now time.Time) bool {
+	outageStart := c.codedOutageStart.Load()
+	if outageStart == nil {
+		c.codedOutageStart.CompareAndSwap(nil, new(now))
+		return false
 	}
-	attempt := &writeAttempt{volume: volume, startedAt: now}
-	attempt.unansweredCount.Store(int32(len(volume.disks)))
-	volume.pendingBytes.Add(int64(w.header.ChunkSize))
-	w.running = append(w.running, attempt)
-	w.request.Member, w.request.Header, w.member.VolumeId = &w.member, &w.header, volume.Id
-	for slot, disk := range volume.disks {
-		if disk == nil {
-			w.finishShard(attempt)
-			continue
-		}
-		shard := w.data.GetSlice()
-		if shards != nil {
-			shard = shards[slot]
-		}
-		w.member.DiskId = disk.diskID
-		disk.writes.started.Add(1)
-		rpc.WriteShard.WithLane(selectLane(int(w.header.ChunkSize))).Start(w.client.options.Client, disk.address, &w.request, shard,
-			func(_ *pb.Empty, _ buffer.Slice, err error) {
-				disk.writes.finished.Add(1)
-				if err != nil {
-					w.failAttempt(attempt, disk, err)
-				}
-				w.finishShard(attempt)
-			})
-	}
-	return nil
-}
-
-func (w *chunkWrite) finishShard(attempt *writeAttempt) {
-	if attempt.unansweredCount.Add(-1) == 0 {
-		attempt.volume.pendingBytes.Add(-int64(w.header.ChunkSize))
-		w.signalFinished()
-	}
-}
-
-func (w *chunkWrite) failAttempt(attempt *writeAttempt, disk *diskHealth, err error) {
-	switch object.GetCode(err) {
-	case object.MemberSealed, object.NoSuchMember, object.NoSuchDisk, object.StorageFull:
-		if attempt.volume.isClosed.CompareAndSwap(false, true) {
-			w.client.requestRefresh()
-		}
-	case object.SlowDown, object.InvalidArgument:
-	default:
-		w.client.health.markStalled(disk, err)
-	}
-	attempt.err.CompareAndSwap(nil, &err)
-	w.signalFinished()
+	delayTicks := minStallTicks + 4*(c.health.stallTicks.Load()-minStallTicks)
+	return now.Sub(*outageStart) >= time.Duration(delayTicks)*tickInterval
 }
 
 func (w *chunkWrite) signalFinished() {

@@ -1,0 +1,176 @@
+package volume
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	// maxSlotCount is the width of a slot mask.
+	maxSlotCount = 64
+	// maxHedgeDebt allows for two failures that each catch every large chunk in flight.
+	maxHedgeDebt = 2 * maxLargeWriteBytes
+	// hedgeRatio is the number of written bytes that pay for one hedged byte.
+	hedgeRatio = 16
+)
+
+// hedgeBudget bounds the bytes of second attempts. The zero value is full.
+type hedgeBudget struct {
+	mutex sync.Mutex
+	debt  int64
+}
+
+func (b *hedgeBudget) takeCredit(size int64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.debt+size > maxHedgeDebt {
+		return false
+	}
+	b.debt += size
+	return true
+}
+
+func (b *hedgeBudget) addCredit(writtenSize int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.debt = max(0, b.debt-writtenSize/hedgeRatio)
+}
+
+// writeAttempt writes a chunk to one volume.
+type writeAttempt struct {
+	volume    *openVolume
+	startedAt time.Time
+	// A slot leaves unansweredSlots only after its failure is stored in err or refusedSlots.
+	unansweredSlots atomic.Uint64
+	// refusedSlots met a full queue, and are sent again.
+	refusedSlots atomic.Uint64
+	err          atomic.Pointer[error]
+
+	resendAt       time.Time
+	resendInterval time.Duration
+}
+
+// getMissingSlots returns the slots that have neither succeeded nor failed.
+func (a *writeAttempt) getMissingSlots() uint64 {
+	unansweredSlots := a.unansweredSlots.Load()
+	return unansweredSlots | a.refusedSlots.Load()
+}
+
+func (a *writeAttempt) hasLiveSlot(slots uint64) bool {
+	for slot, disk := range a.volume.disks {
+		if slots&(1<<slot) != 0 && !disk.isNodeStalled() {
+			return true
+		}
+	}
+	return false
+}
+
+// isProgressing is false once the attempt waits only for stalled nodes. Until then a second attempt
+// would queue behind the first.
+func (a *writeAttempt) isProgressing() bool {
+	slots := a.unansweredSlots.Load()
+	if slots == 0 {
+		slots = a.refusedSlots.Load()
+	}
+	return slots == 0 || a.hasLiveSlot(slots)
+}
+
+func (w *chunkWrite) startAttempt(volume *openVolume, now time.Time) error {
+	attempt := &writeAttempt{volume: volume, startedAt: now}
+	w.running = append(w.running, attempt)
+	var slots uint64
+	for slot, disk := range volume.disks {
+		if disk != nil {
+			slots |= 1 << slot
+		}
+	}
+	return w.sendShards(attempt, slots)
+}
+
+// resendRefusedShards sends shards again to the same members, with exponential backoff. Another
+// volume would have to write the accepted shards a second time.
+func (w *chunkWrite) resendRefusedShards(now time.Time) (isWaiting bool, err error) {
+	for _, attempt := range w.running {
+		switch {
+		case attempt.unansweredSlots.Load() != 0 || attempt.refusedSlots.Load() == 0:
+		case attempt.resendAt.IsZero():
+			attempt.resendInterval = min(max(2*attempt.resendInterval, retryInterval), maxResendInterval)
+			attempt.resendAt, isWaiting = now.Add(attempt.resendInterval), true
+		case now.Before(attempt.resendAt) || !attempt.isProgressing():
+			isWaiting = true
+		default:
+			attempt.resendAt = time.Time{}
+			if err := w.sendShards(attempt, attempt.refusedSlots.Swap(0)); err != nil {
+				return false, err
+			}
+		}
+	}
+	return isWaiting, nil
+}
+
+// sendShards requires that attempt has no unanswered slot.
+func (w *chunkWrite) sendShards(attempt *writeAttempt, slots uint64) error {
+	volume := attempt.volume
+	var shards []buffer.Slice
+	if volume.Code.DataCount > 1 {
+		var err error
+		if shards, err = w.client.encodeChunk(volume.Code, w.data); err != nil {
+			return err
+		}
+		defer releaseSlices(shards)
+	}
+	attempt.unansweredSlots.Store(slots)
+	volume.pendingBytes.Add(int64(w.header.ChunkSize))
+	w.request.Member, w.request.Header, w.member.VolumeId = &w.member, &w.header, volume.Id
+	for slot, disk := range volume.disks {
+		if slots&(1<<slot) == 0 {
+			continue
+		}
+		shard := w.data.GetSlice()
+		if shards != nil {
+			shard = shards[slot]
+		}
+		w.member.DiskId = disk.diskID
+		disk.writes.started.Add(1)
+		rpc.WriteShard.WithLane(selectLane(int(w.header.ChunkSize))).Start(w.client.options.Client, disk.address, &w.request, shard,
+			func(_ *pb.Empty, _ buffer.Slice, err error) { w.finishShard(attempt, slot, err) })
+	}
+	return nil
+}
+
+func (w *chunkWrite) finishShard(attempt *writeAttempt, slot int, err error) {
+	disk, mask := attempt.volume.disks[slot], uint64(1)<<slot
+	disk.writes.finished.Add(1)
+	if err != nil && object.GetCode(err) == object.SlowDown {
+		disk.hasRefused.Store(true)
+		attempt.refusedSlots.Or(mask)
+	} else if err != nil {
+		w.failAttempt(attempt, disk, err)
+	}
+	if remaining := attempt.unansweredSlots.Add(-mask); remaining == 0 {
+		attempt.volume.pendingBytes.Add(-int64(w.header.ChunkSize))
+		w.signalFinished()
+	} else if w.client.health.stalledDiskCount.Load() > 0 && !attempt.hasLiveSlot(remaining) {
+		w.signalFinished()
+	}
+}
+
+func (w *chunkWrite) failAttempt(attempt *writeAttempt, disk *diskHealth, err error) {
+	switch object.GetCode(err) {
+	case object.MemberSealed, object.NoSuchMember, object.NoSuchDisk, object.StorageFull:
+		if attempt.volume.isClosed.CompareAndSwap(false, true) {
+			w.client.requestRefresh()
+		}
+	case object.InvalidArgument:
+	default:
+		w.client.health.markStalled(disk, err)
+	}
+	attempt.err.CompareAndSwap(nil, &err)
+	w.signalFinished()
+}

@@ -1,0 +1,69 @@
+package volume
+
+import (
+	"log/slog"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// simulateDisks runs the monitor's ticks against disks that always have a write waiting. A batch of
+// disk i takes batchTicks[i], and a probe is answered in every tick. It returns the stalls per disk.
+func simulateDisks(monitor *healthMonitor, tickCount int, batchTicks ...int) []int {
+	stallCounts := make([]int, len(batchTicks))
+	for tick := 1; tick <= tickCount; tick++ {
+		wasStalled := make([]bool, len(batchTicks))
+		for index, duration := range batchTicks {
+			disk := monitor.getDisk(&pb.VolumeMember{DiskId: 1, Address: strconv.Itoa(index)})
+			if tick%duration == 0 {
+				disk.writes.finished.Add(1)
+			}
+			disk.writes.started.Store(disk.writes.finished.Load() + 2)
+			disk.isProbing.Store(true)
+			disk.probeResult.Store(int64(1 + tick%duration))
+			wasStalled[index] = disk.isStalled.Load()
+		}
+		monitor.runTick()
+		for index, disk := range monitor.diskList {
+			if disk.isStalled.Load() && !wasStalled[index] {
+				stallCounts[index]++
+			}
+		}
+	}
+	return stallCounts
+}
+
+func newSimulatedMonitor() *healthMonitor {
+	return newHealthMonitor(nil, slog.New(slog.DiscardHandler), func() []*diskHealth { return nil })
+}
+
+func TestStallTimeoutFollowsTheMedianDisk(t *testing.T) {
+	monitor := newSimulatedMonitor()
+	simulateDisks(monitor, 120, 30, 30, 40, 20, 30)
+	require.Equal(t, []int{0, 0, 0, 0, 0}, simulateDisks(monitor, 1200, 30, 30, 40, 20, 30), "every disk is slow")
+	require.Equal(t, []int{0, 0, 0, 0, 1}, simulateDisks(monitor, maxStallTicks, 30, 30, 40, 20, 1000), "one disk hangs")
+	simulateDisks(monitor, 600, 1, 1, 1, 1, 1)
+	require.Equal(t, []int{0, 0, 0, 1, 1}, simulateDisks(monitor, minStallTicks, 1, 1, 1, 30, 30), "a minority is slow")
+}
+
+func TestHangingMajorityDoesNotRaiseTheStallTimeout(t *testing.T) {
+	monitor := newSimulatedMonitor()
+	simulateDisks(monitor, 10, 1, 1, 1)
+	require.Equal(t, []int{0, 1, 1}, simulateDisks(monitor, 150, 1, 1000, 1000))
+	require.EqualValues(t, minStallTicks, monitor.stallTicks.Load())
+	simulateDisks(monitor, 5, 1, 1, 1)
+	require.LessOrEqual(t, monitor.stallTicks.Load(), int64(2*minStallTicks), "one long pause at most doubles the timeout")
+}
+
+func TestHedgeBudgetIsRefilledByWrites(t *testing.T) {
+	var budget hedgeBudget
+	budget.addCredit(1 << 40)
+	require.True(t, budget.takeCredit(maxHedgeDebt))
+	require.False(t, budget.takeCredit(1))
+	budget.addCredit(100 * hedgeRatio)
+	require.False(t, budget.takeCredit(101))
+	require.True(t, budget.takeCredit(100))
+}
