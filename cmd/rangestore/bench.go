@@ -8,7 +8,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/bench"
 	"github.com/rangestore/rangestore/internal/devcluster"
-	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
@@ -37,7 +36,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 }
 
 func runDemo(ctx context.Context, cluster *devcluster.Cluster) error {
-	settings, err := cluster.Admin.UpdateSettings(ctx, func(*pb.Settings) {})
+	settings, err := cluster.Admin.GetSettings(ctx)
 	if err != nil {
 		return err
 	}

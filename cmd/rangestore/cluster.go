@@ -2,19 +2,19 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
-	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
-
-	"github.com/rangestore/rangestore/internal/admin"
 )
 
-const initTimeout = 2 * time.Minute
+const (
+	nodeStartTimeout = 15 * time.Second
+	initTimeout      = 2 * time.Minute
+)
 
 type initCommand struct {
 	adminFlags    `embed:""`
@@ -36,67 +36,28 @@ func (c *initCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client, err := c.connectCluster()
+	client, err := c.newClient()
 	if err != nil {
+		return err
+	}
+	if err := client.WaitForNodes(ctx, max(1, len(c.Join)), nodeStartTimeout); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
-	settings, rootKey, err := client.InitializeCluster(ctx, settings)
+	stored, rootKey, err := client.InitializeCluster(ctx, settings)
 	if err != nil {
 		return err
 	}
-	output := credentialsOutput{rootKey.GetId(), rootKey.GetSecret(), settings.Region}
+	requested := stored.CloneVT()
+	switch c.applyFlags(requested); {
+	case !requested.EqualVT(stored):
+		return errors.New("the cluster exists, with other settings than those given; change them with `rangestore settings`")
+	case rootKey == nil:
+		return errors.New("the cluster exists, and its root key has been deleted; create a key with `rangestore key create`")
+	}
+	output := credentialsOutput{rootKey.Id, rootKey.Secret, stored.Region}
 	return c.printResult(output, output.printText)
-}
-
-type statusCommand struct {
-	adminFlags `embed:""`
-}
-
-func (f *adminFlags) getStatus(ctx context.Context) (*admin.Status, error) {
-	client, err := f.connectCluster()
-	if err != nil {
-		return nil, err
-	}
-	return admin.GetStatus(ctx, client.Metadata)
-}
-
-func (c *statusCommand) Run(ctx context.Context) error {
-	status, err := c.getStatus(ctx)
-	if err != nil {
-		return err
-	}
-	return c.printResult(status, func() {
-		fmt.Printf("%s\n%d nodes, %d ranges, %d volumes; controller on %s\n", status.Description, len(status.Nodes), status.RangeCount, status.Volumes.Count, status.Controller)
-		for _, check := range status.Checks {
-			fmt.Printf("\n%s %s: %s\n", check.Severity, check.Code, check.Summary)
-			for _, detail := range check.Details {
-				fmt.Println("  " + detail)
-			}
-			fmt.Println("  Remedy: " + check.Remedy)
-		}
-		for _, progress := range status.Progress {
-			fmt.Println("\n" + describeProgress(progress))
-		}
-		fmt.Println()
-		printNodes(status.Nodes)
-	})
-}
-
-func newTable(header string) *tabwriter.Writer {
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, header)
-	return table
-}
-
-func printNodes(nodes []admin.NodeStatus) {
-	table := newTable("NAME\tADDRESS\tSTATE\tLIVE\tREPLICAS\tLEADERS\tSTORED")
-	defer table.Flush()
-	for _, node := range nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%d\t%d\t%s\n", node.Name, node.Address, node.State, node.Live, node.ReplicaCount, node.LeaderCount,
-			humanize.IBytes(uint64(node.StoredBytes+node.MetadataBytes)))
-	}
 }
 
 type adminTokenCommand struct {
@@ -104,7 +65,7 @@ type adminTokenCommand struct {
 }
 
 func (c *adminTokenCommand) Run() error {
-	client, err := c.connectCluster()
+	client, err := c.newClient()
 	if err != nil {
 		return err
 	}
@@ -118,7 +79,7 @@ type settingsCommand struct {
 }
 
 func (c *settingsCommand) Run(ctx context.Context) error {
-	client, err := c.connectCluster()
+	client, err := c.connectCluster(ctx)
 	if err != nil {
 		return err
 	}

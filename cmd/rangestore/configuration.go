@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -20,30 +21,13 @@ type configurationFile string
 // BeforeResolve loads the file. A key must be a flag of some command, so that a node's file also
 // serves the administrative commands; a node refuses the keys of other roles.
 func (configurationFile) BeforeResolve(parsed *kong.Context, trace *kong.Path) error {
-	path := string(parsed.FlagValue(trace.Flag).(configurationFile))
-	content, err := os.ReadFile(path)
+	path, scope := string(parsed.FlagValue(trace.Flag).(configurationFile)), parsed.Model.Node
+	if isNodeCommand(parsed) {
+		scope = parsed.Selected()
+	}
+	values, err := readConfiguration(path, scope)
 	if err != nil {
-		return err
-	}
-	var stored map[string]any
-	if err := toml.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &stored); err != nil {
-		return fmt.Errorf("read %s: %w", path, err)
-	}
-	values, knownNames := map[string]any{}, listSettingNames(parsed)
-	for _, key := range slices.Sorted(maps.Keys(stored)) {
-		name := strings.ReplaceAll(strings.ToLower(key), "_", "-")
-		if _, isRepeated := values[name]; isRepeated {
-			return fmt.Errorf("%s sets %q twice", path, name)
-		}
-		if !knownNames[name] {
-			return fmt.Errorf("%s: %q is not a setting of `rangestore %s`", path, key, parsed.Command())
-		}
-		switch value := stored[key].(type) {
-		case []any, map[string]any:
-			values[name] = value
-		default:
-			values[name] = fmt.Sprint(value)
-		}
+		return fmt.Errorf("--config %s: %w", path, err)
 	}
 	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 		if slices.ContainsFunc(flag.Envs, func(variable string) bool { return os.Getenv(variable) != "" }) {
@@ -54,17 +38,71 @@ func (configurationFile) BeforeResolve(parsed *kong.Context, trace *kong.Path) e
 	return nil
 }
 
-func listSettingNames(parsed *kong.Context) map[string]bool {
-	names := map[string]bool{}
-	root := parsed.Model.Node
-	if selected := parsed.Selected(); selected != nil && slices.Contains([]string{"metadata", "storage", "gateway"}, selected.Name) {
-		root = selected
+// readConfiguration returns the values in the file by flag name. Each must be a flag under scope.
+func readConfiguration(path string, scope *kong.Node) (map[string]any, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
 	}
-	_ = kong.Visit(root, func(node kong.Visitable, next kong.Next) error {
+	var stored map[string]any
+	if err := toml.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &stored); err != nil {
+		if syntaxErr, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, _ := syntaxErr.Position()
+			err = fmt.Errorf("line %d: %w (expected TOML in UTF-8)", line, err)
+		}
+		return nil, err
+	}
+	values, flags := map[string]any{}, listFlags(scope)
+	for _, key := range slices.Sorted(maps.Keys(stored)) {
+		name := strings.ReplaceAll(strings.ToLower(key), "_", "-")
+		if _, isRepeated := values[name]; isRepeated {
+			return nil, fmt.Errorf("%q is set twice", name)
+		}
+		if !slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return flag.Name == name }) {
+			return nil, fmt.Errorf("%q is not a setting of `%s`", key, scope.FullPath())
+		}
+		if stored[key] == "" {
+			return nil, fmt.Errorf("%q is empty", key)
+		}
+		switch value := stored[key].(type) {
+		case []any, map[string]any:
+			values[name] = value
+		default:
+			values[name] = fmt.Sprint(value)
+		}
+	}
+	return values, nil
+}
+
+// BeforeResolve refuses the settings that would otherwise be ignored without a message.
+func (*commandLine) BeforeResolve(parsed *kong.Context) error {
+	givenFlags := map[*kong.Flag]bool{}
+	for _, trace := range parsed.Path {
+		if flag := trace.Flag; flag != nil && !flag.IsCumulative() && givenFlags[flag] {
+			return fmt.Errorf("--%s is given twice", flag.Name)
+		}
+		givenFlags[trace.Flag] = true
+	}
+	flags := listFlags(parsed.Model.Node)
+	for _, assignment := range os.Environ() {
+		variable, _, _ := strings.Cut(assignment, "=")
+		if strings.HasPrefix(variable, environmentPrefix+"_") && !slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return slices.Contains(flag.Envs, variable) }) {
+			return fmt.Errorf("environment variable %s is not a setting", variable)
+		}
+	}
+	return nil
+}
+
+func isNodeCommand(parsed *kong.Context) bool {
+	return slices.Contains([]string{"metadata", "storage", "gateway"}, parsed.Command())
+}
+
+func listFlags(scope *kong.Node) (flags []*kong.Flag) {
+	_ = kong.Visit(scope, func(node kong.Visitable, next kong.Next) error {
 		if flag, ok := node.(*kong.Flag); ok {
-			names[flag.Name] = true
+			flags = append(flags, flag)
 		}
 		return next(nil)
 	})
-	return names
+	return flags
 }

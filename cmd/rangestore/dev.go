@@ -55,7 +55,9 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if c.Demo {
 		return runDemo(ctx, cluster)
 	}
-	fmt.Printf("  Credentials:  %s\n  Logs:         %s\nPress Ctrl-C to stop.\n", filepath.Join(c.Dir, devcluster.DescriptionFileName), filepath.Join(c.Dir, "logs"))
+	fmt.Printf("  Credentials:  %s\n", filepath.Join(c.Dir, devcluster.DescriptionFileName))
+	fmt.Printf("  Console:      %s (password: `rangestore admin-token --dir %s`)\n", cluster.Nodes[0].AdminURL, c.Dir)
+	fmt.Printf("  Logs:         %s\nPress Ctrl-C to stop.\n", filepath.Join(c.Dir, "logs"))
 	<-ctx.Done()
 	return nil
 }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -37,13 +39,13 @@ func (c *erasureCode) UnmarshalText(text []byte) error {
 type settingsFlags struct {
 	Region        *string        `group:"Cluster settings" help:"Region that buckets report (default us-east-1)."`
 	ErasureCode   *erasureCode   `group:"Cluster settings" placeholder:"4+3" help:"Data and parity shards of large chunks, used from 8 storage nodes."`
-	ReplicaCount  *uint32        `group:"Cluster settings" placeholder:"N" help:"Replicas of each range (default 3, and 5 from 7 metadata nodes)."`
+	ReplicaCount  *uint32        `group:"Cluster settings" placeholder:"N" help:"Replicas of each range (3 or 5). The default, 0, means 3, and 5 from 7 metadata nodes."`
 	MinPartSize   *byteSize      `group:"Cluster settings" placeholder:"5MiB" help:"Minimum size of every part but the last."`
 	RangeMaxSize  *byteSize      `group:"Cluster settings" placeholder:"512MiB" help:"Size at which a range splits."`
 	ReclaimDelay  *time.Duration `group:"Cluster settings" placeholder:"15m" help:"Time that reads in progress have before deleted bytes are reclaimed."`
 	CommitFloor   *time.Duration `group:"Cluster settings" placeholder:"12h" help:"Longest time that one PUT or part may take."`
 	RepairDelay   *time.Duration `group:"Cluster settings" placeholder:"30m" help:"Time that a node may be away before its data is rebuilt elsewhere."`
-	ScrubInterval *time.Duration `group:"Cluster settings" placeholder:"DURATION" help:"Time between two checks of every stored byte."`
+	ScrubInterval *time.Duration `group:"Cluster settings" placeholder:"720h" help:"Time between two checks of every stored byte."`
 	LifecycleDay  *time.Duration `group:"Cluster settings" placeholder:"24h" help:"For tests only: length of a day in lifecycle rules."`
 }
 
@@ -88,7 +90,17 @@ func (f *joinFlags) readSecret() ([]byte, error) {
 	if len(f.Join) == 0 || f.SecretFile == "" {
 		return nil, errors.New("--join and --secret-file are required")
 	}
-	return os.ReadFile(f.SecretFile)
+	for index, address := range f.Join {
+		f.Join[index] = strings.TrimSpace(address)
+		if _, port, err := net.SplitHostPort(f.Join[index]); err != nil || port == "" || strings.Contains(address, "/") {
+			return nil, fmt.Errorf("--join: %q does not have the form HOST:PORT", address)
+		}
+	}
+	secret, err := os.ReadFile(f.SecretFile)
+	if err != nil {
+		return nil, fmt.Errorf("--secret-file: %w", err)
+	}
+	return secret, nil
 }
 
 // adminFlags are the flags of every administrative command.
@@ -98,12 +110,24 @@ type adminFlags struct {
 	outputFlags `embed:""`
 }
 
-func (f *adminFlags) connectCluster() (*admin.Client, error) {
+// connectCluster returns a client once the controller has answered it.
+func (f *adminFlags) connectCluster(ctx context.Context) (*admin.Client, error) {
+	client, err := f.newClient()
+	if err != nil {
+		return nil, err
+	}
+	return client, client.CheckController(ctx)
+}
+
+func (f *adminFlags) newClient() (*admin.Client, error) {
 	if f.Dir != "" {
 		if len(f.Join) > 0 || f.SecretFile != "" {
 			return nil, errors.New("--dir cannot be combined with --join or --secret-file")
 		}
 		return devcluster.Connect(f.Dir)
+	}
+	if len(f.Join) == 0 && f.SecretFile == "" {
+		return nil, errors.New("name the cluster with --join and --secret-file, with --config, or with --dir")
 	}
 	secret, err := f.readSecret()
 	if err != nil {
@@ -123,6 +147,7 @@ func (f *outputFlags) printResult(value any, printText func()) error {
 		return nil
 	}
 	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetEscapeHTML(false)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
 }

@@ -52,7 +52,7 @@ func printKeys(keys ...keyOutput) {
 }
 
 func (f *adminFlags) changeKey(ctx context.Context, change *pb.AccessKeyChange) (*pb.AccessKey, error) {
-	client, err := f.connectCluster()
+	client, err := f.connectCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ type keyListCommand struct {
 }
 
 func (c *keyListCommand) Run(ctx context.Context) error {
-	client, err := c.connectCluster()
+	client, err := c.connectCluster(ctx)
 	if err != nil {
 		return err
 	}

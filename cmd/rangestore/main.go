@@ -9,8 +9,16 @@ import (
 	"runtime"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
+)
+
+const (
+	// After repeatedSignalDelay, a second signal ends the process at once. An earlier one is taken
+	// for a duplicate that was sent to the process group.
+	repeatedSignalDelay = time.Second
+	interruptedExitCode = 130
 )
 
 // version is set by release builds.
@@ -37,12 +45,26 @@ type commandLine struct {
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 
+func newParser(ctx context.Context, target *commandLine) *kong.Kong {
+	return kong.Must(target, kong.Name("rangestore"), kong.Description("A distributed S3-compatible object store."),
+		kong.DefaultEnvars(environmentPrefix),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))
+}
+
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	parsed := kong.Parse(new(commandLine), kong.Name("rangestore"), kong.Description("A distributed S3-compatible object store."),
-		kong.DefaultEnvars(environmentPrefix), kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))
-	parsed.FatalIfErrorf(parsed.Run())
+	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, func() { time.AfterFunc(repeatedSignalDelay, restoreSignals) })
+	parser, arguments := newParser(ctx, new(commandLine)), os.Args[1:]
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	parsed, err := parser.Parse(arguments)
+	parser.FatalIfErrorf(err)
+	if err = parsed.Run(); err != nil && ctx.Err() != nil && !isNodeCommand(parsed) {
+		fmt.Fprintln(os.Stderr, "rangestore: interrupted")
+		os.Exit(interruptedExitCode)
+	}
+	parser.FatalIfErrorf(err)
 }
 
 func getVersion() string {
@@ -52,9 +74,13 @@ func getVersion() string {
 	return version
 }
 
-type versionCommand struct{}
+type versionCommand struct {
+	outputFlags `embed:""`
+}
 
-func (versionCommand) Run() error {
-	fmt.Printf("rangestore %s (%s, %s/%s)\n", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	return nil
+func (c *versionCommand) Run() error {
+	platform := runtime.GOOS + "/" + runtime.GOARCH
+	return c.printResult(map[string]string{"version": getVersion(), "go_version": runtime.Version(), "platform": platform}, func() {
+		fmt.Printf("rangestore %s (%s, %s)\n", getVersion(), runtime.Version(), platform)
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/admin"
@@ -26,11 +25,9 @@ type nodeListCommand struct {
 }
 
 func (c *nodeListCommand) Run(ctx context.Context) error {
-	status, err := c.getStatus(ctx)
-	if err != nil {
-		return err
-	}
-	return c.printResult(status.Nodes, func() { printNodes(status.Nodes) })
+	return c.reportStatus(ctx, func(status *admin.Status) error {
+		return c.printResult(status.Nodes, func() { printNodes(status.Nodes) })
+	})
 }
 
 type nodeArgument struct {
@@ -54,7 +51,7 @@ func describeProgress(progress admin.NodeProgress) string {
 
 // changeState sets the node's state, and reports progress until the cluster has acted on it.
 func (f *nodeStateFlags) changeState(ctx context.Context, state pb.NodeState) error {
-	client, err := f.connectCluster()
+	client, err := f.connectCluster(ctx)
 	if err != nil {
 		return err
 	}
@@ -64,6 +61,7 @@ func (f *nodeStateFlags) changeState(ctx context.Context, state pb.NodeState) er
 	for previous := ""; ; {
 		progress, isFinished, err := client.GetNodeProgress(ctx, f.Name)
 		if err != nil {
+			fmt.Fprintln(os.Stderr, "The cluster continues. Repeat the command to see its progress, or cancel with `rangestore node activate`.")
 			return err
 		}
 		text := describeProgress(progress)
@@ -113,23 +111,11 @@ type nodeConfirmDiskCommand struct {
 }
 
 func (c *nodeConfirmDiskCommand) Run(ctx context.Context) error {
-	client, err := c.connectCluster()
+	client, err := c.newClient()
 	if err != nil {
 		return err
 	}
-	address := c.Name
-	if !strings.Contains(address, ":") {
-		status, err := admin.GetStatus(ctx, client.Metadata)
-		if err != nil {
-			return fmt.Errorf("look up node %q (give its advertised address instead): %w", c.Name, err)
-		}
-		node, err := status.GetNode(c.Name)
-		if err != nil {
-			return err
-		}
-		address = node.Address
-	}
-	if err := client.ConfirmDisk(ctx, address); err != nil {
+	if err := client.ConfirmDisk(ctx, c.Name); err != nil {
 		return err
 	}
 	return c.printResult(map[string]string{"confirmed": c.Name}, func() { fmt.Printf("Confirmed the disk of %s.\n", c.Name) })

@@ -27,7 +27,7 @@ func (c *rangeListCommand) Run(ctx context.Context) error {
 	if c.Key != "" && c.Bucket == "" {
 		return errors.New("--key requires --bucket")
 	}
-	client, err := c.connectCluster()
+	client, err := c.connectCluster(ctx)
 	if err != nil {
 		return err
 	}
@@ -46,10 +46,10 @@ func (c *rangeListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.printResult(ranges, func() {
-		table := newTable("RANGE\tBUCKET\tSTART\tSIZE\tREQUESTS/S\tLEADER\tREPLICAS")
+		table := newTable("RANGE\tCONTENT\tSIZE\tREQUESTS/S\tLEADER\tREPLICAS")
 		defer table.Flush()
 		for _, entry := range ranges {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\n", entry.RangeID, entry.Bucket, entry.StartKey, humanize.IBytes(uint64(entry.Size)),
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\n", entry.RangeID, entry.Content, humanize.IBytes(uint64(entry.Size)),
 				entry.RequestsPerSecond, entry.Leader, strings.Join(entry.Replicas, ","))
 		}
 	})
@@ -62,7 +62,7 @@ type rangeSplitCommand struct {
 }
 
 func (c *rangeSplitCommand) Run(ctx context.Context) error {
-	client, err := c.connectCluster()
+	client, err := c.connectCluster(ctx)
 	if err != nil {
 		return err
 	}
@@ -70,5 +70,10 @@ func (c *rangeSplitCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return client.SplitRange(ctx, keys.MakeObjectKey(bucket.Id, c.Key))
+	if err := client.SplitRange(ctx, keys.MakeObjectKey(bucket.Id, c.Key)); err != nil {
+		return err
+	}
+	return c.printResult(map[string]string{"bucket": c.Bucket, "key": c.Key}, func() {
+		fmt.Printf("A range starts at key %q of bucket %s.\n", c.Key, c.Bucket)
+	})
 }

@@ -30,7 +30,7 @@ func printVerificationProgress(progress admin.Verification, ending string) {
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
-	client, err := c.connectCluster()
+	client, err := c.connectCluster(ctx)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		fmt.Printf("%d of %d versions are intact.\n", result.VersionCount-result.FailureCount, result.VersionCount)
 	})
 	if err == nil && result.FailureCount > 0 {
-		err = fmt.Errorf("%d versions of bucket %q are damaged or unreadable", result.FailureCount, c.Bucket)
+		err = fmt.Errorf("bucket %q: %d of %d versions are damaged or unreadable", c.Bucket, result.FailureCount, result.VersionCount)
 	}
 	return err
 }

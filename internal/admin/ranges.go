@@ -5,13 +5,18 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-const bucketPageSize = 1000
+const (
+	bucketPageSize      = 1000
+	maxNamedBucketCount = 3
+)
 
 // Range is one entry of `rangestore range list --json`.
 type Range struct {
@@ -19,7 +24,9 @@ type Range struct {
 	StartKey string `json:"start_key"`
 	EndKey   string `json:"end_key"`
 	// Bucket is the bucket in which the range starts, if any.
-	Bucket            string   `json:"bucket"`
+	Bucket string `json:"bucket"`
+	// Content names what the range holds, for people.
+	Content           string   `json:"content"`
 	Leader            string   `json:"leader"`
 	Replicas          []string `json:"replicas"`
 	Size              int64    `json:"size"`
@@ -38,7 +45,7 @@ func ListRanges(ctx context.Context, metadata *metadataclient.Client, span keys.
 			nodeNames[node.Report.StoreId] = node.Report.Name
 		}
 	}
-	bucketNames, err := listBucketNames(ctx, metadata)
+	buckets, err := listBuckets(ctx, metadata)
 	if err != nil {
 		return nil, err
 	}
@@ -46,10 +53,12 @@ func ListRanges(ctx context.Context, metadata *metadataclient.Client, span keys.
 	ranges := make([]Range, 0, len(reports))
 	for _, report := range reports {
 		descriptor := report.Location.Range
-		bucketID, _, _ := keys.RangeKey(descriptor.StartKey).ParseObjectKey()
 		entry := Range{RangeID: fmt.Sprintf("%016x", descriptor.RangeId), StartKey: keys.RangeKey(descriptor.StartKey).String(),
-			EndKey: keys.RangeKey(descriptor.EndKey).String(), Bucket: bucketNames[bucketID], Leader: nodeNames[report.Location.LeaderStoreId],
-			Size: report.Size, RequestsPerSecond: report.RequestsPerSecond}
+			EndKey: keys.RangeKey(descriptor.EndKey).String(), Leader: nodeNames[report.Location.LeaderStoreId],
+			Content: describeContent(descriptor, buckets), Size: report.Size, RequestsPerSecond: report.RequestsPerSecond}
+		if index, isFound := findBucket(buckets, descriptor.StartKey); isFound {
+			entry.Bucket = buckets[index].Name
+		}
 		for _, replica := range descriptor.Replicas {
 			entry.Replicas = append(entry.Replicas, cmp.Or(nodeNames[replica.StoreId], "lost store at "+replica.Address))
 		}
@@ -74,15 +83,46 @@ func listRangeReports(ctx context.Context, metadata *metadataclient.Client, span
 	return reports, nil
 }
 
-func listBucketNames(ctx context.Context, metadata *metadataclient.Client) (map[uint64]string, error) {
-	names := map[uint64]string{}
-	for page := (&pb.ListBuckets{Limit: bucketPageSize}); ; {
+// listBuckets returns all buckets in key order.
+func listBuckets(ctx context.Context, metadata *metadataclient.Client) (buckets []*pb.Bucket, err error) {
+	for page := (&pb.ListBuckets{Limit: bucketPageSize}); ; page.AfterName = buckets[len(buckets)-1].Name {
 		result, err := metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_ListBuckets{ListBuckets: page}})
 		if err != nil || len(result.Buckets) == 0 {
-			return names, err
+			slices.SortFunc(buckets, func(left, right *pb.Bucket) int { return cmp.Compare(left.Id, right.Id) })
+			return buckets, err
 		}
-		for _, bucket := range result.Buckets {
-			names[bucket.Id], page.AfterName = bucket.Name, bucket.Name
-		}
+		buckets = append(buckets, result.Buckets...)
 	}
+}
+
+// findBucket returns the index of the bucket that contains key, or else of the next one.
+func findBucket(buckets []*pb.Bucket, key keys.RangeKey) (index int, isFound bool) {
+	bucketID, _, _ := key.ParseObjectKey()
+	return slices.BinarySearchFunc(buckets, bucketID, func(bucket *pb.Bucket, id uint64) int { return cmp.Compare(bucket.Id, id) })
+}
+
+func describeContent(descriptor *pb.RangeDescriptor, buckets []*pb.Bucket) string {
+	start := keys.RangeKey(descriptor.StartKey)
+	switch start.GetSpace() {
+	case keys.SpaceSystem:
+		return "(system records)"
+	case keys.SpaceVolume:
+		return "(volume records)"
+	}
+	var names []string
+	firstIndex, startsInBucket := findBucket(buckets, start)
+	for _, bucket := range buckets[firstIndex:] {
+		if bytes.Compare(keys.MakeObjectKey(bucket.Id, ""), descriptor.EndKey) >= 0 {
+			break
+		}
+		if len(names) == maxNamedBucketCount {
+			names = append(names, "...")
+			break
+		}
+		names = append(names, bucket.Name)
+	}
+	if _, objectKey, _ := start.ParseObjectKey(); startsInBucket && len(objectKey) > 0 {
+		names[0] += fmt.Sprintf(" from %q", objectKey)
+	}
+	return cmp.Or(strings.Join(names, ", "), "(no bucket)")
 }

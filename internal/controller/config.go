@@ -13,6 +13,11 @@ import (
 // it stops using its old one after 5 s at the latest.
 const distributionTimeout = 3 * membership.HeartbeatInterval
 
+// logAudit records a change that an operator asked for.
+func (t *term) logAudit(message string, attributes ...any) {
+	t.logger.With("log", "audit").Info(message, attributes...)
+}
+
 func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*pb.ControlResponse, error) {
 	command := &pb.Initialize{Settings: request.GetSettings(), RootKey: request.GetRootKey().CloneVT()}
 	if command.Settings == nil {
@@ -29,6 +34,7 @@ func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*
 	if err != nil {
 		return nil, err
 	}
+	t.logAudit("init requested", "root_access_key", result.AccessKey.GetId(), "settings", result.State.Settings)
 	response := &pb.ControlResponse{Settings: result.State.Settings}
 	if result.AccessKey != nil {
 		response.AccessKeys = []*pb.AccessKey{result.AccessKey}
@@ -41,7 +47,7 @@ func (t *term) updateSettings(ctx context.Context, settings *pb.Settings, reques
 	if err != nil {
 		return nil, err
 	}
-	t.logger.Info("settings changed", "settings", result.State.Settings.String())
+	t.logAudit("settings changed", "settings", result.State.Settings)
 	t.waitForDistribution(ctx, result.State.ConfigVersion)
 	return result.State.Settings, nil
 }
@@ -52,7 +58,8 @@ func (t *term) changeAccessKey(ctx context.Context, change *pb.AccessKeyChange, 
 		return nil, err
 	}
 	key := result.AccessKey
-	t.logger.Info("access key changed", "id", key.Id, "name", key.Name, "grant_count", len(key.Grants), "is_deleted", change.GetDelete())
+	t.logAudit("access key changed", "access_key", key.Id, "name", key.Name, "is_created", change.GetCreate() != nil,
+		"granted", change.GetGrant(), "revoked", change.GetRevoke(), "is_deleted", change.GetDelete())
 	if created := change.GetCreate(); created != nil {
 		// A node asks the controller about a key that it does not know, so there is nothing to wait for.
 		key.Secret = created.Secret

@@ -78,7 +78,7 @@ func (t *term) storeNodeState(change *pb.SetNodeState, requestID []byte) error {
 	if _, err := t.propose(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_SetNodeState{SetNodeState: change}}); err != nil {
 		return err
 	}
-	t.logger.Info("node state changed", "name", change.Name, "state", change.State)
+	t.logAudit("node state changed", "name", change.Name, "state", change.State.String())
 	delete(t.removalStarts, change.Name)
 	err := t.readView(func(view statemachine.View) error {
 		records, err := systemstate.ReadNodes(view)

@@ -8,6 +8,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -65,6 +66,7 @@ type Cluster struct {
 	Directory string
 	// Admin is open until Stop.
 	Admin *admin.Client
+	lock  *os.File
 }
 
 // Connect returns an admin client for the cluster in directory.
@@ -85,11 +87,19 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
 	}
+	cluster := &Cluster{Directory: options.Directory}
+	if cluster.lock, err = lockDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			_ = cluster.lock.Close()
+		}
+	}()
 	nodes, err := openLayout(options)
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Directory: options.Directory}
 	if err := cluster.prepareDirectory(options, nodes); err != nil {
 		return nil, err
 	}
@@ -181,7 +191,7 @@ func (c *Cluster) startCluster(ctx context.Context, options Options, nodes *layo
 		err = c.waitUntilServing(ctx)
 	}
 	if err != nil {
-		return errors.Join(context.Cause(ctx), err)
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	return writeJSON(c.getPath(DescriptionFileName), c.Description)
 }
@@ -226,6 +236,7 @@ func (c *Cluster) Stop() {
 	for _, role := range []string{roleStorage, roleMetadata} {
 		stopNodes(slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return node.Role != role }))
 	}
+	_ = c.lock.Close()
 }
 
 func waitUntil(ctx context.Context, condition func() bool) error {

@@ -78,7 +78,7 @@ func stopNodes(nodes []*Node) {
 	}
 }
 
-// checkPorts fails before anything in the directory changes if the cluster is already running.
+// checkPorts fails if a port of a node is in use.
 func checkPorts(nodes *layout) error {
 	for index, node := range nodes.Nodes {
 		for offset := range adminPortOffset + 1 {

@@ -91,14 +91,19 @@ func New(options Options) *Member {
 // Run sends heartbeats until ctx ends.
 func (m *Member) Run(ctx context.Context) {
 	var failureLoggedAt time.Time
+	succeededAt := time.Now()
 	for ctx.Err() == nil {
 		startedAt := time.Now()
 		err := m.sendHeartbeat(ctx)
+		if err == nil {
+			succeededAt = startedAt
+		}
+		// Failures during a cluster's start or an election end before the configuration expires.
 		switch {
 		case err == nil && !failureLoggedAt.IsZero():
 			m.options.Logger.Info("heartbeats succeed again")
 			failureLoggedAt = time.Time{}
-		case err != nil && ctx.Err() == nil && time.Since(failureLoggedAt) > failureLogInterval:
+		case err != nil && ctx.Err() == nil && time.Since(succeededAt) > maxConfigAge && time.Since(failureLoggedAt) > failureLogInterval:
 			m.options.Logger.Warn("heartbeat failed", "error", err)
 			failureLoggedAt = time.Now()
 		}
@@ -220,8 +225,11 @@ func (m *Member) WaitUntilReady(ctx context.Context) error {
 	return latest.refusal
 }
 
-// IsReady reports whether the Member has a configuration and a time sample.
-func (m *Member) IsReady() bool { return m.latest.Load().config != nil }
+// IsReady reports whether the Member has a configuration that is recent enough to serve requests.
+func (m *Member) IsReady() bool {
+	latest := m.latest.Load()
+	return latest.config != nil && m.options.Clock.GetMonotonic()-latest.confirmedAt < maxConfigAge
+}
 
 // GetTime returns the time for a new command, or nil until the Member is ready.
 func (m *Member) GetTime() *pb.CommandTime { return m.clusterTime.GetTime() }

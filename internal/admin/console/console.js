@@ -116,11 +116,11 @@ function renderRanges(ranges) {
     return square;
   };
   getElement("range-legend").replaceChildren(...leaders.map((leader) => createElement("span", {}, createSquare(leader), ` ${leader || "no leader"}`)));
-  getElement("range-map").replaceChildren(...ranges.map((range) => createSquare(range.leader, `${range.bucket} ${range.start_key}\n${range.leader}`)));
+  getElement("range-map").replaceChildren(...ranges.map((range) => createSquare(range.leader, `${range.content}\n${range.leader}`)));
   const busiest = ranges.toSorted((left, right) => right.requests_per_second - left.requests_per_second || right.size - left.size);
-  fillTable(getElement("ranges"), ["Bucket", "First key", "Requests per second", "Size", "Leader", "Replicas"],
+  fillTable(getElement("ranges"), ["Content", "Requests per second", "Size", "Leader", "Replicas"],
     busiest.slice(0, busiestRangeCount).map((range) =>
-      [range.bucket, range.start_key, formatCount(range.requests_per_second), formatBytes(range.size), range.leader, range.replicas.join(", ")]));
+      [range.content, formatCount(range.requests_per_second), formatBytes(range.size), range.leader, range.replicas.join(", ")]));
 }
 
 async function pollResource(path, render, interval) {

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/rangestore/rangestore/internal/admin"
+)
+
+type statusCommand struct {
+	adminFlags `embed:""`
+}
+
+// reportStatus prints the controller's status. Without a controller it prints what the metadata
+// nodes know, and fails.
+func (f *adminFlags) reportStatus(ctx context.Context, printStatus func(*admin.Status) error) error {
+	client, err := f.newClient()
+	if err != nil {
+		return err
+	}
+	var status *admin.Status
+	if err = client.CheckController(ctx); err == nil {
+		status, err = admin.GetStatus(ctx, client.Metadata)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err != nil {
+		status = client.GetPartialStatus(ctx)
+	}
+	return errors.Join(printStatus(status), err)
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	return c.reportStatus(ctx, func(status *admin.Status) error {
+		return c.printResult(status, func() { printHealth(status) })
+	})
+}
+
+func printHealth(status *admin.Status) {
+	fmt.Println(status.Description)
+	if status.Controller != "" {
+		fmt.Printf("%d nodes, %d ranges, %d volumes; controller on %s\n", len(status.Nodes), status.RangeCount, status.Volumes.Count, status.Controller)
+	}
+	for _, check := range status.Checks {
+		fmt.Printf("\n%s %s: %s (%d)\n", check.Severity, check.Code, check.Summary, check.Count)
+		for _, detail := range check.Details {
+			fmt.Println("  " + detail)
+		}
+		fmt.Println("  Remedy: " + check.Remedy)
+	}
+	for _, progress := range status.Progress {
+		fmt.Println("\n" + describeProgress(progress))
+	}
+	fmt.Println()
+	printNodes(status.Nodes)
+}
+
+func newTable(header string) *tabwriter.Writer {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, header)
+	return table
+}
+
+func printNodes(nodes []admin.NodeStatus) {
+	table := newTable("NAME\tROLE\tADDRESS\tSTATE\tLIVE\tREPLICAS\tLEADERS\tSTORED")
+	defer table.Flush()
+	for _, node := range nodes {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%t\t%d\t%d\t%s\n", node.Name, node.Role, node.Address, node.State, node.Live, node.ReplicaCount,
+			node.LeaderCount, humanize.IBytes(uint64(node.StoredBytes+node.MetadataBytes)))
+	}
+}
