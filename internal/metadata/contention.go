@@ -26,7 +26,7 @@ type contentionTable struct {
 type contest struct {
 	contenderCount int
 	turn           *turn
-	// rejections wait for the next winner's command, so that they share its log write.
+	// rejections wait for the next winner's command, so that their log write does not delay it.
 	rejections []func()
 }
 
@@ -79,7 +79,7 @@ func (t *contentionTable) beginTurn(key keys.RangeKey) (ended <-chan struct{}) {
 	return ended
 }
 
-// queueRejection calls propose together with the key's next command, or after maxDelay.
+// queueRejection calls propose right after the key's next command, or after maxDelay.
 func (t *contentionTable) queueRejection(key keys.RangeKey, maxDelay time.Duration, propose func()) {
 	t.changeContest(key, func(c *contest) {
 		if c.rejections = append(c.rejections, propose); len(c.rejections) == 1 {

@@ -10,7 +10,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// A rejection waits at most 1/rejectionDelayDivisor of its backoff for a log write to share.
+// A rejection waits at most 1/rejectionDelayDivisor of its backoff for the next winner's command.
 const rejectionDelayDivisor = 8
 
 // checkPrecondition returns an encoded pb.Outcome, which is empty for "proceed".

@@ -61,11 +61,11 @@ func (s *service) executeRequest(request *pb.RangeRequest, _ buffer.Slice, reply
 	key := keys.RangeKey(request.Key)
 	switch request.Kind {
 	case pb.RequestKind_REQUEST_KIND_COMMAND:
-		s.contention.proposeRejections(key)
 		s.Store.Propose(key, request.Body, func(result []byte, err error) {
 			reply.Send(s.makeResponse(key, result, err))
 			s.contention.endTurn(key)
 		})
+		s.contention.proposeRejections(key)
 	case pb.RequestKind_REQUEST_KIND_QUERY:
 		s.Store.Read(key, func(view statemachine.View, err error) {
 			var result []byte

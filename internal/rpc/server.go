@@ -137,19 +137,25 @@ type serverConnection struct {
 	credentials *Credentials
 	queue       sendQueue
 	hasReceived atomic.Bool
+	callCount   atomic.Int64
 }
 
 func (c *serverConnection) getContext() context.Context { return c.ctx }
 
 func (c *serverConnection) sendFrame(header frameHeader, message Message, payload buffer.Slice) error {
 	header.clusterID = c.credentials.GetClusterID()
-	return c.queue.enqueueFrame(header, message, payload)
+	err := c.queue.enqueueFrame(header, message, payload)
+	if err == nil && header.callID != 0 {
+		c.callCount.Add(-1)
+	}
+	return err
 }
 
 func (s *Server) serveConnection(accepted net.Conn) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	connection := &serverConnection{ctx: ctx, credentials: s.credentials, queue: sendQueue{wakeup: make(chan struct{}, 1)}}
+	connection := &serverConnection{ctx: ctx, credentials: s.credentials}
+	connection.queue.wakeup, connection.queue.callCount = make(chan struct{}, 1), &connection.callCount
 	context.AfterFunc(ctx, func() {
 		_ = accepted.Close()
 		connection.queue.closeQueue(net.ErrClosed)
@@ -176,6 +182,9 @@ func (s *Server) serveConnection(accepted net.Conn) {
 		case header.kind == framePing:
 			_ = connection.sendFrame(frameHeader{kind: framePong}, nil, buffer.Slice{})
 		default:
+			if header.callID != 0 {
+				connection.callCount.Add(1)
+			}
 			s.dispatchRequest(header, message, payload, connection)
 		}
 	}

@@ -1,9 +1,9 @@
 package rpc
 
 import (
-	"bufio"
 	"crypto/tls"
-	"net"
+	"errors"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	socketReadSize  = 128 << 10
-	socketWriteSize = 256 << 10
 	// Payloads up to maxCopiedPayloadSize are copied into the queue, so that they share TLS records.
 	maxCopiedPayloadSize = 8 << 10
 	maxQueuedBytes       = 128 << 20
@@ -23,57 +21,10 @@ const (
 	// are at least minLingerCallCount. See journal/main-job.md.
 	lingerDivisor      = 8
 	minLingerCallCount = 32
+	// With at most maxInlineCallCount calls in progress there is nothing to batch, so senders write themselves.
+	maxInlineCallCount = 2
 	maxLingerTime      = time.Millisecond
 )
-
-// socket buffers beneath TLS, which would otherwise make a system call for each 16 KiB record.
-type socket struct {
-	net.Conn
-	reader *bufio.Reader
-	// hasReceived is set by each read and cleared by the liveness check.
-	hasReceived *atomic.Bool
-
-	mutex      sync.Mutex
-	isBatching bool
-	output     []byte
-}
-
-func newSocket(connection net.Conn, hasReceived *atomic.Bool) *socket {
-	return &socket{Conn: connection, reader: bufio.NewReaderSize(connection, socketReadSize), hasReceived: hasReceived}
-}
-
-func (s *socket) Read(destination []byte) (int, error) {
-	count, err := s.reader.Read(destination)
-	s.hasReceived.Store(true)
-	return count, err
-}
-
-func (s *socket) Write(source []byte) (int, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.output = append(s.output, source...)
-	if s.isBatching && len(s.output) < socketWriteSize {
-		return len(source), nil
-	}
-	return len(source), s.flushLocked()
-}
-
-// setBatching starts a batch of writes, or ends and flushes it.
-func (s *socket) setBatching(isBatching bool) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isBatching = isBatching
-	return s.flushLocked()
-}
-
-func (s *socket) flushLocked() error {
-	if len(s.output) == 0 {
-		return nil
-	}
-	_, err := s.Conn.Write(s.output)
-	s.output = s.output[:0]
-	return err
-}
 
 // attachment is a payload that follows the first offset bytes of a frameBatch.
 type attachment struct {
@@ -98,34 +49,22 @@ func (b *frameBatch) resetBatch() {
 	}
 }
 
-func (b *frameBatch) writeBatch(secured *tls.Conn, raw *socket) error {
-	if err := raw.setBatching(true); err != nil {
-		return err
-	}
-	start := 0
-	for _, attached := range b.attachments {
-		if _, err := secured.Write(b.bytes[start:attached.offset]); err != nil {
-			return err
-		}
-		if _, err := secured.Write(attached.payload.Bytes); err != nil {
-			return err
-		}
-		start = attached.offset
-	}
-	if _, err := secured.Write(b.bytes[start:]); err != nil {
-		return err
-	}
-	return raw.setBatching(false)
-}
-
 // sendQueue holds the frames that wait for one connection's writer.
 type sendQueue struct {
 	// wakeup has capacity 1.
 	wakeup chan struct{}
 	// unsentBytes includes the batch that is being written.
 	unsentBytes atomic.Int64
-	// callCount, if set, is the number of calls in progress on the connection.
+	// callCount is the number of calls in progress on the connection.
 	callCount *atomic.Int64
+	// canLinger is set on the side that sends the requests.
+	canLinger bool
+
+	// writeMutex is held from taking a batch until it has been written. secured is nil until the handshake ends.
+	writeMutex sync.Mutex
+	secured    *tls.Conn
+	raw        *socket
+	writing    frameBatch
 
 	mutex  sync.Mutex
 	queued frameBatch
@@ -172,7 +111,7 @@ func (q *sendQueue) enqueueFrame(header frameHeader, message Message, payload bu
 		shouldWake = !q.isLingering
 	}
 	q.mutex.Unlock()
-	if shouldWake {
+	if shouldWake && (q.callCount.Load() > maxInlineCallCount || !q.tryWriteInline()) {
 		q.wakeWriter()
 	}
 	return nil
@@ -181,7 +120,7 @@ func (q *sendQueue) enqueueFrame(header frameHeader, message Message, payload bu
 // shouldLinger reports whether the queued requests wait for more. Holding back a fraction of the
 // calls in progress adds at most that fraction to their mean latency.
 func (q *sendQueue) shouldLinger() bool {
-	if q.callCount == nil || q.queued.size >= socketWriteSize {
+	if !q.canLinger || q.queued.size >= socketWriteSize {
 		return false
 	}
 	callCount := q.callCount.Load()
@@ -212,27 +151,68 @@ func (q *sendQueue) closeQueue(err error) {
 	q.wakeWriter()
 }
 
-func (q *sendQueue) runWriter(secured *tls.Conn, raw *socket) error {
-	var batch frameBatch
-	for {
+// takeBatch moves the queued frames to q.writing, unless they exceed maxSize. It needs writeMutex.
+func (q *sendQueue) takeBatch(maxSize int) (isTaken bool, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.err != nil || q.queued.size > maxSize {
+		return false, q.err
+	}
+	if q.isLingering {
+		q.isLingering = false
+		q.lingerTimer.Stop()
+	}
+	q.writing, q.queued = q.queued, q.writing
+	return true, nil
+}
+
+// encryptBatch passes q.writing to the socket, which blocks only beyond socketWriteSize.
+func (q *sendQueue) encryptBatch() error {
+	batch := &q.writing
+	defer batch.resetBatch()
+	defer q.unsentBytes.Add(-int64(batch.size))
+	q.raw.startBatch()
+	start := 0
+	for _, attached := range batch.attachments {
+		if _, err := q.secured.Write(batch.bytes[start:attached.offset]); err != nil {
+			return err
+		}
+		if _, err := q.secured.Write(attached.payload.Bytes); err != nil {
+			return err
+		}
+		start = attached.offset
+	}
+	_, err := q.secured.Write(batch.bytes[start:])
+	return err
+}
+
+// tryWriteInline sends the queued frames without blocking, which saves waking the writer. It returns
+// false if the writer has work left.
+func (q *sendQueue) tryWriteInline() bool {
+	if !q.writeMutex.TryLock() {
+		return false
+	}
+	defer q.writeMutex.Unlock()
+	if q.secured == nil || q.raw.hasOutput() {
+		return false
+	}
+	isTaken, _ := q.takeBatch(socketWriteSize / 2)
+	return isTaken && q.encryptBatch() == nil && q.raw.flushWithoutBlocking()
+}
+
+func (q *sendQueue) runWriter(secured *tls.Conn, raw *socket) (err error) {
+	q.writeMutex.Lock()
+	q.secured, q.raw = secured, raw
+	q.writeMutex.Unlock()
+	for err == nil {
 		<-q.wakeup
 		// Goroutines that are ready to run add their frames first.
 		runtime.Gosched()
-		q.mutex.Lock()
-		if q.lingerTimer != nil {
-			q.lingerTimer.Stop()
+		q.writeMutex.Lock()
+		if _, err = q.takeBatch(math.MaxInt); err == nil {
+			err = errors.Join(q.encryptBatch(), raw.flush())
 		}
-		q.isLingering = false
-		batch, q.queued = q.queued, batch
-		err := q.err
-		q.mutex.Unlock()
-		if err == nil && batch.size > 0 {
-			err = batch.writeBatch(secured, raw)
-		}
-		q.unsentBytes.Add(-int64(batch.size))
-		batch.resetBatch()
-		if err != nil {
-			return err
-		}
+		q.writeMutex.Unlock()
 	}
+	return err
 }

@@ -1,0 +1,94 @@
+package rpc
+
+import (
+	"bufio"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+const (
+	socketReadSize  = 128 << 10
+	socketWriteSize = 256 << 10
+)
+
+// socket buffers beneath TLS, which would otherwise make a system call for each 16 KiB record.
+type socket struct {
+	net.Conn
+	descriptor syscall.RawConn
+	reader     *bufio.Reader
+	// hasReceived is set by each read and cleared by the liveness check.
+	hasReceived *atomic.Bool
+
+	mutex      sync.Mutex
+	isBatching bool
+	output     []byte
+}
+
+func newSocket(connection net.Conn, hasReceived *atomic.Bool) *socket {
+	// SyscallConn fails only for a nil connection.
+	descriptor, _ := connection.(syscall.Conn).SyscallConn()
+	return &socket{Conn: connection, descriptor: descriptor, reader: bufio.NewReaderSize(connection, socketReadSize), hasReceived: hasReceived}
+}
+
+func (s *socket) Read(destination []byte) (int, error) {
+	count, err := s.reader.Read(destination)
+	s.hasReceived.Store(true)
+	return count, err
+}
+
+func (s *socket) Write(source []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.output = append(s.output, source...)
+	if s.isBatching && len(s.output) < socketWriteSize {
+		return len(source), nil
+	}
+	return len(source), s.flushLocked()
+}
+
+// startBatch makes writes collect in the buffer until a flush.
+func (s *socket) startBatch() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBatching = true
+}
+
+func (s *socket) hasOutput() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.output) > 0
+}
+
+// flush ends a batch.
+func (s *socket) flush() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBatching = false
+	return s.flushLocked()
+}
+
+func (s *socket) flushLocked() error {
+	if len(s.output) == 0 {
+		return nil
+	}
+	_, err := s.Conn.Write(s.output)
+	s.output = s.output[:0]
+	return err
+}
+
+// flushWithoutBlocking ends a batch, and reports whether the kernel took all of it.
+func (s *socket) flushWithoutBlocking() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBatching = false
+	// After an error the bytes remain, and the next blocking flush reports it.
+	_ = s.descriptor.Write(func(descriptor uintptr) bool {
+		if count, err := syscall.Write(int(descriptor), s.output); err == nil {
+			s.output = s.output[:copy(s.output, s.output[count:])]
+		}
+		return true
+	})
+	return len(s.output) == 0
+}
