@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -37,12 +38,13 @@ func (c *Caller) getToken() (token string, window time.Duration) {
 // describes the source of a copy. The record's key adds the bucket and object key to the scope.
 func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, copySource string) (*pb.RequestToken, error) {
 	token, window := caller.getToken()
-	if token == "" {
-		return &pb.RequestToken{Id: newRandomToken(), WindowUs: generatedTokenWindow.Microseconds(), IsGenerated: true}, nil
-	}
 	now, err := g.getTime(caller.SignedAt)
 	if err != nil {
 		return nil, err
+	}
+	if token == "" {
+		id := object.NewWriteID(getLatestUptime(now))
+		return &pb.RequestToken{Id: id[:], WindowUs: generatedTokenWindow.Microseconds(), IsGenerated: true}, nil
 	}
 	return &pb.RequestToken{
 		Id:              digestFields(token, window.String(), caller.AccessKeyID, getOperationName(command), strconv.Itoa(itemIndex))[:tokenIDSize],

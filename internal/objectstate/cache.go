@@ -22,11 +22,11 @@ const (
 // cache holds copies of records and the buffers of an active Machine. Every entry equals what the
 // records say, so dropping any of it changes only the cost of a command.
 type cache struct {
-	buckets     map[uint64]*pb.BucketConfig
-	uploads     map[identifier]*openUpload
-	recentPuts  recentWrites
-	transaction transaction
-	isUsed      atomic.Bool
+	buckets      map[uint64]*pb.BucketConfig
+	uploads      map[identifier]*openUpload
+	recentWrites recentWrites
+	transaction  transaction
+	isUsed       atomic.Bool
 }
 
 // idleCache drops its cache when the range goes idle, because a store has thousands of idle ranges
@@ -74,6 +74,13 @@ type recentWrites struct {
 	forgottenUptime   int64
 	// No ID in previous began after previousUptime.
 	previousUptime int64
+}
+
+// registerWrite returns true only if id, of a PutObject or a generated token, has never been applied.
+func (t *transaction) registerWrite(id object.WriteID) (isNew bool) {
+	isNew = t.cache.recentWrites.addWrite(id, t.state.LatestPutUptimeUs)
+	t.state.LatestPutUptimeUs = max(t.state.LatestPutUptimeUs, id.GetStartUptime())
+	return isNew
 }
 
 // addWrite returns true only if writeID is new. No ID before it began after latestUptime.

@@ -320,6 +320,10 @@ func (s *simulation) generateCommand(k *modelKey) *pb.Command {
 	// A token ID begins with the uptime of its first attempt.
 	tokenID := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(startUptime+s.elapsed)), random.Uint64())
 	command.Token, command.Precondition = &pb.RequestToken{Id: tokenID, WindowUs: tokenWindow, IsGenerated: random.IntN(2) == 0}, precondition
+	if command.Token.IsGenerated {
+		// A generated token has the form of a write ID.
+		binary.BigEndian.PutUint64(tokenID, uint64((startUptime+s.elapsed)/1000)<<16)
+	}
 	return command
 }
 

@@ -44,8 +44,7 @@ func (t *transaction) putObject(request *pb.PutObject) *pb.Outcome {
 
 // findPutOutcome looks for the write ID of a PutObject among the parts, then among the fences.
 func (t *transaction) findPutOutcome(writeID object.WriteID) (outcome *pb.Outcome, found bool) {
-	isNew := t.cache.recentPuts.addWrite(writeID, t.state.LatestPutUptimeUs)
-	if t.state.LatestPutUptimeUs = max(t.state.LatestPutUptimeUs, writeID.GetStartUptime()); isNew {
+	if t.registerWrite(writeID) {
 		return nil, false
 	}
 	if part, found := t.getPart(t.key, writeID, 1); found {

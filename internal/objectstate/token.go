@@ -47,7 +47,18 @@ func (r *reader) findToken(key keys.RangeKey, token *pb.RequestToken, bodyMD5 []
 	if token == nil {
 		return nil, nil
 	}
-	record := r.getOutcomeRecord(key, kindToken, token.Id)
+	return evaluateToken(token, r.getOutcomeRecord(key, kindToken, token.Id), bodyMD5, uptime)
+}
+
+// findOwnToken is findToken for the command's key. It reads nothing for a new generated token.
+func (t *transaction) findOwnToken(token *pb.RequestToken, bodyMD5 []byte) (*pb.OutcomeRecord, error) {
+	if token.GetIsGenerated() && len(token.Id) == object.IDSize && t.registerWrite(object.WriteID(token.Id)) {
+		return evaluateToken(token, nil, bodyMD5, t.now.uptime)
+	}
+	return t.findToken(t.key, token, bodyMD5, t.now.uptime)
+}
+
+func evaluateToken(token *pb.RequestToken, record *pb.OutcomeRecord, bodyMD5 []byte, uptime int64) (*pb.OutcomeRecord, error) {
 	if record == nil || record.ExpiryUptimeUs < uptime {
 		if getCommitDeadline(token) < uptime {
 			return nil, object.NewError(object.ServiceUnavailable, "the request is older than the window of its request token, %s", time.Duration(token.WindowUs)*time.Microsecond)
@@ -77,7 +88,7 @@ func (t *transaction) recordToken(token *pb.RequestToken, bodyMD5 []byte, outcom
 // executeOnce checks the request token and the bucket state, calls execute, and records its outcome.
 // isFinal is false if the bucket state refused the command, which leaves no trace.
 func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte, execute func(*pb.BucketConfig) (*pb.Outcome, error)) (outcome *pb.Outcome, isFinal bool) {
-	record, err := t.findToken(t.key, token, bodyMD5, t.now.uptime)
+	record, err := t.findOwnToken(token, bodyMD5)
 	if record != nil && record.ExpiryUptimeUs < getCommitDeadline(token) {
 		// Otherwise a duplicate of this late retry could execute after the record has expired.
 		record.ExpiryUptimeUs = getCommitDeadline(token)

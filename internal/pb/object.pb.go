@@ -728,7 +728,8 @@ func (x *Version) GetPartCount() uint32 {
 // RequestToken gives a command one outcome across retries.
 type RequestToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 16-byte digest of the token, access key, operation and item index.
+	// 16-byte digest of the token, access key, operation and item index. A generated token has
+	// the form of a write ID, whose start time lets apply see that it is new without a read.
 	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Digest of the request without its body. For PutObject, apply also compares the part's MD5.
 	Fingerprint []byte `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`

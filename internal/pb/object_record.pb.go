@@ -40,7 +40,7 @@ type ObjectRangeState struct {
 	GarbageWriteCount   uint64 `protobuf:"varint,6,opt,name=garbage_write_count,json=garbageWriteCount,proto3" json:"garbage_write_count,omitempty"`
 	TokenWriteCount     uint64 `protobuf:"varint,7,opt,name=token_write_count,json=tokenWriteCount,proto3" json:"token_write_count,omitempty"`
 	LifecycleWriteCount uint64 `protobuf:"varint,8,opt,name=lifecycle_write_count,json=lifecycleWriteCount,proto3" json:"lifecycle_write_count,omitempty"`
-	// The next two let apply skip reads. No PutObject in the range has begun after this uptime.
+	// The next two let apply skip reads. No PutObject or generated token in the range has begun after this uptime.
 	LatestPutUptimeUs int64 `protobuf:"varint,9,opt,name=latest_put_uptime_us,json=latestPutUptimeUs,proto3" json:"latest_put_uptime_us,omitempty"`
 	// A head record has been written to the ETag column.
 	HasNonliveHeads bool `protobuf:"varint,10,opt,name=has_nonlive_heads,json=hasNonliveHeads,proto3" json:"has_nonlive_heads,omitempty"`
