@@ -8,26 +8,31 @@ import (
 )
 
 const (
-	// loadSplitRate is the requests per second above which a range splits. It is high, because
+	// loadSplitRate is the commands per second above which a range splits. It is high, because
 	// one range handles several times as much and fewer ranges batch better.
 	loadSplitRate = 5000
-	// loadSplitWindows is the number of consecutive seconds in which one key must divide the load.
-	loadSplitWindows = 3
+	// readsPerCommand is how many reads weigh as much as a command: they run in parallel, and apply does not.
+	readsPerCommand  = 8
+	loadWindowTicks  = 2
 	loadSampleCount  = 64
+	windowsPerSecond = int(ticksPerSecond / loadWindowTicks)
+	// hotWindowLoad is the load of one window at loadSplitRate.
+	hotWindowLoad = loadSplitRate / windowsPerSecond
 )
 
-// loadState measures a leader's request rate in windows of one second, and looks for a split key.
+// loadState measures a leader's request rate in short windows, and looks for a split key.
 type loadState struct {
 	windowStartTick uint64
 	requestCount    int
-	// rate is that of the previous window.
+	// load and previousLoad count the commands and weighted reads of a window.
+	load, previousLoad int
+	// rate is the requests per second, averaged over about a second.
 	rate uint32
 
 	samples []keys.RangeKey
-	// candidate was the median of an earlier window, and has been balanced in balancedCount since.
-	candidate     keys.RangeKey
-	balancedCount int
-	splitKey      keys.RangeKey
+	// candidate was the median of the previous window.
+	candidate keys.RangeKey
+	splitKey  keys.RangeKey
 }
 
 func (r *replica) recordLoad(proposals []proposal, reads []read) {
@@ -36,14 +41,19 @@ func (r *replica) recordLoad(proposals []proposal, reads []read) {
 		r.load.recordKey(proposals[index].key)
 	}
 	for index := range reads {
-		r.load.recordKey(reads[index].key)
+		if r.load.requestCount%readsPerCommand == 0 {
+			r.load.recordKey(reads[index].key)
+		} else {
+			r.load.requestCount++
+		}
 	}
 }
 
-// recordKey samples at even intervals, and only in a range that is already hot.
+// recordKey samples at even intervals, once the window has some load.
 func (l *loadState) recordKey(key keys.RangeKey) {
 	l.requestCount++
-	if l.rate >= loadSplitRate && l.requestCount%int(l.rate/loadSampleCount|1) == 0 && len(l.samples) < 4*loadSampleCount {
+	l.load++
+	if l.load >= hotWindowLoad/4 && l.load%(max(l.previousLoad, hotWindowLoad)/loadSampleCount|1) == 0 && len(l.samples) < 4*loadSampleCount {
 		l.samples = append(l.samples, bytes.Clone(key))
 	}
 }
@@ -55,14 +65,16 @@ func (l *loadState) advanceWindow(tick uint64) {
 		l.windowStartTick = tick
 	}
 	elapsedTicks := tick - l.windowStartTick
-	if elapsedTicks < ticksPerSecond {
+	if elapsedTicks < loadWindowTicks {
 		return
 	}
 	samples := l.samples
-	l.rate = uint32(uint64(l.requestCount) * ticksPerSecond / elapsedTicks)
-	l.windowStartTick, l.requestCount, l.samples = tick, 0, nil
-	if l.rate < loadSplitRate || len(samples) < loadSampleCount/2 {
-		l.candidate, l.balancedCount = nil, 0
+	earlierTicks := ticksPerSecond - min(elapsedTicks, ticksPerSecond)
+	l.rate = uint32((uint64(l.rate)*earlierTicks + uint64(l.requestCount)*ticksPerSecond) / (earlierTicks + elapsedTicks))
+	l.previousLoad = l.load * loadWindowTicks / int(elapsedTicks)
+	l.windowStartTick, l.requestCount, l.load, l.samples = tick, 0, 0, nil
+	if l.previousLoad < hotWindowLoad || len(samples) < loadSampleCount/2 {
+		l.candidate = nil
 		return
 	}
 	compare := func(left, right keys.RangeKey) int { return bytes.Compare(left, right) }
@@ -73,8 +85,7 @@ func (l *loadState) advanceWindow(tick uint64) {
 	}
 	if getSmallerSide(l.candidate) < len(samples)/4 {
 		l.candidate = slices.MaxFunc(samples, func(left, right keys.RangeKey) int { return getSmallerSide(left) - getSmallerSide(right) })
-		l.balancedCount = 0
-	} else if l.balancedCount++; l.balancedCount >= loadSplitWindows {
+	} else {
 		l.splitKey = l.candidate
 	}
 }

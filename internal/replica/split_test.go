@@ -186,8 +186,8 @@ func TestLoadSplitNeedsStableBalancedKey(t *testing.T) {
 
 func TestHotRangeSplitsByLoad(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, _ keys.RangeKey) {
-		for range (loadSplitWindows + 4) * ticksPerSecond {
-			for range 3 * loadSplitRate / 2 / ticksPerSecond {
+		for range ticksPerSecond {
+			for range 3 * loadSplitRate * readsPerCommand / 2 / ticksPerSecond {
 				s.nodes[1].startRead(makeTestKey(s.random.IntN(1000)))
 			}
 			s.runTicks(1, 0, 1, 2)
