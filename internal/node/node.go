@@ -38,7 +38,8 @@ type Options struct {
 	Secret        []byte
 	Clock         clock.Clock
 	Logger        *slog.Logger
-	// ChooseFault is for tests.
+	// Listen replaces net.Listen for TCP, and ChooseFault disturbs outgoing requests. Both are for tests.
+	Listen      func(address string) (net.Listener, error)
 	ChooseFault func(address string, method rpc.MethodID) rpc.Fault
 }
 
@@ -113,7 +114,11 @@ func (n *Node) startTransport() (err error) {
 }
 
 func (n *Node) openListener(purpose, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listen := n.options.Listen
+	if listen == nil {
+		listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+	}
+	listener, err := listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("listen for %s: %w", purpose, err)
 	}
@@ -173,6 +178,9 @@ func (n *Node) reportFailure(err error) {
 	default:
 	}
 }
+
+// GetBootID returns the random ID by which the node's heartbeats identify this start.
+func (n *Node) GetBootID() uint64 { return n.bootID }
 
 // GetFailure returns a channel that receives the first error after which the node cannot continue.
 func (n *Node) GetFailure() <-chan error { return n.failures }

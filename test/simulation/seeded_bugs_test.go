@@ -1,0 +1,38 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/test/fault/checker"
+	"github.com/rangestore/rangestore/test/seededbug"
+)
+
+var runsSeededBugs = flag.Bool("seeded-bugs", false, "build the simulation with known bugs and check that it detects them")
+
+// Each missing sync must make one seed fail with a lost version.
+func TestSeededBugs(t *testing.T) {
+	if !*runsSeededBugs {
+		t.Skip("requires -seeded-bugs")
+	}
+	for _, bug := range []struct{ name, path, original, replacement string }{
+		{"no sync of volume files", "../../internal/volumefile/append.go", "return f.file.Sync()", "return nil"},
+		{"no sync of the Raft log", "../../internal/replica/log_store.go", "return batch.Commit(pebble.Sync)", "return batch.Commit(pebble.NoSync)"},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			output, err := exec.Command("go", "test", "-count=1", "-overlay", seededbug.WriteOverlay(t, bug.path, bug.original, bug.replacement),
+				"-run=^TestPromisesHoldUnderFaults$", ".", fmt.Sprintf("-seed=%d", *firstSeed), "-seed-count=1",
+				"-progress-timeout=20s", "-output-directory="+t.TempDir()).CombinedOutput()
+			require.Error(t, err, "seed %d passed", *firstSeed)
+			_, evidence, isReported := strings.Cut(string(output), string(checker.LostVersion))
+			require.True(t, isReported, "seed %d failed without reporting %q:\n%s", *firstSeed, checker.LostVersion, output)
+			t.Logf("reported %s%.300s", checker.LostVersion, evidence)
+		})
+	}
+}
