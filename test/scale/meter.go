@@ -64,14 +64,15 @@ func (m *writeMeter) measureWrites(progress io.Writer, wait func() error) (Write
 	go func() { finished <- wait() }()
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
+	var rates []int64
 	for previous := (WriteResult{}); ; {
 		select {
 		case err := <-finished:
-			return m.getResult(start, previous.RateByInterval), err
+			return m.getResult(start, rates), err
 		case <-ticker.C:
 			current := m.getResult(start, nil)
 			rate := int64(float64(current.CommandCount-previous.CommandCount) / (current.DurationSeconds - previous.DurationSeconds))
-			current.RateByInterval = append(previous.RateByInterval, rate)
+			rates = append(rates, rate)
 			fmt.Fprintf(progress, "%5.0f s  %11d commands  %8d/s  retries %d  longest pause %.0f ms  slowest batch %.0f ms\n",
 				current.DurationSeconds, current.CommandCount, rate, current.RetryCount, current.LongestPause, current.Batch.Max)
 			previous = current

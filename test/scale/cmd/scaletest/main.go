@@ -27,6 +27,13 @@ type commandLine struct {
 	Check   checkCommand   `cmd:"" help:"Check and time listings and GETs by version ID in the loaded bucket."`
 	Nightly nightlyCommand `cmd:"" help:"Run the nightly backup between the keys of the bucket."`
 	Usage   usageCommand   `cmd:"" help:"Report the bucket's ranges, and the metadata bytes per version or part."`
+
+	Delete        deleteCommand        `cmd:"" help:"Delete nearly all keys of the loaded bucket, and check and time listings during and after that."`
+	ListSurvivors listSurvivorsCommand `cmd:"" help:"Check and time listings after 'delete', for example after a restart."`
+	LoadHistory   loadHistoryCommand   `cmd:"" help:"Write --versions-per-key versions of one key into an empty bucket."`
+	CheckHistory  checkHistoryCommand  `cmd:"" help:"List and check every version that 'load-history' wrote."`
+	Features      featuresCommand      `cmd:"" help:"Time bursts of S3 operations and a large multipart image in a new bucket."`
+	Restart       restartCommand       `cmd:"" help:"Start the stopped cluster in --dir, and measure the idle CPU use and the restart of each metadata node."`
 }
 
 // clusterFlags locate a cluster. Commands that write need the internal addresses, and those that read need S3.
@@ -83,5 +90,5 @@ func main() {
 	parsed := kong.Parse(&line, kong.Description("Load very large buckets and measure them."), kong.DefaultEnvars("SCALETEST"),
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.BindToProvider(line.Cluster.connectCluster), kong.BindToProvider(line.Cluster.connectS3),
 		kong.BindToProvider(line.Cluster.getEndpoints))
-	parsed.FatalIfErrorf(parsed.Run(line.Dataset))
+	parsed.FatalIfErrorf(parsed.Run(line.Dataset, &line.Cluster))
 }
