@@ -16,10 +16,10 @@ linters:
             - {pkg: github.com/rangestore/rangestore/internal/bench, desc: interface layer}
             - {pkg: github.com/rangestore/rangestore/internal/node, desc: interface layer}
         clients-and-below:
-          files: ["**/internal/{metadataclient,volume,membership,replica,objectstate,systemstate,volumefile,object,keys,clock,checksum,statemachine,buffer,rpc,pb}/**", "!$test"]
+          files: ["**/internal/{metadataclient,volume,membership,replica,objectstate,systemstate,volumefile,object,keys,clock,checksum,crc32c,md5lanes,statemachine,buffer,rpc,pb}/**", "!$test"]
           deny: *interfaces
         no-services:
-          files: ["**/internal/{metadataclient,volume,membership,replica,objectstate,systemstate,volumefile,object,keys,clock,checksum,statemachine,buffer,rpc,pb}/**", "!$test"]
+          files: ["**/internal/{metadataclient,volume,membership,replica,objectstate,systemstate,volumefile,object,keys,clock,checksum,crc32c,md5lanes,statemachine,buffer,rpc,pb}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/gateway, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/metadata$, desc: service layer}
@@ -27,13 +27,13 @@ linters:
             - {pkg: github.com/rangestore/rangestore/internal/storage, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/controller, desc: service layer}
         no-clients:
-          files: ["**/internal/{replica,objectstate,systemstate,volumefile,object,keys,clock,checksum,statemachine,buffer,rpc,pb}/**", "!$test"]
+          files: ["**/internal/{replica,objectstate,systemstate,volumefile,object,keys,clock,checksum,crc32c,md5lanes,statemachine,buffer,rpc,pb}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/metadataclient, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/volume$, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/membership, desc: client layer}
         no-engines:
-          files: ["**/internal/{object,keys,clock,checksum,statemachine,buffer,rpc,pb}/**", "!$test"]
+          files: ["**/internal/{object,keys,clock,checksum,crc32c,md5lanes,statemachine,buffer,rpc,pb}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/replica, desc: engine layer}
             - {pkg: github.com/rangestore/rangestore/internal/objectstate, desc: engine layer}

@@ -2,10 +2,10 @@ package volumefile
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/crc32c"
 )
 
 // batch collects records for one write call, before their file offset is known. It copies headers
@@ -49,7 +49,7 @@ func (b *batch) reserveCapacity(size int) {
 
 func appendChecksums(destination, payload []byte) []byte {
 	for content := range slices.Chunk(payload, checksumBlockSize) {
-		destination = binary.LittleEndian.AppendUint32(destination, crc32.Checksum(content, castagnoli))
+		destination = binary.LittleEndian.AppendUint32(destination, crc32c.ComputeChecksum(content))
 	}
 	return destination
 }

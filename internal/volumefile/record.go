@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/rangestore/rangestore/internal/crc32c"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -196,7 +197,7 @@ func (h recordHeader) verifyPayload(content []byte, start int) bool {
 	checksums := h.checksums[4*(start/checksumBlockSize):]
 	for ; len(content) > 0; checksums = checksums[4:] {
 		size := min(len(content), checksumBlockSize)
-		if crc32.Checksum(content[:size], castagnoli) != binary.LittleEndian.Uint32(checksums) {
+		if crc32c.ComputeChecksum(content[:size]) != binary.LittleEndian.Uint32(checksums) {
 			return false
 		}
 		content = content[size:]
