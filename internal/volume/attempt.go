@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,36 +10,8 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
-const (
-	// maxSlotCount is the width of a slot mask.
-	maxSlotCount = 64
-	// maxHedgeDebt allows for two failures that each catch every large chunk in flight.
-	maxHedgeDebt = 2 * maxLargeWriteBytes
-	// hedgeRatio is the number of written bytes that pay for one hedged byte.
-	hedgeRatio = 16
-)
-
-// hedgeBudget bounds the bytes of second attempts. The zero value is full.
-type hedgeBudget struct {
-	mutex sync.Mutex
-	debt  int64
-}
-
-func (b *hedgeBudget) takeCredit(size int64) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.debt+size > maxHedgeDebt {
-		return false
-	}
-	b.debt += size
-	return true
-}
-
-func (b *hedgeBudget) addCredit(writtenSize int64) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.debt = max(0, b.debt-writtenSize/hedgeRatio)
-}
+// maxSlotCount is the width of a slot mask.
+const maxSlotCount = 64
 
 // writeAttempt writes a chunk to one volume.
 type writeAttempt struct {

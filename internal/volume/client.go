@@ -82,9 +82,9 @@ type Client struct {
 	openVolumes     atomic.Pointer[openVolumeSet]
 	refreshRequests chan struct{}
 	// writtenBytes counts the chunks passed to WriteChunk.
-	writtenBytes atomic.Int64
-	largeWrites  *semaphore.Weighted
-	hedges       hedgeBudget
+	writtenBytes            atomic.Int64
+	largeWrites             *semaphore.Weighted
+	writeHedges, readHedges hedgeBudget
 	// codedOutageStart is nil unless the last search for a coded volume failed.
 	codedOutageStart atomic.Pointer[time.Time]
 
@@ -103,6 +103,7 @@ func NewClient(options Options) *Client {
 		chunks:  newCache[ChunkAddress](options.CacheSize, func(content []byte) int64 { return int64(cap(content)) + 128 }),
 		reads:   readCoalescer{flights: map[readKey]*readFlight{}},
 	}
+	c.writeHedges.maxDebt, c.readHedges.maxDebt = maxWriteHedgeDebt, maxReadHedgeDebt
 	c.health = newHealthMonitor(options.Client, options.Logger, c.listOpenDisks)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.openVolumes.Store(&openVolumeSet{})

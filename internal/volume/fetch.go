@@ -142,6 +142,15 @@ func (f *shardFetch) startCall(target shardRange) {
 	})
 }
 
+func (f *shardFetch) getColumnSize() int64 { return int64(f.columnEnd - f.columnStart) }
+
+// admitHedge charges the hedge budget for a large read that may only be queued behind others.
+func (f *shardFetch) admitHedge(waited time.Duration) bool {
+	return f.getColumnSize() < smallChunkLimit || waited >= repairHedgeDelay ||
+		slices.ContainsFunc(f.calls, func(call *shardCall) bool { return !call.isAnswered && f.record.disks[call.slot].isNodeStalled() }) ||
+		f.client.readHedges.takeCredit(f.getColumnSize()*int64(f.record.Code.DataCount))
+}
+
 func (f *shardFetch) getHedgeDelay() time.Duration {
 	delay := replicatedHedgeDelay
 	if f.isRepair {
@@ -149,7 +158,7 @@ func (f *shardFetch) getHedgeDelay() time.Duration {
 	} else if f.record.Code.DataCount > 1 {
 		delay = codedHedgeDelay
 	}
-	return delay + hedgeDelayPerMiB*time.Duration(f.columnEnd-f.columnStart)>>20
+	return delay + hedgeDelayPerMiB*time.Duration(f.getColumnSize())>>20
 }
 
 // runFetch returns the pieces in order.
@@ -173,6 +182,9 @@ func (f *shardFetch) runFetch(ctx context.Context) ([]buffer.Slice, error) {
 	defer timer.Stop()
 	for {
 		if pieces, err := f.assemblePieces(); pieces != nil || err != nil {
+			if size := f.getColumnSize(); size >= smallChunkLimit {
+				f.client.readHedges.addCredit(size * int64(len(f.pieces)))
+			}
 			return pieces, err
 		}
 		if f.isDegraded || f.hedgeCount > 0 {
@@ -186,9 +198,10 @@ func (f *shardFetch) runFetch(ctx context.Context) ([]buffer.Slice, error) {
 			call.isAnswered = true
 			f.isDegraded = f.isDegraded || call.err != nil
 		case <-timer.C:
-			f.hedgeCount++
-			waited += delay
-			delay = min(2*delay, repairHedgeDelay)
+			if waited += delay; f.admitHedge(waited) {
+				f.hedgeCount++
+				delay = min(2*delay, repairHedgeDelay)
+			}
 			timer.Reset(delay)
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)

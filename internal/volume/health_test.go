@@ -59,9 +59,9 @@ func TestHangingMajorityDoesNotRaiseTheStallTimeout(t *testing.T) {
 }
 
 func TestHedgeBudgetIsRefilledByWrites(t *testing.T) {
-	var budget hedgeBudget
+	budget := hedgeBudget{maxDebt: 1000}
 	budget.addCredit(1 << 40)
-	require.True(t, budget.takeCredit(maxHedgeDebt))
+	require.True(t, budget.takeCredit(1000))
 	require.False(t, budget.takeCredit(1))
 	budget.addCredit(100 * hedgeRatio)
 	require.False(t, budget.takeCredit(101))

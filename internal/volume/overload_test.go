@@ -109,3 +109,35 @@ func TestWriteGetsPastThreeStalledDisks(t *testing.T) {
 	}
 	require.Equal(t, healthy.Id, writeChunk(t, cluster.newClient(0), 10).address.VolumeID)
 }
+
+// Every read takes several hedge delays, as on a busy disk. Unlimited hedging would read each copy.
+func TestSlowLargeReadsCauseBoundedHedging(t *testing.T) {
+	t.Parallel()
+	const readCount, readSize, budgetSize = 64, 2 << 20, 32 << 20
+	cluster := startCluster(t, 3)
+	cluster.openVolume(1, 0, 1, 2)
+	client := cluster.newClient(0)
+	chunk := writeChunk(t, client, 2*readSize)
+	arrived, answer := make(chan struct{}, 3*readCount), make(chan struct{})
+	for _, node := range cluster.nodes {
+		rpc.ReadShard.HandleAsync(node.Server, func(request *pb.ReadShardRequest, _ buffer.Slice, reply rpc.Reply[*pb.Empty]) {
+			arrived <- struct{}{}
+			go func() {
+				<-answer
+				reply.SendWithPayload(nil, buffer.Slice{Bytes: chunk.content[request.Offset:][:request.Length]})
+			}()
+		})
+	}
+	var readers sync.WaitGroup
+	for offset := range readCount {
+		readers.Go(func() { assert.NoError(t, readRange(t, client, chunk, offset, readSize)) })
+	}
+	for range readCount + budgetSize/readSize {
+		<-arrived
+	}
+	time.Sleep(300 * time.Millisecond)
+	requestCount := cluster.requestCounts[rpc.ReadShard.ID].Load()
+	close(answer)
+	readers.Wait()
+	require.EqualValues(t, readCount+budgetSize/readSize, requestCount)
+}

@@ -61,7 +61,7 @@ func (c *Client) WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data 
 	volumeID, err = w.runAttempts(ctx)
 	if size >= smallChunkLimit {
 		if err == nil {
-			c.hedges.addCredit(size)
+			c.writeHedges.addCredit(size)
 		}
 		if w.isUsingLiveNodes() {
 			go w.releaseAfterAnswers()
@@ -178,7 +178,7 @@ func (w *chunkWrite) isAttemptDue(now time.Time) bool {
 // slower the cluster, the more likely a stall is spurious, and the higher the charge.
 func (w *chunkWrite) admitAttempt() bool {
 	return len(w.running) == 0 || w.header.ChunkSize < smallChunkLimit ||
-		w.client.hedges.takeCredit(int64(w.header.ChunkSize)*w.client.health.stallTicks.Load()/minStallTicks)
+		w.client.writeHedges.takeCredit(int64(w.header.ChunkSize)*w.client.health.stallTicks.Load()/minStallTicks)
 }
 
 func (w *chunkWrite) selectVolume(now time.Time) *openVolume {
