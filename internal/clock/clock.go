@@ -5,8 +5,11 @@
 package clock
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -15,8 +18,11 @@ import (
 type Clock interface {
 	// GetWall returns the wall time, which may jump in either direction.
 	GetWall() time.Time
-	// GetMonotonic returns the time since an arbitrary origin. Setting the wall time does not move it.
+	// GetMonotonic returns the time since an arbitrary origin. Setting the wall time does not move it,
+	// but time synchronization can change its rate by up to 10%.
 	GetMonotonic() time.Duration
+	// GetRawMonotonic is GetMonotonic with another origin, at a rate that nothing adjusts. It costs a system call.
+	GetRawMonotonic() time.Duration
 }
 
 var processStart = time.Now()
@@ -31,6 +37,15 @@ func (l *Local) GetWall() time.Time {
 
 // GetMonotonic implements Clock.
 func (*Local) GetMonotonic() time.Duration { return time.Since(processStart) }
+
+// GetRawMonotonic implements Clock.
+func (*Local) GetRawMonotonic() time.Duration {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &reading); err != nil {
+		panic(fmt.Errorf("read CLOCK_MONOTONIC_RAW: %w", err))
+	}
+	return time.Duration(reading.Nano())
+}
 
 // SetWallOffset shifts the wall time relative to the operating system's.
 func (l *Local) SetWallOffset(offset time.Duration) { l.wallOffset.Store(int64(offset)) }

@@ -62,12 +62,25 @@ func (r *testRange) getSpan() keys.Span {
 	return keys.Span{Start: r.descriptor.StartKey, End: r.descriptor.EndKey}
 }
 
+// testClock follows the simulated time, which the operating system's raw clock does not.
+type testClock struct {
+	clock.Local
+	// slew is what time synchronization has added to the monotonic clock.
+	slew atomic.Int64
+}
+
+func (c *testClock) GetRawMonotonic() time.Duration { return c.Local.GetMonotonic() }
+
+func (c *testClock) GetMonotonic() time.Duration {
+	return c.Local.GetMonotonic() + time.Duration(c.slew.Load())
+}
+
 type testNode struct {
 	*membership.Member
 	cluster    *testCluster
 	index      int
 	report     *pb.NodeReport
-	clock      clock.Local
+	clock      testClock
 	controller *Controller
 	stop       context.CancelFunc
 	isCutOff   atomic.Bool

@@ -7,7 +7,7 @@
 //  1. A controller acts within a term. The term begins with a committed begin_term, and the system
 //     range refuses its commands after the next one.
 //  2. All state that a successor needs is replicated or arrives in heartbeats.
-//  3. Uptime advances only by the monotonic time that has passed since begin_term was applied.
+//  3. Uptime advances only by the raw monotonic time that has passed since begin_term was applied.
 //  4. A heartbeat is answered from a linearizable read that began after the heartbeat arrived.
 package controller
 

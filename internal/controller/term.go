@@ -67,7 +67,7 @@ func (t *term) loadState() error {
 	if err != nil {
 		return err
 	}
-	t.uptime = uptimeSource{base: result.State.GetSample().GetUptimeUs(), origin: t.clock.GetMonotonic()}
+	t.uptime = uptimeSource{base: result.State.GetSample().GetUptimeUs(), origin: t.clock.GetRawMonotonic()}
 	t.clusterID = t.store.GetIdentity().GetClusterId()
 
 	var pendingChanges []*pb.PendingBucketChange

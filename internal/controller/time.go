@@ -19,7 +19,7 @@ const (
 	firstSampleTimeout = 3 * time.Second
 )
 
-// uptimeSource computes a term's uptime. base was committed before the monotonic reading origin was
+// uptimeSource computes a term's uptime. base was committed before the raw monotonic reading origin was
 // taken, and no earlier term can commit anything after base. So no interval is counted twice, and
 // no later term's uptime ever exceeds what this source would give at the same moment.
 type uptimeSource struct {
@@ -27,29 +27,28 @@ type uptimeSource struct {
 	origin time.Duration
 }
 
-func (s uptimeSource) getUptime(monotonic time.Duration) int64 {
-	return s.base + (monotonic - s.origin).Microseconds()
+func (t *term) getUptime() int64 {
+	return t.uptime.base + (t.clock.GetRawMonotonic() - t.uptime.origin).Microseconds()
 }
 
 // getTime returns a committed sample with the uptime that has passed since, rounded up.
 func (t *term) getTime(sample *pb.TimeSample) *pb.CommandTime {
-	elapsed := t.uptime.getUptime(t.clock.GetMonotonic()) + 1 - sample.GetUptimeUs()
+	elapsed := t.getUptime() + 1 - sample.GetUptimeUs()
 	return &pb.CommandTime{WallUs: sample.GetWallUs(), UptimeUs: sample.GetUptimeUs(), ElapsedUs: elapsed}
 }
 
 func (t *term) runSampler() {
 	previous, hasSampled := t.confirmed.Load().sample, false
 	for t.ctx.Err() == nil {
-		now := t.clock.GetMonotonic()
-		sample := &pb.TimeSample{UptimeUs: t.uptime.getUptime(now)}
+		sample := &pb.TimeSample{UptimeUs: t.getUptime()}
 		expectedWall := t.clock.GetWall().UnixMicro()
 		if previous != nil {
 			expectedWall = previous.WallUs + sample.UptimeUs - previous.UptimeUs
 		}
-		readings, voterCount := t.collectReadings(now)
+		readings, voterCount := t.collectReadings(t.clock.GetMonotonic())
 		var hasMajority bool
 		sample.WallUs, hasMajority = chooseWall(readings, voterCount, expectedWall)
-		if !hasMajority && !hasSampled && now-t.uptime.origin < firstSampleTimeout {
+		if !hasMajority && !hasSampled && sample.UptimeUs-t.uptime.base < firstSampleTimeout.Microseconds() {
 			select {
 			case <-t.readingArrived:
 			case <-time.After(100 * time.Millisecond):

@@ -70,6 +70,22 @@ func TestWallFollowsTheMajorityAndUptimeIgnoresIt(t *testing.T) {
 	})
 }
 
+// Time synchronization can run the wall clock and the monotonic clock 10% fast. If uptime followed
+// them, a wrong time server would end a 7-year lock more than 7 months early.
+func TestSlewedClocksDoNotAdvanceUptime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		startedAt, start := time.Now(), c.nodes[0].GetTime()
+		for range 600 {
+			time.Sleep(time.Second)
+			for _, node := range c.nodes {
+				node.clock.SetWallOffset(time.Duration(node.clock.slew.Add(int64(time.Second / 10))))
+			}
+		}
+		require.LessOrEqual(t, c.nodes[0].GetTime().UptimeUs, start.UptimeUs+start.ElapsedUs+time.Since(startedAt).Microseconds())
+	})
+}
+
 func TestDowntimeAdvancesWallButNotUptime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)

@@ -51,13 +51,15 @@ func (d disk) cloneAfterCrash(random *rand.Rand) disk {
 	return disk{storage: d.storage.CloneAfterCrash(cloneRandom)}
 }
 
-// bootClock has the machine's wall time, and a monotonic time that starts at each boot.
+// bootClock has the machine's wall time, and monotonic times that start anew at each boot.
 type bootClock struct {
 	*clock.Local
 	start time.Time
 }
 
 func (c bootClock) GetMonotonic() time.Duration { return time.Since(c.start) }
+
+func (c bootClock) GetRawMonotonic() time.Duration { return time.Since(c.start) + time.Hour }
 
 // machine is the hardware of one node, which outlives the node's process.
 type machine struct {

@@ -228,7 +228,9 @@ func getAddresses(record *pb.Volume) map[string]bool {
 	return addresses
 }
 
-func (s *simulator) GetWall() time.Time          { return time.Now() }
+func (s *simulator) GetWall() time.Time             { return time.Now() }
+func (s *simulator) GetRawMonotonic() time.Duration { return s.GetMonotonic() }
+
 func (s *simulator) GetMonotonic() time.Duration { return time.Since(s.startTime) }
 func (s *simulator) GetSettings() *pb.Settings   { return s.settings }
 
