@@ -56,16 +56,17 @@ func (g *Gateway) CreateBucket(ctx context.Context, caller Caller, name string, 
 // If a write arrives meanwhile, it fails with BucketNotEmpty, and those uploads stay aborted.
 func (g *Gateway) DeleteBucket(ctx context.Context, caller Caller, name string) error {
 	defer g.bucketIDs.removeID(name)
+	change := &pb.BucketChange{Name: name, Change: &pb.BucketChange_Delete{Delete: true}}
 	// NoSuchBucket is left to the controller, which may have a recorded success for this request.
-	if err := g.abortUploadsOfEmptyBucket(ctx, name); err != nil && !errors.Is(err, object.NoSuchBucket) {
+	if err := g.abortUploadsOfEmptyBucket(ctx, name, deriveChangeID(&caller, change)); err != nil && !errors.Is(err, object.NoSuchBucket) {
 		return err
 	}
-	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_Delete{Delete: true}})
+	return g.changeBucket(ctx, &caller, change)
 }
 
-// abortUploadsOfEmptyBucket does nothing once it sees a version. S3 counts a bucket with only open
-// uploads as empty, but a range that has one refuses to freeze.
-func (g *Gateway) abortUploadsOfEmptyBucket(ctx context.Context, name string) error {
+// abortUploadsOfEmptyBucket does nothing once it sees a version, or an outcome of requestID. S3 counts
+// a bucket with only open uploads as empty, but a range that has one refuses to freeze.
+func (g *Gateway) abortUploadsOfEmptyBucket(ctx context.Context, name string, requestID []byte) error {
 	for request := (&ListRequest{Bucket: name, MaxEntries: MaxPageSize}); ; {
 		uploads, err := g.ListUploads(ctx, request)
 		if err != nil || len(uploads.Entries) == 0 {
@@ -74,6 +75,11 @@ func (g *Gateway) abortUploadsOfEmptyBucket(ctx context.Context, name string) er
 		versions, err := g.ListVersions(ctx, &ListRequest{Bucket: name, MaxEntries: 1})
 		if err != nil || len(versions.Entries) > 0 {
 			return err
+		}
+		// After the listing, which may show a bucket that was created since the first attempt.
+		_, err = g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_FindOutcome{FindOutcome: requestID}})
+		if !errors.Is(err, object.NotFound) {
+			return convertMetadataError(err)
 		}
 		var aborts errgroup.Group
 		aborts.SetLimit(maxDeleteConcurrency)

@@ -28,20 +28,17 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 	if err == nil || token.IsGenerated || !isRejection(err) {
 		return result, err
 	}
-	// An earlier attempt may have succeeded before the source changed.
+	// An earlier attempt may have succeeded before the source changed, or may still be running.
+	rejection := &pb.Command{Token: token, Operation: &pb.Command_RejectRequest{RejectRequest: object.EncodeError(err)}}
 	var recorded *pb.Outcome
-	lookupErr := g.runInBucket(ctx, request.Bucket, func(bucketID uint64) (err error) {
-		recorded, err = g.propose(ctx, &request.Caller, keys.MakeObjectKey(bucketID, request.Key), makeCheckCommand(token, nil))
+	err = g.runInBucket(ctx, request.Bucket, func(bucketID uint64) (err error) {
+		recorded, err = g.propose(ctx, &request.Caller, keys.MakeObjectKey(bucketID, request.Key), rejection)
 		return err
 	})
-	switch {
-	case lookupErr != nil:
-		return CopyObjectResult{}, lookupErr
-	case recorded.Version == nil:
+	if err != nil {
 		return CopyObjectResult{}, err
-	default:
-		return CopyObjectResult{VersionResult: describeNewVersion(recorded), SourceVersionID: source.VersionID}, nil
 	}
+	return CopyObjectResult{VersionResult: describeNewVersion(recorded), SourceVersionID: source.VersionID}, nil
 }
 
 func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, token *pb.RequestToken) (CopyObjectResult, error) {

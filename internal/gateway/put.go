@@ -40,7 +40,7 @@ func (g *Gateway) putObject(ctx context.Context, request *PutObjectRequest, toke
 
 // checkPrecondition keeps a writer that has already lost from storing its bytes.
 func (g *Gateway) checkPrecondition(ctx context.Context, request *PutObjectRequest, token *pb.RequestToken) error {
-	command := makeCheckCommand(token, request.Precondition)
+	command := &pb.Command{Token: token, Precondition: request.Precondition, Operation: &pb.Command_CheckPrecondition{CheckPrecondition: &pb.Empty{}}}
 	return g.runInBucket(ctx, request.Bucket, func(bucketID uint64) error {
 		if err := g.stampCommand(&request.Caller, command); err != nil {
 			return err
@@ -48,10 +48,6 @@ func (g *Gateway) checkPrecondition(ctx context.Context, request *PutObjectReque
 		_, err := g.metadata.CheckPrecondition(ctx, keys.MakeObjectKey(bucketID, request.Key), command)
 		return convertMetadataError(err)
 	})
-}
-
-func makeCheckCommand(token *pb.RequestToken, precondition *pb.Precondition) *pb.Command {
-	return &pb.Command{Token: token, Precondition: precondition, Operation: &pb.Command_CheckPrecondition{CheckPrecondition: &pb.Empty{}}}
 }
 
 // describeNewVersion omits the ID of a null version, as S3 does after an upload.

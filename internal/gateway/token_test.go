@@ -135,3 +135,19 @@ func TestRetriedCopyKeepsOutcomeAfterSourceChanges(t *testing.T) {
 	require.ErrorIs(t, err, object.NoSuchKey)
 	requireContent(t, g, nil, []byte("a"))
 }
+
+// The source of a copy is in another range, so apply does not see its rejection. Unless that is
+// recorded too, a retry or a slow first attempt commits a copy that the client was told had failed.
+func TestCopyThatItsSourceRejectsKeepsThatOutcome(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	source := VersionName{ObjectName: ObjectName{Bucket: testBucket, Key: "source"}}
+	request := &CopyObjectRequest{Caller: testCaller, ObjectName: testName, Source: CopySource{VersionName: source}}
+	_, err := g.CopyObject(t.Context(), request)
+	require.ErrorIs(t, err, object.NoSuchKey)
+
+	putBytes(t, g, source.Key, []byte("a"))
+	_, err = cluster.newGateway(0).CopyObject(t.Context(), request)
+	require.ErrorIs(t, err, object.NoSuchKey)
+	_, err = g.HeadObject(t.Context(), &GetObjectRequest{VersionName: VersionName{ObjectName: testName}})
+	require.ErrorIs(t, err, object.NoSuchKey)
+}

@@ -79,6 +79,8 @@ func (t *transaction) executeOperation(bucket *pb.BucketConfig) (*pb.Outcome, er
 		return t.putRetention(bucket, operation.PutRetention)
 	case *pb.Command_PutLegalHold:
 		return t.putLegalHold(bucket, operation.PutLegalHold)
+	case *pb.Command_RejectRequest:
+		return &pb.Outcome{}, object.DecodeError(operation.RejectRequest)
 	case *pb.Command_PutTags:
 		return t.updateVersion(operation.PutTags.GetVersion(), func(details *pb.VersionDetails) error {
 			details.Attributes.Tags = operation.PutTags.GetTags()

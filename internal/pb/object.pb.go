@@ -883,6 +883,7 @@ type Command struct {
 	//	*Command_RemoveGarbage
 	//	*Command_ExpireRecords
 	//	*Command_ApplyLifecycle
+	//	*Command_RejectRequest
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1081,6 +1082,15 @@ func (x *Command) GetApplyLifecycle() *ApplyLifecycle {
 	return nil
 }
 
+func (x *Command) GetRejectRequest() *Error {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RejectRequest); ok {
+			return x.RejectRequest
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -1150,6 +1160,12 @@ type Command_ApplyLifecycle struct {
 	ApplyLifecycle *ApplyLifecycle `protobuf:"bytes,18,opt,name=apply_lifecycle,json=applyLifecycle,proto3,oneof"`
 }
 
+type Command_RejectRequest struct {
+	// Makes this error the outcome of the token, unless the token has one. It is for a rejection
+	// that depends on another key, such as the source of a copy.
+	RejectRequest *Error `protobuf:"bytes,19,opt,name=reject_request,json=rejectRequest,proto3,oneof"`
+}
+
 func (*Command_PutObject) isCommand_Operation() {}
 
 func (*Command_CreateUpload) isCommand_Operation() {}
@@ -1179,6 +1195,8 @@ func (*Command_RemoveGarbage) isCommand_Operation() {}
 func (*Command_ExpireRecords) isCommand_Operation() {}
 
 func (*Command_ApplyLifecycle) isCommand_Operation() {}
+
+func (*Command_RejectRequest) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
 type PutObject struct {
@@ -3096,7 +3114,7 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xfb\b\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xb7\t\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -3118,7 +3136,8 @@ const file_object_proto_rawDesc = "" +
 	"\radvance_floor\x18\x0f \x01(\v2\x18.rangestore.AdvanceFloorH\x00R\fadvanceFloor\x12B\n" +
 	"\x0eremove_garbage\x18\x10 \x01(\v2\x19.rangestore.RemoveGarbageH\x00R\rremoveGarbage\x12B\n" +
 	"\x0eexpire_records\x18\x11 \x01(\v2\x19.rangestore.ExpireRecordsH\x00R\rexpireRecords\x12E\n" +
-	"\x0fapply_lifecycle\x18\x12 \x01(\v2\x1a.rangestore.ApplyLifecycleH\x00R\x0eapplyLifecycleB\v\n" +
+	"\x0fapply_lifecycle\x18\x12 \x01(\v2\x1a.rangestore.ApplyLifecycleH\x00R\x0eapplyLifecycle\x12:\n" +
+	"\x0ereject_request\x18\x13 \x01(\v2\x11.rangestore.ErrorH\x00R\rrejectRequestB\v\n" +
 	"\toperation\"o\n" +
 	"\tPutObject\x12<\n" +
 	"\n" +
@@ -3387,49 +3406,50 @@ var file_object_proto_depIdxs = []int32{
 	26, // 26: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
 	27, // 27: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
 	28, // 28: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	7,  // 29: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	8,  // 30: rangestore.PutObject.part:type_name -> rangestore.Part
-	7,  // 31: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	4,  // 32: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	8,  // 33: rangestore.CommitPart.part:type_name -> rangestore.Part
-	17, // 34: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	17, // 35: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	4,  // 36: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	9,  // 37: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	9,  // 38: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	6,  // 39: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	9,  // 40: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,  // 41: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	9,  // 42: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	43, // 43: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	25, // 44: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	47, // 45: rangestore.Outcome.error:type_name -> rangestore.Error
-	10, // 46: rangestore.Outcome.version:type_name -> rangestore.Version
-	48, // 47: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	32, // 48: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	33, // 49: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	35, // 50: rangestore.Query.list:type_name -> rangestore.List
-	40, // 51: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	9,  // 52: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	31, // 53: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	4,  // 54: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	2,  // 55: rangestore.List.kind:type_name -> rangestore.ListKind
-	9,  // 56: rangestore.List.after_version:type_name -> rangestore.VersionID
-	36, // 57: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	38, // 58: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	39, // 59: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	47, // 60: rangestore.QueryResult.error:type_name -> rangestore.Error
-	10, // 61: rangestore.QueryResult.version:type_name -> rangestore.Version
-	48, // 62: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	8,  // 63: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	34, // 64: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	37, // 65: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	3,  // 66: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	47, // 29: rangestore.Command.reject_request:type_name -> rangestore.Error
+	7,  // 30: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	8,  // 31: rangestore.PutObject.part:type_name -> rangestore.Part
+	7,  // 32: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	4,  // 33: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	8,  // 34: rangestore.CommitPart.part:type_name -> rangestore.Part
+	17, // 35: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	17, // 36: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	4,  // 37: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	9,  // 38: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	9,  // 39: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	6,  // 40: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	9,  // 41: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,  // 42: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	9,  // 43: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	43, // 44: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	25, // 45: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	47, // 46: rangestore.Outcome.error:type_name -> rangestore.Error
+	10, // 47: rangestore.Outcome.version:type_name -> rangestore.Version
+	48, // 48: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	32, // 49: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	33, // 50: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	35, // 51: rangestore.Query.list:type_name -> rangestore.List
+	40, // 52: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	9,  // 53: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	31, // 54: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	4,  // 55: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	2,  // 56: rangestore.List.kind:type_name -> rangestore.ListKind
+	9,  // 57: rangestore.List.after_version:type_name -> rangestore.VersionID
+	36, // 58: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	38, // 59: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	39, // 60: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	47, // 61: rangestore.QueryResult.error:type_name -> rangestore.Error
+	10, // 62: rangestore.QueryResult.version:type_name -> rangestore.Version
+	48, // 63: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	8,  // 64: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	34, // 65: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	37, // 66: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	3,  // 67: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3455,6 +3475,7 @@ func file_object_proto_init() {
 		(*Command_RemoveGarbage)(nil),
 		(*Command_ExpireRecords)(nil),
 		(*Command_ApplyLifecycle)(nil),
+		(*Command_RejectRequest)(nil),
 	}
 	file_object_proto_msgTypes[14].OneofWrappers = []any{}
 	file_object_proto_msgTypes[26].OneofWrappers = []any{

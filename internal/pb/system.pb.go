@@ -2574,6 +2574,7 @@ type SystemQuery struct {
 	//	*SystemQuery_GetBucket
 	//	*SystemQuery_ListBuckets
 	//	*SystemQuery_ScanVolumes
+	//	*SystemQuery_FindOutcome
 	Operation     isSystemQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2643,6 +2644,15 @@ func (x *SystemQuery) GetScanVolumes() uint32 {
 	return 0
 }
 
+func (x *SystemQuery) GetFindOutcome() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemQuery_FindOutcome); ok {
+			return x.FindOutcome
+		}
+	}
+	return nil
+}
+
 type isSystemQuery_Operation interface {
 	isSystemQuery_Operation()
 }
@@ -2662,11 +2672,18 @@ type SystemQuery_ScanVolumes struct {
 	ScanVolumes uint32 `protobuf:"varint,3,opt,name=scan_volumes,json=scanVolumes,proto3,oneof"`
 }
 
+type SystemQuery_FindOutcome struct {
+	// System range: succeeds if this request ID has a recorded outcome, and is NotFound otherwise.
+	FindOutcome []byte `protobuf:"bytes,4,opt,name=find_outcome,json=findOutcome,proto3,oneof"`
+}
+
 func (*SystemQuery_GetBucket) isSystemQuery_Operation() {}
 
 func (*SystemQuery_ListBuckets) isSystemQuery_Operation() {}
 
 func (*SystemQuery_ScanVolumes) isSystemQuery_Operation() {}
+
+func (*SystemQuery_FindOutcome) isSystemQuery_Operation() {}
 
 type ListBuckets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3044,12 +3061,13 @@ const file_system_proto_rawDesc = "" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestIdB\v\n" +
-	"\toperation\"\x9e\x01\n" +
+	"\toperation\"\xc3\x01\n" +
 	"\vSystemQuery\x12\x1f\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\tH\x00R\tgetBucket\x12<\n" +
 	"\flist_buckets\x18\x02 \x01(\v2\x17.rangestore.ListBucketsH\x00R\vlistBuckets\x12#\n" +
-	"\fscan_volumes\x18\x03 \x01(\rH\x00R\vscanVolumesB\v\n" +
+	"\fscan_volumes\x18\x03 \x01(\rH\x00R\vscanVolumes\x12#\n" +
+	"\ffind_outcome\x18\x04 \x01(\fH\x00R\vfindOutcomeB\v\n" +
 	"\toperation\"B\n" +
 	"\vListBuckets\x12\x1d\n" +
 	"\n" +
@@ -3274,6 +3292,7 @@ func file_system_proto_init() {
 		(*SystemQuery_GetBucket)(nil),
 		(*SystemQuery_ListBuckets)(nil),
 		(*SystemQuery_ScanVolumes)(nil),
+		(*SystemQuery_FindOutcome)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -955,6 +955,19 @@ func (m *SystemQuery_ScanVolumes) CloneVT() isSystemQuery_Operation {
 	return r
 }
 
+func (m *SystemQuery_FindOutcome) CloneVT() isSystemQuery_Operation {
+	if m == nil {
+		return (*SystemQuery_FindOutcome)(nil)
+	}
+	r := new(SystemQuery_FindOutcome)
+	if rhs := m.FindOutcome; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FindOutcome = tmpBytes
+	}
+	return r
+}
+
 func (m *ListBuckets) CloneVT() *ListBuckets {
 	if m == nil {
 		return (*ListBuckets)(nil)
@@ -2728,6 +2741,23 @@ func (this *SystemQuery_ScanVolumes) EqualVT(thatIface isSystemQuery_Operation) 
 		return false
 	}
 	if this.ScanVolumes != that.ScanVolumes {
+		return false
+	}
+	return true
+}
+
+func (this *SystemQuery_FindOutcome) EqualVT(thatIface isSystemQuery_Operation) bool {
+	that, ok := thatIface.(*SystemQuery_FindOutcome)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if string(this.FindOutcome) != string(that.FindOutcome) {
 		return false
 	}
 	return true
@@ -5184,6 +5214,20 @@ func (m *SystemQuery_ScanVolumes) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	dAtA[i] = 0x18
 	return len(dAtA) - i, nil
 }
+func (m *SystemQuery_FindOutcome) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemQuery_FindOutcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.FindOutcome)
+	copy(dAtA[i:], m.FindOutcome)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FindOutcome)))
+	i--
+	dAtA[i] = 0x22
+	return len(dAtA) - i, nil
+}
 func (m *ListBuckets) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6424,6 +6468,16 @@ func (m *SystemQuery_ScanVolumes) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.ScanVolumes))
+	return n
+}
+func (m *SystemQuery_FindOutcome) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.FindOutcome)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *ListBuckets) SizeVT() (n int) {
@@ -12107,6 +12161,39 @@ func (m *SystemQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Operation = &SystemQuery_ScanVolumes{ScanVolumes: v}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FindOutcome", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Operation = &SystemQuery_FindOutcome{FindOutcome: v}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18281,6 +18368,38 @@ func (m *SystemQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Operation = &SystemQuery_ScanVolumes{ScanVolumes: v}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FindOutcome", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := dAtA[iNdEx:postIndex]
+			m.Operation = &SystemQuery_FindOutcome{FindOutcome: v}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

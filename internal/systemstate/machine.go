@@ -126,7 +126,7 @@ func (t *transaction) putState() *pb.SystemResult {
 // putSample stores absolute values, so a duplicate or reordered sample adds no uptime.
 func (t *transaction) putSample(sample *pb.TimeSample) *pb.SystemResult {
 	if t.state.Sample == nil || sample.GetUptimeUs() > t.state.Sample.UptimeUs {
-		previousEpoch := t.getOutcomeEpoch()
+		previousEpoch := getOutcomeEpoch(t.state)
 		t.state.Sample = sample
 		t.expireOutcomes(previousEpoch)
 	}

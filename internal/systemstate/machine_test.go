@@ -207,6 +207,19 @@ func TestOutcomesExpireByUptimeOnly(t *testing.T) {
 	require.Empty(t, outcomes)
 }
 
+// A client token promises its outcome for 24 hours, also to a bucket change at the end of an epoch.
+func TestOutcomeOutlivesTheClientTokenWindow(t *testing.T) {
+	r := newTestRange(t)
+	_, err := r.putSample(0, outcomeEpochDuration-time.Second)
+	require.NoError(t, err)
+	_, err = r.changeKey("request", &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: NewAccessKey("agent")}})
+	require.NoError(t, err)
+	_, err = r.putSample(0, outcomeEpochDuration+24*time.Hour+time.Minute)
+	require.NoError(t, err)
+	_, err = r.changeKey("request", &pb.AccessKeyChange{})
+	require.NoError(t, err, "the recorded outcome, not the rejection of this invalid change")
+}
+
 func TestVolumesAreComparedAndSet(t *testing.T) {
 	r := newTestRange(t)
 	putVolume := func(volume *pb.Volume) error {

@@ -25,6 +25,11 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 	case isVolumeQuery:
 		lower, upper := keys.Span{Start: key, End: view.Span.End}.GetBounds(keys.ColumnVolume)
 		result.Volumes, err = scanRecords[pb.Volume](view, lower, upper, int(query.GetScanVolumes()))
+	case query.GetFindOutcome() != nil:
+		var isFound bool
+		if isFound, err = hasOutcome(view, query.GetFindOutcome()); !isFound {
+			rejection = object.NewError(object.NotFound, "request %x has no outcome", query.GetFindOutcome())
+		}
 	case list != nil:
 		limit := int(list.Limit)
 		if limit == 0 {
@@ -43,6 +48,20 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 		return nil, err
 	}
 	return makeResult(result, rejection).MarshalVT()
+}
+
+func hasOutcome(view statemachine.View, requestID []byte) (bool, error) {
+	state, err := ReadState(view)
+	if err != nil {
+		return false, err
+	}
+	for _, epoch := range []uint64{getOutcomeEpoch(state), getOutcomeEpoch(state) - 1} {
+		key := makeOutcomeKey(epoch, requestID)
+		if outcomes, err := scanRecords[pb.SystemResult](view, key, append(key, 0), 1); err != nil || len(outcomes) > 0 {
+			return len(outcomes) > 0, err
+		}
+	}
+	return false, nil
 }
 
 // ReadState returns the state record in a view of the system range. It is empty in a new cluster.

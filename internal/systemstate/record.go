@@ -27,8 +27,8 @@ const (
 )
 
 // outcomeEpochDuration groups outcomes, so that one range deletion expires a whole epoch. An
-// outcome is kept during its own epoch and the next.
-const outcomeEpochDuration = time.Hour
+// outcome is kept during its own epoch and the next, so an epoch exceeds the 24 hours of a client token.
+const outcomeEpochDuration = 25 * time.Hour
 
 type message interface {
 	MarshalVT() ([]byte, error)
@@ -82,17 +82,20 @@ func (t *transaction) deleteRecord(key []byte) {
 }
 
 // getOutcomeEpoch counts from 1, so that there always is a previous epoch.
-func (t *transaction) getOutcomeEpoch() uint64 {
-	return 1 + uint64(t.state.GetSample().GetUptimeUs()/outcomeEpochDuration.Microseconds())
+func getOutcomeEpoch(state *pb.SystemState) uint64 {
+	return 1 + uint64(state.GetSample().GetUptimeUs()/outcomeEpochDuration.Microseconds())
+}
+
+func makeOutcomeKey(epoch uint64, requestID []byte) []byte {
+	return append(makeNumberedKey(kindOutcome, epoch), requestID...)
 }
 
 func (t *transaction) getOutcome(requestID []byte) *pb.SystemResult {
 	if len(requestID) == 0 {
 		return nil
 	}
-	outcome, epoch := &pb.SystemResult{}, t.getOutcomeEpoch()
-	if t.getRecord(append(makeNumberedKey(kindOutcome, epoch), requestID...), outcome) ||
-		t.getRecord(append(makeNumberedKey(kindOutcome, epoch-1), requestID...), outcome) {
+	outcome, epoch := &pb.SystemResult{}, getOutcomeEpoch(t.state)
+	if t.getRecord(makeOutcomeKey(epoch, requestID), outcome) || t.getRecord(makeOutcomeKey(epoch-1, requestID), outcome) {
 		return outcome
 	}
 	return nil
@@ -100,12 +103,12 @@ func (t *transaction) getOutcome(requestID []byte) *pb.SystemResult {
 
 func (t *transaction) putOutcome(requestID []byte, outcome *pb.SystemResult) {
 	if len(requestID) > 0 {
-		t.putRecord(append(makeNumberedKey(kindOutcome, t.getOutcomeEpoch()), requestID...), outcome)
+		t.putRecord(makeOutcomeKey(getOutcomeEpoch(t.state), requestID), outcome)
 	}
 }
 
 func (t *transaction) expireOutcomes(previousEpoch uint64) {
-	if epoch := t.getOutcomeEpoch(); epoch > previousEpoch {
+	if epoch := getOutcomeEpoch(t.state); epoch > previousEpoch {
 		end := makeNumberedKey(kindOutcome, epoch-1)
 		t.recordFailure("expire outcomes before", end, t.batch.DeleteRange(makeRecordKey(kindOutcome, ""), end, nil))
 	}

@@ -110,3 +110,15 @@ func TestOverlappingAttemptsWithOneTokenCreateOneVersion(t *testing.T) {
 		f.requireContent("key", versionID, content)
 	}
 }
+
+// DeleteBucket aborts open uploads before it reaches the controller. A retry must not do that to
+// the uploads of a bucket that has since been created under the same name.
+func TestRetriedDeleteBucketAbortsNoUpload(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	f.requireSuccess(f.writer.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: f.bucket}, withToken("deletion")))
+	f.requireSuccess(f.writer.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: f.bucket}))
+	upload := f.openUpload("key", []byte("a"))
+	f.requireSuccess(f.reader.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: f.bucket}, withToken("deletion")))
+	f.completeUpload(upload)
+	f.requireContent("key", nil, "a")
+}
