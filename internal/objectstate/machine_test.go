@@ -61,6 +61,27 @@ func computeChecksum(algorithm pb.ChecksumAlgorithm, inputs ...[]byte) []byte {
 	return hasher.Sum(nil)
 }
 
+// The sweeper's view lacks the part, then the write commits, and then the floor passes it.
+func TestChunkThatCommitsAfterTheViewIsNotReclaimable(t *testing.T) {
+	store, key := configureBucket(t, objectstatetest.NewStore(t), &pb.BucketConfig{Generation: 1}), makeKey("key")
+	part := objectstatetest.NewPart(1, 100, startUptime, testVolumeID)
+	chunk := &pb.ChunkReference{WriteId: part.WriteId, Owner: &pb.ChunkOwner{RangeKey: key, ContentId: part.WriteId, PartNumber: 1}}
+	view, err := store.ReadLocal(key)
+	require.NoError(t, err)
+	applySuccessfully(t, store, "key", objectstatetest.NewPut(makeTime(hour), part, nil))
+	advanceFloors(t, store, makeTime(13*hour), 12*hour)
+
+	query, err := (&pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: &pb.CheckChunks{VolumeId: testVolumeID, Chunks: []*pb.ChunkReference{chunk}}}}).MarshalVT()
+	require.NoError(t, err)
+	encoded, err := objectstate.RunQuery(view, key, query)
+	require.NoError(t, err)
+	require.NoError(t, view.Iterator.Close())
+	var result pb.QueryResult
+	require.NoError(t, result.UnmarshalVT(encoded))
+	require.Equal(t, []pb.ChunkState{pb.ChunkState_CHUNK_STATE_UNDECIDED}, result.ChunkStates)
+	require.Equal(t, pb.ChunkState_CHUNK_STATE_REFERENCED, getChunkState(store, testVolumeID, chunk))
+}
+
 func TestCompleteCombinesChecksums(t *testing.T) {
 	bodies := [][]byte{[]byte("first part"), {}, []byte("the last part")}
 	for _, checksumType := range []*pb.Checksum{

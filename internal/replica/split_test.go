@@ -38,6 +38,26 @@ func TestSplitKeepsTermPromisedForRightSide(t *testing.T) {
 	})
 }
 
+// The range state of an object range holds its version counter and its commit floor. A right side
+// that started without them would reuse version IDs, and accept writes whose chunks are deleted.
+func TestBothSidesOfSplitKeepRangeState(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		for range 3 {
+			require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess())
+		}
+		s.nodes[1].startSplit(key)
+		s.runTicks(heartbeatTicks, 0, 1, 2)
+		s.nodes[2].restart()
+		for _, node := range s.nodes {
+			routes := node.registry.listRoutes()
+			require.Len(t, routes, 2)
+			for _, entry := range routes {
+				require.EqualValues(t, 3, entry.replica.machine.(*appendMachine).commandCount)
+			}
+		}
+	})
+}
+
 // A power loss after a split, which is not synced, leaves both sides or neither.
 func TestCrashDuringSplitLeavesWholeRanges(t *testing.T) {
 	rangeCounts := map[int]bool{}

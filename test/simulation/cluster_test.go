@@ -66,21 +66,25 @@ func startCluster(t *testing.T, seed uint64, logger *slog.Logger) *cluster {
 		c.storageMachines = append(c.storageMachines, c.createMachine(fmt.Sprintf("storage-%d", index), false))
 	}
 	c.startMachines(c.listMachines()...)
+	c.initializeCluster()
+	c.waitUntilHealthy()
+	return c
+}
+
+func (c *cluster) initializeCluster() {
 	var err error
 	c.admin, err = admin.NewClient([]byte(clusterSecret), c.joinAddresses, nil)
-	require.NoError(t, err)
-	t.Cleanup(c.admin.Close)
+	require.NoError(c, err)
+	c.Cleanup(c.admin.Close)
 	settings := systemstate.GetDefaultSettings()
 	settings.ErasureCode = &pb.RedundancyCode{DataCount: uint32(c.dataCount), ParityCount: uint32(c.parityCount)}
 	settings.ReplicaCount, settings.MinPartSize, settings.RangeMaxSize = uint32(c.replicaCount), 1<<10, 128<<10
 	settings.LifecycleDayUs, settings.CommitFloorUs, settings.ReclaimDelayUs = lifecycleDay.Microseconds(), commitFloor.Microseconds(), 0
 	settings.RepairDelayUs, settings.ScrubIntervalUs = time.Second.Microseconds(), (10 * time.Second).Microseconds()
 	c.waitUntil(func() (err error) {
-		_, c.rootKey, err = c.admin.InitializeCluster(t.Context(), settings)
+		_, c.rootKey, err = c.admin.InitializeCluster(c.Context(), settings)
 		return err
 	})
-	c.waitUntilHealthy()
-	return c
 }
 
 func (c *cluster) createMachine(name string, isMetadata bool) *machine {

@@ -46,6 +46,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			s := startSimulation(t, seed)
+			s.startLoad()
 			s.injectFaults()
 			s.verifyAfterPowerLoss()
 		})
@@ -78,7 +79,6 @@ func startSimulation(t *testing.T, seed uint64) *simulation {
 		s.stopLoad()
 	})
 	require.NoError(t, s.runOnWorkloads(workload.Workload.Setup))
-	s.startLoad()
 	return s
 }
 

@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admin"
+)
+
+// All metadata nodes restart with their usual options and without their disks. A cluster that they
+// formed would reference no chunk, so they must form none, and the one that a mistaken `init`
+// creates must get no storage node. With the disks back, every version is intact.
+func TestEmptyMetadataNodesReclaimNothing(t *testing.T) {
+	t.Parallel()
+	s := startSimulation(t, 1)
+	s.startLoad()
+	s.waitForWrites()
+	s.stopLoad()
+	s.stopMachines(s.metadataMachines...)
+	var disks []disk
+	for _, m := range s.metadataMachines {
+		disks, m.disk = append(disks, m.disk), newDisk(true)
+	}
+	s.startMachines(s.metadataMachines...)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := admin.GetStatus(ctx, s.admin.Metadata)
+	require.Error(t, err, "a cluster exists without init")
+
+	originalAdmin := s.admin
+	s.initializeCluster()
+	s.stopMachines(s.storageMachines[0])
+	s.startMachines(s.storageMachines[0])
+	time.Sleep(2 * commitFloor)
+	var status *admin.Status
+	s.waitUntil(func() (err error) {
+		status, err = s.getStatus()
+		return err
+	})
+	for _, node := range status.Nodes {
+		require.Equal(t, "metadata", node.Role, "node %s has joined the new cluster", node.Name)
+	}
+
+	s.admin = originalAdmin
+	s.stopMachines(s.metadataMachines...)
+	for index, m := range s.metadataMachines {
+		m.disk = disks[index]
+	}
+	s.startMachines(s.metadataMachines...)
+	s.verifyAfterPowerLoss()
+}
