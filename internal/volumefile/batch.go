@@ -43,7 +43,11 @@ func (b *batch) reset() {
 // reserveCapacity makes room for size more bytes and a trailer, and keeps staging aligned.
 func (b *batch) reserveCapacity(size int) {
 	if required := len(b.staging) + size + 2*BlockSize; required > cap(b.staging) {
-		b.staging = append(AllocateBlocks(max(required, min(4*cap(b.staging), maxStagingCapacity)))[:0], b.staging...)
+		capacity := max(required, min(4*cap(b.staging), maxStagingCapacity))
+		if required > maxStagingCapacity { // A rewrite stages more than a commit group.
+			capacity = 2 * required
+		}
+		b.staging = append(AllocateBlocks(capacity)[:0], b.staging...)
 	}
 }
 
