@@ -1,0 +1,51 @@
+# A black-box fault suite
+
+## Problem
+
+Promises P1 to P5 need a check that shares no assumption with the code. The suite was written from the promises, the design and the
+command line alone. The system's code was read only afterward, to diagnose failures and to seed bugs.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Unknown outcomes | Leave timed-out operations open, or retry them | Retry with the same token until there is a definitive response. Checkers get exact (the final listing must equal the acknowledged writes), and every timeout also tests the tokens. |
+| Linearizability of 400 writers | One Porcupine search; a direct check | Porcupine copies a bit set of all operations at each step, which is tens of GB for 760,000 operations (computed, not tried). Unique contents fix the order of the winners, so one pass checks real time along that chain. Porcupine rechecks it in windows, with four operations per version, and checks a second workload of 8 clients in full. |
+| Partitions without root | Network namespaces; a switch in the product; a proxy | A proxy on each advertised address. It stalls bytes and delivers them late, which is harsher than dropping them, and found the bug below. `/proc/net/tcp` is slow with many sockets, so dialers are identified only once a link is blocked. |
+| Dropped responses | An HTTP proxy; the client | The client records the response and then discards it, so the checker knows the original outcome and compares it with each retry's. |
+| Seeded bugs | Build tags; an overlay | `go build -overlay` leaves nothing in the product. |
+| Proof of repair | Trust `status`; look at the disks | Both: the flipped byte sequences must reappear on a disk, and then three other disks are erased. |
+
+A read without ReadIndex is visible only between a new leader's first write and the old leader's stepping down, and writers block on a
+gateway that is cut off. So one fault pauses the leader and partitions it together with one gateway, and separate readers keep starting
+requests there. The short run then saw 27 stale reads.
+
+## Failures found
+
+No history had a wrong answer. The runs shared a 32-core machine with other work, at load averages of 30 to 360.
+
+### In the system
+
+**A lagging follower flooded its leader with probes.** In `TestManifest` with 400 writers, a follower stayed "catching up" for 30 to 50 s after
+2 of 24 faults. The leader then grew to 3.5 GB, and when a third node restarted, the key had a write gap of 45 s. A profile showed a full core in
+`raftLog.Entries` under `handleMessage`. etcd raft answers each heartbeat response of a probed follower with another append, here 1 MiB read from disk,
+and every ReadIndex round causes a heartbeat. The leader now steps one such response per tick (2dafde9). Since then the suite bounds the memory of every node
+in every scenario, not only under overload. Wrong guesses: a stale report in the controller, and a snapshot loop.
+
+**Small chunks survived only 2 disk losses at 4+3**, because they had 3 copies. This was found by listing the promises against the design. They now have
+one copy more than the code has parity shards, and `TestErasureCoding` includes them.
+
+### In the suite
+
+| Symptom | Cause | Replacement |
+|---|---|---|
+| `TestUploads` waited forever after erasing a disk | It waited for an unhealthy status, but repair had already restored full redundancy on the other nodes | It restarts the node at once, waits for every readiness probe, and then trusts `healthy` |
+| Write gap of 2.07 s at the start of a long run | All writers waited for the last creator, whose retry the client had delayed by 2 s on purpose. No request was sent in the gap. | No barrier; the bound and the seed are unchanged |
+| Early reclaiming failed the scenario, but only as "no response" | A GET of missing bytes is retried for longer than the client's attempt timeout | A version that stays unreadable for the whole operation timeout is reported as lost |
+
+### Not resolved
+
+- A write gap of 3.7 s in a trial at a load average above 200, before the probe fix. It began after its fault had ended, and the median GET of that run took 125 ms.
+  Either cause fits; the history cannot tell them apart.
+- On a saturated disk, `status` can show `data_under_replicated` with no repair running for 15 to 45 s. It always recovered. The probable cause is that gateways avoid
+  a slow node for 12 s, and volumes opened meanwhile have a vacant slot. Writes in that interval have fewer copies, as `docs/guarantees.md` states.
