@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -97,6 +98,11 @@ func lockEngine(options Options, fail func(error)) (*engine, error) {
 			},
 		},
 	}
+	// Every read pays for each L0 sublevel. By default a second compaction starts only at 10 of them,
+	// so that sustained writes settle above that; see journal/listing-at-scale.md.
+	e.options.Experimental.L0CompactionConcurrency = 2
+	e.options.Experimental.CompactionDebtConcurrency = 256 << 20
+	e.options.Experimental.SpanPolicyFunc = endTableAtColumn
 	e.options.TargetFileSizes[0] = 8 << 20
 	for level := range e.options.Levels {
 		e.options.Levels[level] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
@@ -107,6 +113,12 @@ func lockEngine(options Options, fail func(error)) (*engine, error) {
 	e.options.Levels[len(e.options.Levels)-1].BlockSize = 16 << 10
 	e.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionBalanced })
 	return e, nil
+}
+
+// endTableAtColumn keeps each table within one column or local prefix, so that the columns compact
+// independently, and a short-lived Raft log entry is never rewritten together with records.
+func endTableAtColumn(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	return pebble.SpanPolicy{}, keys.GetPrefixEnd(startKey[:min(1, len(startKey))]), nil
 }
 
 func (e *engine) getPath(elements ...string) string {
