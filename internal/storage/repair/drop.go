@@ -45,9 +45,51 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 			return nil, object.NewError(object.ServiceUnavailable, "keeping %d shards of volume %d on disk %x: %d of its %d recorded members answer",
 				info.ShardCount, record.Id, member.DiskId, count, len(record.Members))
 		}
+		if err := w.checkSurplus(ctx, members, member, info); err != nil {
+			return nil, err
+		}
 	}
 	result.Volume, err = w.fenceAndDrop(ctx, record, member)
 	return result, err
+}
+
+// checkSurplus returns an error if a stale member has a referenced chunk that a recorded member lacks.
+// After more failures than repair tolerates, the stale member may have the last copy.
+func (w *Worker) checkSurplus(ctx context.Context, members *survey, stale *pb.MemberID, info *pb.MemberInfo) error {
+	if members.hasEqualInventories() && !info.IsDamaged && info.InventoryDigest == members.infos[0].InventoryDigest {
+		return nil
+	}
+	staleIndex := len(members.infos)
+	cursors := append(members.openCursors(), newCursor(w.address, stale, info))
+	if err := w.fetchPages(ctx, cursors[staleIndex:]); err != nil && info.IsDamaged {
+		return nil // No shard can be read from it.
+	}
+	var missing []*listedChunk
+	for isFinished := false; !isFinished; {
+		chunk, err := w.readNextChunk(ctx, cursors)
+		if err != nil {
+			return err
+		}
+		if isFinished = chunk == nil; !isFinished && chunk.intact.hasSlot(staleIndex) && chunk.intact&members.present != members.present {
+			missing = append(missing, chunk)
+		}
+		if len(missing) < checkBatchSize && !isFinished || len(missing) == 0 {
+			continue
+		}
+		states, err := w.checkChunks(ctx, stale.VolumeId, missing)
+		if err != nil {
+			return err
+		}
+		if index := slices.Index(states, pb.ChunkState_CHUNK_STATE_REFERENCED); index >= 0 {
+			reference := missing[index].header.Chunk
+			err := object.NewError(object.ShardDamaged, "chunk %x/%d of volume %d is referenced, and a recorded member lacks it",
+				reference.WriteId, reference.ChunkIndex, stale.VolumeId)
+			w.options.Logger.Warn("keeping a stale volume member", "disk_id", stale.DiskId, "cause", err)
+			return err
+		}
+		missing = missing[:0]
+	}
+	return nil
 }
 
 // fenceAndDrop drops a local member that holds no slot of record, provided that record is current.

@@ -33,6 +33,27 @@ func TestMemberIsDroppedOnlyWhenReplacedAndAllOthersAnswer(t *testing.T) {
 	c.requireComplete(chunks...)
 }
 
+// Two of three disks are old, so their majority lacks a chunk, and so does the member that replaces
+// the third while it is away. That is more than repair tolerates, but the last copy must survive it.
+func TestReplacedMemberWithTheLastCopyIsKept(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(1, 2)
+	c.storeChunks(3, smallSize)
+	firstImage, secondImage := c.saveImage(0), c.saveImage(1)
+	c.storeChunks(1, smallSize)
+	c.restartNode(0, firstImage)
+	c.restartNode(1, secondImage)
+	c.setUnreachable(2)
+	c.requireRepair(2, 3)
+	c.setUnreachable()
+
+	require.ErrorContains(t, c.dropStaleMember(2), "is referenced")
+	require.Equal(t, 4, c.countShards(2))
+	c.runLocked(func() { clear(c.referenced) })
+	require.NoError(t, c.dropStaleMember(2))
+}
+
 // To a metadata tier that has lost its state, every member looks stale and every chunk unreferenced.
 func TestNothingIsDeletedWithoutAVolumeRecord(t *testing.T) {
 	t.Parallel()

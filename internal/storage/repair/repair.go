@@ -162,6 +162,7 @@ func (r *memberRepair) prepareTarget(ctx context.Context) error {
 		if err := r.changeRecord(ctx, r.record.Members[r.slot]); err != nil {
 			return err
 		}
+		r.withdrawComparison(r.target.DiskId)
 	}
 	info, err := rpc.SealMember.Call(ctx, r.options.Client, r.address, r.target)
 	switch {

@@ -182,6 +182,32 @@ func TestComparisonHealsOldDisksAndMissingMembers(t *testing.T) {
 	c.requireComplete(chunks...)
 }
 
+// A member's file is lost after its disk was compared, and the repair that creates it anew is
+// interrupted. The next controller must not take the comparison as proof that the member is complete.
+func TestRecreatedMemberWithdrawsTheComparisonOfItsDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	c.storeChunks(3, smallSize)
+	exchangeBoot := func(bootID uint64) uint64 {
+		compared, err := repair.ExchangeComparedBoot.Call(t.Context(), c.client, c.nodes[0].address, &pb.ComparedBoot{DiskId: c.nodes[0].diskID, BootId: bootID})
+		require.NoError(t, err)
+		return compared.BootId
+	}
+	require.EqualValues(t, 7, exchangeBoot(7))
+	_, err := rpc.DropMember.Call(t.Context(), c.client, c.nodes[0].address, c.getMemberID(0))
+	require.NoError(t, err)
+	c.runLocked(func() {
+		c.beforePut = func(*pb.Volume) error {
+			c.setUnreachable(1, 2)
+			return nil
+		}
+	})
+	_, err = c.repairSlot(0, 0)
+	require.Error(t, err)
+	require.Zero(t, exchangeBoot(0))
+}
+
 func TestRepairToleratesConcurrentDeletions(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 8)

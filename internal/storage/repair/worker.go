@@ -131,6 +131,14 @@ func (w *Worker) exchangeComparedBoot(_ context.Context, request *pb.ComparedBoo
 	return &pb.ComparedBoot{DiskId: request.DiskId, BootId: w.comparedBoots[request.DiskId]}, nil
 }
 
+// withdrawComparison makes the next planner compare the disk again. One of its recorded members is
+// incomplete, and would not show it if its repair were interrupted.
+func (w *Worker) withdrawComparison(diskID uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	delete(w.comparedBoots, diskID)
+}
+
 func (w *Worker) checkLocalDisk(diskID uint64) error {
 	for _, disk := range w.options.ListDisks() {
 		if disk.DiskId == diskID && !disk.IsFailed {
