@@ -188,13 +188,32 @@ func (c *Client) ConfirmDisk(ctx context.Context, node string) error {
 	if err := c.WaitForNodes(ctx, 1, connectTimeout); err != nil {
 		return err
 	}
+	address, err := c.findMetadataNode(ctx, node)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+	defer cancel()
+	_, err = rpc.ManageStore.Call(ctx, c.Transport, address, &pb.StoreRequest{ConfirmDisk: true})
+	return err
+}
+
+// findMetadataNode asks the controller only about a node that the other nodes do not lead to.
+func (c *Client) findMetadataNode(ctx context.Context, node string) (address string, err error) {
 	for _, result := range c.probeCluster(ctx) {
 		if result.address == node || result.err == nil && result.status.Name == node {
-			ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
-			defer cancel()
-			_, err := rpc.ManageStore.Call(ctx, c.Transport, result.address, &pb.StoreRequest{ConfirmDisk: true})
-			return err
+			return result.address, nil
 		}
 	}
-	return fmt.Errorf("no metadata node that answers has the name or address %q", node)
+	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+	defer cancel()
+	status, err := GetStatus(ctx, c.Metadata)
+	if err != nil {
+		return "", fmt.Errorf("neither the controller nor a metadata node named %q answers", node)
+	}
+	found, err := status.GetNode(node)
+	if err == nil && found.Role != formatEnum(pb.NodeRole_NODE_ROLE_METADATA) {
+		err = fmt.Errorf("node %q is a %s node, expected a metadata node", node, found.Role)
+	}
+	return found.Address, err
 }

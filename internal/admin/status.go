@@ -124,11 +124,18 @@ func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, e
 		entry := NodeStatus{Name: report.Name, Role: formatEnum(report.Role), State: formatEnum(node.State), Address: report.Address, AdminURL: report.AdminUrl,
 			Live: node.IsLive, ReplicaCount: report.ReplicaCount, LeaderCount: report.LeaderCount, MetadataBytes: report.StoreBytes,
 			FailureDomain: report.FailureDomain, Version: report.Version, RecoveringCount: report.RecoveringCount}
+		if !node.IsLive {
+			// Its last report predates the elections that replaced it.
+			entry.LeaderCount = 0
+		}
 		for _, disk := range report.Disks {
 			entry.StoredBytes += disk.StoredBytes
 			if disk.CapacityBytes > 0 {
 				entry.DiskFill = max(entry.DiskFill, 1-float64(disk.AvailableBytes)/float64(disk.CapacityBytes))
 			}
+		}
+		if node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED {
+			entry.ReplicaCount, entry.StoredBytes, entry.MetadataBytes = 0, 0, 0
 		}
 		status.Nodes = append(status.Nodes, entry)
 	}

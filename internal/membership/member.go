@@ -104,7 +104,7 @@ func (m *Member) Run(ctx context.Context) {
 			m.options.Logger.Info("heartbeats succeed again")
 			failureLoggedAt = time.Time{}
 		case err != nil && ctx.Err() == nil && time.Since(succeededAt) > maxConfigAge && time.Since(failureLoggedAt) > failureLogInterval:
-			m.options.Logger.Warn("heartbeat failed", "error", err)
+			m.options.Logger.Warn("heartbeat failed: the cluster is unreachable, has no quorum or awaits `rangestore init`", "error", err)
 			failureLoggedAt = time.Now()
 		}
 		interval := HeartbeatInterval

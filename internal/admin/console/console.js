@@ -1,12 +1,16 @@
 // The console. Text from the cluster enters the page only as text nodes, never as markup.
 
-import { drawPlot, maxSampleCount } from "./plot.js";
+import { drawPlot } from "./plot.js";
 
 const refreshMilliseconds = 2000;
-const rangeRefreshMilliseconds = 10000;
+// The range list is polled less often in a large cluster.
+const rangesPerRefresh = 2000;
 const busiestRangeCount = 20;
+const maxDetailCount = 4;
+const maxSampleCount = 150;
 const samples = [];
 let previous;
+let metadataNodeNames = [];
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (value) => Math.round(value).toLocaleString("en");
@@ -24,6 +28,14 @@ function createElement(name, properties, ...children) {
 }
 
 const createBadge = (severity, text) => createElement("span", { className: `badge ${severity}` }, text);
+
+// formatRemedy sets the commands between backticks as code.
+const formatRemedy = (text) => text.split("`").map((piece, index) => (index % 2 ? createElement("code", {}, piece) : piece));
+
+function createNodeBadge({ live, state }) {
+  if (state === "decommissioned") return createBadge("", state);
+  return live ? createBadge(state === "active" ? "ok" : "warning", state) : createBadge("critical", "down");
+}
 
 function fillTable(table, headings, rows) {
   const createRow = (cellName, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(cellName, {}, cell)));
@@ -56,7 +68,7 @@ function recordTraffic({ traffic, duration_bounds: bounds }) {
     }
     const seconds = (now - previous.time) / 1000;
     samples.push({
-      requests: counts.reduce((sum, count) => sum + count) / seconds, received: received / seconds, sent: sent / seconds,
+      time: now, requests: counts.reduce((sum, count) => sum + count) / seconds, received: received / seconds, sent: sent / seconds,
       p50: estimateQuantile(counts, bounds, 0.5), p99: estimateQuantile(counts, bounds, 0.99),
     });
     samples.splice(0, samples.length - maxSampleCount);
@@ -66,7 +78,7 @@ function recordTraffic({ traffic, duration_bounds: bounds }) {
 
 function renderPlots() {
   const getValues = (name) => samples.map((sample) => sample[name]);
-  const period = `${(maxSampleCount * refreshMilliseconds) / 60000} minutes ago`;
+  const period = `${Math.round((samples.at(-1)?.time - samples[0]?.time) / 1000) || 0} s ago`;
   drawPlot(getElement("request-plot"), { all: getValues("requests") }, formatCount, period);
   drawPlot(getElement("byte-plot"), { uploads: getValues("received"), downloads: getValues("sent") }, formatBytes, period);
   drawPlot(getElement("latency-plot"), { p50: getValues("p50"), p99: getValues("p99") }, formatSeconds, period);
@@ -93,46 +105,62 @@ function renderOverview(overview) {
   renderHealth(overview.severity, overview.description,
     `${overview.nodes.length} nodes, ${formatCount(overview.range_count)} ranges, controller on ${overview.controller}`);
   getElement("checks").replaceChildren(...overview.checks.map((check) => createElement("div", { className: "card" },
-    createBadge(check.severity, check.code), ` ${check.summary}`,
-    ...(check.details ?? []).map((detail) => createElement("p", { className: "muted" }, detail)),
-    createElement("p", {}, `Remedy: ${check.remedy}`))));
+    createBadge(check.severity, check.code), ` ${check.summary}: ${formatCount(check.count)}`,
+    ...(check.details ?? []).slice(0, maxDetailCount).map((detail) => createElement("p", { className: "muted" }, detail)),
+    createElement("p", {}, "Remedy: ", ...formatRemedy(check.remedy)))));
   fillTable(getElement("nodes"), ["Name", "Status", "Address", "Failure domain", "Replicas", "Leaders", "Stored", "Disk fill"],
     overview.nodes.map((node) => [
-      node.name, node.live ? createBadge(node.state === "active" ? "ok" : "warning", node.state) : createBadge("critical", "down"),
+      node.name, createNodeBadge(node),
       node.address, node.failure_domain ?? "",
       ...(node.role === "metadata" ? [formatCount(node.replica_count), formatCount(node.leader_count)] : ["", ""]),
       formatBytes(node.stored_bytes + node.metadata_bytes), node.role === "storage" ? `${Math.round(100 * node.disk_fill)}%` : "",
     ]));
+  metadataNodeNames = overview.nodes.filter((node) => node.role === "metadata").map((node) => node.name);
   renderRepair(overview);
   recordTraffic(overview);
   renderPlots();
+}
+
+// getLeaderColor avoids red and green, which stand for health.
+function getLeaderColor(name) {
+  const index = metadataNodeNames.indexOf(name);
+  return `hsl(${180 + ((35 + 86.5 * index) % 140)} 60% ${[50, 68, 36][index % 3]}%)`;
 }
 
 function renderRanges(ranges) {
   const leaders = [...new Set(ranges.map((range) => range.leader))].sort();
   const createSquare = (leader, title = "") => {
     const square = createElement("span", { className: "square", title });
-    square.style.background = leader ? `hsl(${(210 + 137.5 * leaders.indexOf(leader)) % 360} 60% 52%)` : "gray";
+    square.style.background = leader ? getLeaderColor(leader) : "var(--critical)";
     return square;
   };
   getElement("range-legend").replaceChildren(...leaders.map((leader) => createElement("span", {}, createSquare(leader), ` ${leader || "no leader"}`)));
   getElement("range-map").replaceChildren(...ranges.map((range) => createSquare(range.leader, `${range.content}\n${range.leader}`)));
-  const busiest = ranges.toSorted((left, right) => right.requests_per_second - left.requests_per_second || right.size - left.size);
+  const busiest = ranges.filter((range) => range.size > 0).sort((left, right) => right.requests_per_second - left.requests_per_second || right.size - left.size);
   fillTable(getElement("ranges"), ["Content", "Requests per second", "Size", "Leader", "Replicas"],
     busiest.slice(0, busiestRangeCount).map((range) =>
       [range.content, formatCount(range.requests_per_second), formatBytes(range.size), range.leader, range.replicas.join(", ")]));
 }
 
-async function pollResource(path, render, interval) {
-  try {
-    const response = await fetch(location.origin + path);
-    if (!response.ok) throw new Error(await response.text());
-    render(await response.json());
-  } catch (error) {
-    renderHealth("critical", "No answer from the controller", error.message);
-  }
-  setTimeout(pollResource, interval, path, render, interval);
+async function fetchJSON(path) {
+  // A relative URL would inherit the credentials of the page's URL, which fetch refuses.
+  const response = await fetch(location.origin + path);
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
 }
 
-pollResource("/api/overview", renderOverview, refreshMilliseconds);
-pollResource("/api/ranges", renderRanges, rangeRefreshMilliseconds);
+async function refreshPage(refreshCount) {
+  try {
+    const overview = await fetchJSON("/api/overview");
+    renderOverview(overview);
+    document.body.className = "";
+    if (refreshCount % Math.ceil(overview.range_count / rangesPerRefresh) === 0) renderRanges(await fetchJSON("/api/ranges"));
+  } catch (error) {
+    console.warn(error);
+    document.body.className = "stale";
+    renderHealth("critical", "No answer from the controller", "The data below is out of date. Run rangestore status for the cause.");
+  }
+  setTimeout(refreshPage, refreshMilliseconds, refreshCount + 1);
+}
+
+refreshPage(0);

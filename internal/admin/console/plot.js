@@ -2,7 +2,6 @@
 
 const left = 62, right = 415, top = 22, bottom = 140;
 const seriesColors = ["#2f6fde", "#d9730d"];
-export const maxSampleCount = 90;
 
 function createShape(name, attributes, text = "") {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", name);
@@ -21,7 +20,7 @@ export function drawPlot(svg, series, formatValue, periodLabel) {
   ]);
   shapes.push(createShape("text", { x: left, y: 155 }, periodLabel), createShape("text", { x: right, y: 155, "text-anchor": "end" }, "now"));
   Object.entries(series).forEach(([label, values], seriesIndex) => {
-    const getX = (index) => right - ((values.length - 1 - index) / (maxSampleCount - 1)) * (right - left);
+    const getX = (index) => right - ((values.length - 1 - index) / Math.max(1, values.length - 1)) * (right - left);
     const legend = createShape("text", { x: left + 150 * seriesIndex, y: 12 }, `${label}: ${formatValue(values.at(-1) ?? 0)}`);
     legend.style.fill = seriesColors[seriesIndex];
     shapes.push(legend, createShape("polyline", {
