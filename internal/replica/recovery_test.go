@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,6 +48,13 @@ func (s *simulation) writeAmong(key keys.RangeKey, indexes ...int) *requestOutco
 	return outcome
 }
 
+// recoverAmong connects the given nodes and drops their new Raft messages, so that only recovery changes their terms.
+func (s *simulation) recoverAmong(key keys.RangeKey, indexes ...int) {
+	s.blockedRangeID = s.nodes[indexes[0]].findReplica(key).rangeID
+	s.deliverAll(indexes...)
+	s.blockedRangeID = 0
+}
+
 // Nodes 1 and 0 commit a write. Node 0 returns from an older image and, with node 1 cut off, is
 // asked to elect node 2, which never had the write.
 func TestRestoredDiskCannotElectReplicaThatLacksCommittedWrite(t *testing.T) {
@@ -87,6 +95,21 @@ func TestRestoredDiskDoesNotAcknowledgeDeposedLeader(t *testing.T) {
 	})
 }
 
+// At 5 replicas recovery need not reach the deposed leader, which has node 2's acknowledgment of an
+// entry that was since overwritten. In its old term, node 0 would complete that quorum.
+func TestRestoredDiskDoesNotCompleteQuorumOfDeposedLeader(t *testing.T) {
+	requireRecoveryPrevents(t, 5, 5, func(s *simulation, key keys.RangeKey) {
+		image := s.nodes[0].takeImage()
+		s.writeAmong(key, 1, 2)
+		s.electLeader(key, 3, 0, 4)
+		require.True(t, s.writeAmong(key, 3, 0, 4).isSuccess())
+		s.nodes[0].restartFrom(image)
+		s.recoverAmong(key, 0, 2, 3, 4)
+		s.inFlight = slices.DeleteFunc(s.inFlight, func(next simulatedBatch) bool { return next.to == 1 })
+		s.deliverAll(0, 1)
+	})
+}
+
 // At 5 replicas the leader has counted node 0's acknowledgment, and completes its quorum with node 2
 // after node 0 has forgotten the entry and heard from the three nodes that lack it.
 func TestLeaderCannotUseForgottenAcknowledgment(t *testing.T) {
@@ -94,10 +117,13 @@ func TestLeaderCannotUseForgottenAcknowledgment(t *testing.T) {
 		image := s.nodes[0].takeImage()
 		s.writeAmong(key, 1, 0)
 		s.nodes[0].restartFrom(image)
-		s.deliverAll(0, 2, 3, 4)
+		s.recoverAmong(key, 0, 2, 3, 4)
 		s.deliverAll(1, 2)
 		s.inFlight = nil
 		s.electLeader(key, 3, 0, 4)
+		if !s.nodes[3].isLeaderOf(key) {
+			s.electLeader(key, 3, 0, 4) // The first campaign may only learn node 0's term.
+		}
 		s.writeAmong(key, 3, 0, 4)
 	})
 }
