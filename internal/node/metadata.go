@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/controller"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/membership"
@@ -75,6 +76,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	control.NotifyLeadershipChange()
 	metadata.RegisterService(metadata.Options{Server: n.server, Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
 		HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation})
+	admin.RegisterService(n.server, n.options.Name, store)
 	n.startWorker(control.Run)
 	n.startWorker(n.member.Run)
 	n.startWorker(maintainer.Run)

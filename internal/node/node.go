@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -38,6 +39,8 @@ type Options struct {
 	Secret        []byte
 	Clock         clock.Clock
 	Logger        *slog.Logger
+	// StopDelay gives load balancers time to see the failed readiness probe.
+	StopDelay time.Duration
 	// Listen replaces net.Listen for TCP, and ChooseFault disturbs outgoing requests. Both are for tests.
 	Listen      func(address string) (net.Listener, error)
 	ChooseFault func(address string, method rpc.MethodID) rpc.Fault
@@ -62,6 +65,8 @@ type Node struct {
 	isController  func() bool
 	adminListener net.Listener
 	failures      chan error
+	// stopping is closed by Drain.
+	stopping chan struct{}
 	// drainSteps finish the work in progress; stopSteps release resources.
 	drainSteps []func(context.Context) error
 	stopSteps  []func() error
@@ -70,7 +75,7 @@ type Node struct {
 // startNode creates the components that all roles share, and calls startRole for the others.
 func startNode(options Options, role pb.NodeRole, startRole func(*Node) error) (*Node, error) {
 	n := &Node{options: options, role: role, bootID: object.NewRandomID(), metrics: prometheus.NewRegistry(), failures: make(chan error, 1),
-		isController: func() bool { return false }}
+		stopping: make(chan struct{}), isController: func() bool { return false }}
 	err := n.startTransport()
 	if err == nil {
 		err = startRole(n)
@@ -152,7 +157,8 @@ func (n *Node) startAdminServer() {
 		return
 	}
 	server := admin.NewServer(admin.ServerOptions{NodeName: n.options.Name, Token: n.credentials.GetAdminToken(),
-		Metadata: n.metadata, Transport: n.client, IsReady: n.member.IsReady, IsController: n.isController, S3Metrics: n.metrics, Logger: n.options.Logger})
+		Metadata: n.metadata, Transport: n.client, IsReady: n.member.IsReady, Stopping: n.stopping,
+		IsController: n.isController, S3Metrics: n.metrics, Logger: n.options.Logger})
 	go func() { _ = server.Serve(n.adminListener) }()
 	n.stopSteps = append(n.stopSteps, server.Close)
 }
@@ -188,8 +194,11 @@ func (n *Node) GetFailure() <-chan error { return n.failures }
 // WaitUntilReady returns once the node has joined the cluster.
 func (n *Node) WaitUntilReady(ctx context.Context) error { return n.member.WaitUntilReady(ctx) }
 
-// Drain finishes the S3 requests in progress and hands over leadership. Close must follow.
+// Drain fails the readiness probe, serves for Options.StopDelay, finishes the S3 requests in progress
+// and hands over leadership. Close must follow.
 func (n *Node) Drain(ctx context.Context) (err error) {
+	close(n.stopping)
+	time.Sleep(n.options.StopDelay)
 	for _, step := range slices.Backward(n.drainSteps) {
 		err = errors.Join(err, step(ctx))
 	}
