@@ -32,6 +32,8 @@ type applyState struct {
 	batch     *pebble.Batch
 	proposals []proposal
 	results   []commandResult
+	// wakeupSize is the entry data applied since the replica last yielded.
+	wakeupSize int
 }
 
 type commandResult struct {
@@ -68,6 +70,7 @@ func (r *replica) applyCommands(entry *raftpb.Entry) error {
 		a.batch = r.store.db.NewIndexedBatch()
 	}
 	r.applied.Index, r.applied.Term = entry.GetIndex(), entry.GetTerm()
+	a.wakeupSize += len(entry.Data)
 	if len(entry.Data) == 0 {
 		return nil
 	}

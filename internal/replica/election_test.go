@@ -225,3 +225,26 @@ func TestReadsDoNotMultiplyProbesOfLaggingFollower(t *testing.T) {
 		require.True(t, outcome.isSuccess())
 	})
 }
+
+// A store that is behind on all its ranges must still answer their leaders and candidates, so no
+// replica may keep a worker until its backlog is applied.
+func TestReplicaWithBacklogYieldsItsWorker(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.nodes[2].isDiskSlow = true
+		for range 16 {
+			startProposal(s.nodes[1].Store, key, make([]byte, 100<<10), func(listResult) {})
+			s.deliverAll(0, 1, 2)
+		}
+		s.nodes[2].isDiskSlow = false
+		var maxEntryCount uint64
+		s.nodes[2].scheduler.handle = func(r *replica) {
+			previousIndex := r.applied.Index
+			r.process()
+			maxEntryCount = max(maxEntryCount, r.applied.Index-previousIndex)
+		}
+		s.runUntil(func() bool {
+			return s.nodes[2].findReplica(key).applied.Index == s.nodes[1].findReplica(key).applied.Index
+		})
+		require.EqualValues(t, 1, maxEntryCount)
+	})
+}

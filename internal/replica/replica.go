@@ -18,11 +18,14 @@ import (
 )
 
 const (
-	maxAppendSize       = 512 << 10
-	maxInflightAppends  = 256
-	maxInflightSize     = 2 << 20
-	maxApplyBatchSize   = 2 << 20
-	maxReadiesPerWakeup = 8
+	maxAppendSize      = 512 << 10
+	maxInflightAppends = 256
+	maxInflightSize    = 2 << 20
+	maxApplyBatchSize  = 128 << 10
+	// A replica yields its worker at either limit. The other replicas of a store with a backlog wait
+	// for it, and their votes and acknowledgments must arrive within the election timeouts.
+	maxReadiesPerWakeup     = 8
+	maxAppliedSizePerWakeup = maxApplyBatchSize / 2
 )
 
 // inbox is the work that other goroutines have queued for a replica.
@@ -396,12 +399,13 @@ func (r *replica) advance() {
 }
 
 func (r *replica) runReadyLoop() error {
+	r.applying.wakeupSize = 0
 	// Decisions are taken only when no Ready is pending, because they rely on the state of the last one.
 	for readyCount := 0; r.removal == nil; readyCount++ {
 		if !r.node.HasReady() && !r.takeDecisions() {
 			break
 		}
-		if readyCount == maxReadiesPerWakeup {
+		if readyCount == maxReadiesPerWakeup || r.applying.wakeupSize >= maxAppliedSizePerWakeup {
 			r.schedule()
 			break
 		}
