@@ -130,3 +130,11 @@ func TestEveryCommandThatPrintsAResultTakesJSON(t *testing.T) {
 func isServer(command *kong.Node) bool {
 	return command.Group != nil && command.Group.Key == "Run" && command.Name != "init"
 }
+
+func TestVariableNamesFollowFlagNames(t *testing.T) {
+	for _, flag := range listFlags(newParser(t.Context(), new(commandLine)).Model.Node) {
+		if len(flag.Envs) > 0 && strings.HasPrefix(flag.Envs[0], environmentPrefix) {
+			require.Equal(t, "RANGESTORE_"+strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_")), flag.Envs[0])
+		}
+	}
+}

@@ -23,9 +23,10 @@ const (
 type nodeFlags struct {
 	Name                string `required:"" help:"Name of the node, unique in the cluster."`
 	joinFlags           `embed:""`
-	AdminListen         string     `placeholder:"HOST:PORT" help:"Address of the metrics, health probes and console."`
-	LogLevel            slog.Level `default:"info" help:"debug, info, warn or error."`
-	TestClockOffsetFile string     `type:"path" placeholder:"FILE" help:"For tests only: file with a duration that is added to the wall clock."`
+	AdminListen         string        `placeholder:"HOST:PORT" help:"Address of the metrics, health probes and console."`
+	LogLevel            slog.Level    `default:"info" help:"debug, info, warn or error."`
+	StopDelay           time.Duration `default:"0s" help:"Time that a stopping node keeps serving after its readiness probe fails, for load balancers."`
+	TestClockOffsetFile string        `type:"path" placeholder:"FILE" help:"For tests only: file with a duration that is added to the wall clock."`
 }
 
 type memberFlags struct {
@@ -35,7 +36,7 @@ type memberFlags struct {
 }
 
 type gatewayFlags struct {
-	S3Listen   string   `name:"s3-listen" required:"" placeholder:"HOST:PORT" help:"Address of the S3 API."`
+	S3Listen   string   `name:"s3-listen" env:"RANGESTORE_S3_LISTEN" required:"" placeholder:"HOST:PORT" help:"Address of the S3 API."`
 	TLSCert    string   `name:"tls-cert" type:"path" and:"tls" placeholder:"FILE" help:"Certificate chain for HTTPS, reloaded when it changes."`
 	TLSKey     string   `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"Private key for HTTPS."`
 	Domain     []string `help:"Domain under which buckets are also addressed as host names."`
@@ -105,7 +106,7 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	}
 	running, err := start(node.Options{Name: f.Name, FailureDomain: member.FailureDomain, Version: getVersion(), ListenAddress: member.Listen,
 		AdvertisedAddress: member.Advertise, AdminAddress: f.AdminListen, JoinAddresses: f.Join, AddressMap: f.AddressMap, Secret: secret,
-		Clock: localClock, Logger: logger})
+		StopDelay: f.StopDelay, Clock: localClock, Logger: logger})
 	if err != nil {
 		return err
 	}
@@ -115,7 +116,7 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	case <-ctx.Done():
 	}
 	logger.Info("node is stopping")
-	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	drainContext, cancel := context.WithTimeout(context.Background(), f.StopDelay+drainTimeout)
 	defer cancel()
 	if err := running.Drain(drainContext); err != nil {
 		logger.Warn("node stops without a complete handover", "error", err)

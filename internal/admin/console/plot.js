@@ -12,7 +12,7 @@ function createShape(name, attributes, text = "") {
 
 // drawPlot draws one line per entry of series, which maps a label to its values, oldest first.
 export function drawPlot(svg, series, formatValue, periodLabel) {
-  const maximum = Math.max(...Object.values(series).flat(), 0) || 1;
+  const maximum = Math.max(...Object.values(series).flat(), 0) || 2;
   const getY = (value) => bottom - (value / maximum) * (bottom - top);
   const shapes = [0, maximum / 2, maximum].flatMap((value) => [
     createShape("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }),

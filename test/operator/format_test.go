@@ -1,0 +1,244 @@
+package operator
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+var updatesFixture = flag.Bool("update-fixture", false, "replace the format fixture with one that this build writes")
+
+const (
+	// The fixture is the directory of a stopped dev cluster, which has enough nodes for erasure coding.
+	fixturePath         = "testdata/format-1.zip"
+	fixtureVersionsPath = "testdata/format-1.json"
+	fixtureStorageCount = 8
+	openUploadKey       = "open-upload"
+)
+
+// versionDescription is what the S3 API says of a version or delete marker.
+type versionDescription struct {
+	Key, VersionID                   string
+	LastModified                     time.Time
+	IsLatest, IsDeleteMarker         bool
+	ETag, SHA256, Checksum           string            `json:",omitzero"`
+	ContentType, LockMode, LegalHold string            `json:",omitzero"`
+	RetainUntil                      time.Time         `json:",omitzero"`
+	Metadata                         map[string]string `json:",omitempty"`
+	Size, TagCount                   int64             `json:",omitzero"`
+}
+
+func describeVersions(t *testing.T, client *s3.Client) (descriptions []versionDescription) {
+	listing, err := client.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: new(bucket)})
+	require.NoError(t, err)
+	for _, marker := range listing.DeleteMarkers {
+		descriptions = append(descriptions, versionDescription{Key: *marker.Key, VersionID: *marker.VersionId, LastModified: *marker.LastModified,
+			IsLatest: *marker.IsLatest, IsDeleteMarker: true})
+	}
+	for _, version := range listing.Versions {
+		object, err := client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: version.Key, VersionId: version.VersionId,
+			ChecksumMode: types.ChecksumModeEnabled})
+		require.NoError(t, err)
+		content, err := io.ReadAll(object.Body)
+		require.NoError(t, err)
+		require.NoError(t, object.Body.Close())
+		descriptions = append(descriptions, versionDescription{Key: *version.Key, VersionID: *version.VersionId, LastModified: *version.LastModified,
+			IsLatest: *version.IsLatest, ETag: *object.ETag, SHA256: fmt.Sprintf("%x", sha256.Sum256(content)), Size: *version.Size,
+			Checksum: aws.ToString(object.ChecksumCRC32), ContentType: aws.ToString(object.ContentType), Metadata: object.Metadata,
+			LockMode: string(object.ObjectLockMode), RetainUntil: aws.ToTime(object.ObjectLockRetainUntilDate),
+			LegalHold: string(object.ObjectLockLegalHoldStatus), TagCount: int64(aws.ToInt32(object.TagCount))})
+	}
+	return descriptions
+}
+
+func makeContent(label string, size int) string { return strings.Repeat(label+" ", size)[:size] }
+
+func uploadParts(t *testing.T, client *s3.Client, key string, partSizes ...int) {
+	upload, err := client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: &key})
+	require.NoError(t, err)
+	for index, size := range partSizes {
+		_, err := client.UploadPart(t.Context(), &s3.UploadPartInput{Bucket: new(bucket), Key: &key, UploadId: upload.UploadId,
+			PartNumber: new(int32(2*index + 1)), Body: strings.NewReader(makeContent(key, size))})
+		require.NoError(t, err)
+	}
+}
+
+// completeOpenUpload completes the bucket's only upload with all its parts.
+func completeOpenUpload(t *testing.T, client *s3.Client) {
+	uploads, err := client.ListMultipartUploads(t.Context(), &s3.ListMultipartUploadsInput{Bucket: new(bucket)})
+	require.NoError(t, err)
+	require.Len(t, uploads.Uploads, 1)
+	upload, selection := uploads.Uploads[0], new(types.CompletedMultipartUpload)
+	parts, err := client.ListParts(t.Context(), &s3.ListPartsInput{Bucket: new(bucket), Key: upload.Key, UploadId: upload.UploadId})
+	require.NoError(t, err)
+	for _, part := range parts.Parts {
+		selection.Parts = append(selection.Parts, types.CompletedPart{PartNumber: part.PartNumber, ETag: part.ETag})
+	}
+	_, err = client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: new(bucket), Key: upload.Key, UploadId: upload.UploadId,
+		MultipartUpload: selection})
+	require.NoError(t, err)
+}
+
+// writeFixture runs the cluster twice, so that Pebble has both tables and a log.
+func writeFixture(t *testing.T) {
+	options := devtest.Options{Directory: t.TempDir(), StorageNodeCount: fixtureStorageCount}
+	cluster := devtest.Start(t, options)
+	client := cluster.NewS3Client(0)
+	createBucket(t, client)
+	cluster.RunCommand(t, "range", "split", "--bucket", bucket, "--key", "m")
+	// The uptime that ends a lock stands still while the fixture is stored, so its locks never expire.
+	retainUntil := time.Now().AddDate(1, 0, 0)
+	for index, input := range []s3.PutObjectInput{
+		{Key: new("versioned"), ContentType: new("text/plain"), Metadata: map[string]string{"host": "db-1"}, Tagging: new("tier=cold")},
+		{Key: new("versioned"), ChecksumAlgorithm: types.ChecksumAlgorithmCrc32},
+		{Key: new("deleted/größe.txt")},
+		{Key: new("compliance"), ObjectLockMode: types.ObjectLockModeCompliance, ObjectLockRetainUntilDate: &retainUntil},
+		{Key: new("governance"), ObjectLockMode: types.ObjectLockModeGovernance, ObjectLockRetainUntilDate: &retainUntil},
+		{Key: new("legal-hold"), ObjectLockLegalHoldStatus: types.ObjectLockLegalHoldStatusOn},
+	} {
+		input.Bucket, input.Body = new(bucket), strings.NewReader(makeContent(*input.Key, 100+index))
+		_, err := client.PutObject(t.Context(), &input)
+		require.NoError(t, err)
+	}
+	require.NoError(t, putObject(t.Context(), client, "erasure-coded", makeContent("erasure-coded", 300_001)))
+	require.NoError(t, putObject(t.Context(), client, "empty", ""))
+	uploadParts(t, client, "multipart", 200_000, 2000, 10)
+	completeOpenUpload(t, client)
+	cluster.Stop()
+
+	cluster = devtest.Start(t, options)
+	client = cluster.NewS3Client(0)
+	_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted/größe.txt")})
+	require.NoError(t, err)
+	uploadParts(t, client, openUploadKey, 3000)
+	versions, err := json.MarshalIndent(describeVersions(t, client), "", "  ")
+	require.NoError(t, err)
+	cluster.WaitUntilHealthy(t)
+	var storedBytes int64
+	for _, node := range runJSON[admin.Status](t, cluster, "status").Nodes {
+		storedBytes += node.StoredBytes
+	}
+	require.Less(t, storedBytes, int64(1_200_000), "the 500,000 bytes of large chunks are stored as copies")
+	cluster.Stop()
+
+	for _, name := range []string{"logs", "cluster.json"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, name)))
+	}
+	var archive bytes.Buffer
+	writer := zip.NewWriter(&archive)
+	require.NoError(t, writer.AddFS(os.DirFS(options.Directory)))
+	require.NoError(t, writer.Close())
+	require.NoError(t, os.WriteFile(fixturePath, archive.Bytes(), 0o644))
+	require.NoError(t, os.WriteFile(fixtureVersionsPath, append(versions, '\n'), 0o644))
+}
+
+func extractFixture(t *testing.T) string {
+	archive, err := zip.OpenReader(fixturePath)
+	require.NoError(t, err)
+	defer archive.Close()
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, archive))
+	return directory
+}
+
+// offsetSigner signs as a client whose clock is ahead by offset.
+type offsetSigner struct {
+	s3.HTTPSignerV4
+	offset time.Duration
+}
+
+func (s offsetSigner) SignHTTP(ctx context.Context, credentials aws.Credentials, request *http.Request, payloadHash, service, region string,
+	_ time.Time, options ...func(*v4.SignerOptions),
+) error {
+	return s.HTTPSignerV4.SignHTTP(ctx, credentials, request, payloadHash, service, region, time.Now().Add(s.offset), options...)
+}
+
+func TestFormatFixture(t *testing.T) {
+	if *updatesFixture {
+		writeFixture(t)
+	}
+	for name, offset := range map[string]time.Duration{"today": 0, "in 20 years": 20 * 365 * 24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			offsetFile := filepath.Join(t.TempDir(), "offset")
+			require.NoError(t, os.WriteFile(offsetFile, []byte(offset.String()), 0o600))
+			t.Setenv("RANGESTORE_TEST_CLOCK_OFFSET_FILE", offsetFile)
+			cluster := devtest.Start(t, devtest.Options{Directory: extractFixture(t)})
+			client := cluster.NewS3Client(0, func(options *s3.Options) {
+				options.HTTPSignerV4 = offsetSigner{v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }), offset}
+			})
+			waitUntil(t, "the cluster's wall time is current", func() bool {
+				_, err := client.HeadBucket(t.Context(), &s3.HeadBucketInput{Bucket: new(bucket)})
+				return err == nil
+			})
+			checkFixture(t, client)
+			cluster.RunCommand(t, "verify", bucket)
+		})
+	}
+}
+
+func checkFixture(t *testing.T, client *s3.Client) {
+	versions := describeVersions(t, client)
+	require.Equal(t, decodeJSON[[]versionDescription](t, readFile(t, fixtureVersionsPath)), versions)
+	lockedCount := 0
+	for _, version := range versions {
+		if version.LockMode != "" || version.LegalHold == "ON" {
+			lockedCount++
+			_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: &version.Key, VersionId: &version.VersionID})
+			require.ErrorContains(t, err, "protected by object lock", version.Key)
+		}
+	}
+	require.Equal(t, 3, lockedCount)
+	completeOpenUpload(t, client)
+	requireObject(t, client, openUploadKey, makeContent(openUploadKey, 3000))
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	const newerVersion = 99
+	for name, raiseVersion := range map[string]func(t *testing.T, directory string){
+		"dev layout": func(t *testing.T, directory string) {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "layout.json"), fmt.Appendf(nil, `{"version": %d}`, newerVersion), 0o600))
+		},
+		"metadata store": func(t *testing.T, directory string) {
+			db, err := pebble.Open(filepath.Join(directory, "metadata-0", "pebble"), &pebble.Options{})
+			require.NoError(t, err)
+			record, err := (&pb.StoreRecord{FormatVersion: newerVersion}).MarshalVT()
+			require.NoError(t, err)
+			require.NoError(t, db.Set([]byte{1}, record, pebble.Sync))
+			require.NoError(t, db.Close())
+		},
+		"disk identity": func(t *testing.T, directory string) {
+			state := fmt.Appendf(nil, `{"version":%d,"state":{}}`, newerVersion)
+			line := fmt.Appendf(nil, "%08x %-4086s\n", crc32.ChecksumIEEE(state), state)
+			overwriteBytes(t, filepath.Join(directory, "storage-0", "disk-identity"), 0, bytes.Repeat(line, 2))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := extractFixture(t)
+			raiseVersion(t, directory)
+			requireFailure(t, fmt.Sprintf("format version %d", newerVersion), "dev", "--demo", "--dir", directory, "--base-port", fmt.Sprint(reservePorts(t)))
+		})
+	}
+}
