@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -15,15 +14,13 @@ import (
 const (
 	drainTimeout            = 30 * time.Second
 	clockOffsetPollInterval = 100 * time.Millisecond
-	// The collector runs rarely, until the heap nears the configured sizes plus memoryHeadroom.
-	garbageCollectionPercent = 400
-	memoryHeadroom           = 512 << 20
 )
 
 type nodeFlags struct {
 	Name                string `required:"" help:"Name of the node, unique in the cluster."`
 	joinFlags           `embed:""`
 	AdminListen         string        `placeholder:"HOST:PORT" help:"Address of the metrics, health probes and console."`
+	Cores               uint          `placeholder:"N" help:"Cores to use at once (default all). Lower it when nodes share a machine."`
 	LogLevel            slog.Level    `default:"info" help:"debug, info, warn or error."`
 	StopDelay           time.Duration `default:"0s" help:"Time that a stopping node keeps serving after its readiness probe fails, for load balancers."`
 	TestClockOffsetFile string        `type:"path" placeholder:"FILE" help:"For tests only: file with a duration that is added to the wall clock."`
@@ -92,8 +89,7 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(garbageCollectionPercent)
-	debug.SetMemoryLimit(int64(configuredMemory) + memoryHeadroom)
+	tuneRuntime(int64(configuredMemory), int(f.Cores))
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})).With("node", f.Name)
 	localClock := new(clock.Local)
 	if f.TestClockOffsetFile != "" {

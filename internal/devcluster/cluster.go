@@ -18,7 +18,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -30,6 +32,8 @@ import (
 const (
 	// DescriptionFileName is the file in the directory that holds the Description.
 	DescriptionFileName = "cluster.json"
+
+	minNodeCoreCount = 4
 
 	startupTimeout = 3 * time.Minute
 	// healthTimeout bounds the wait for full redundancy once all nodes are ready: a reopened cluster
@@ -147,7 +151,9 @@ func (c *Cluster) describeNode(options Options, nodes *layout, index int) *Node 
 		LogFile: c.getPath("logs", name+".log")}
 	node.Arguments = []string{options.Executable, role, "--name", name, "--data-dir", node.DataDirectory,
 		"--listen", nodes.getAddress(index, internalPortOffset), "--admin-listen", nodes.getAddress(index, adminPortOffset),
-		"--join", strings.Join(nodes.getJoinAddresses(), ","), "--secret-file", c.getPath(secretFileName)}
+		"--join", strings.Join(nodes.getJoinAddresses(), ","), "--secret-file", c.getPath(secretFileName),
+		// If every node may use every core, their idle threads spin and their batches shrink.
+		"--cores", strconv.Itoa(min(runtime.GOMAXPROCS(0), max(minNodeCoreCount, runtime.GOMAXPROCS(0)/3)))}
 	if addresses := nodes.getAddressMap(); len(addresses) > 0 {
 		node.Arguments = append(node.Arguments, "--advertise", nodes.Nodes[index].AdvertisedAddress)
 		for _, advertised := range slices.Sorted(maps.Keys(addresses)) {

@@ -26,7 +26,7 @@ type contentionTable struct {
 type contest struct {
 	contenderCount int
 	turn           *turn
-	// rejections wait for the next winner's command, so that their log write does not delay it.
+	// rejections are logged in groups, because each log write delays a winner.
 	rejections []func()
 }
 
@@ -79,7 +79,7 @@ func (t *contentionTable) beginTurn(key keys.RangeKey) (ended <-chan struct{}) {
 	return ended
 }
 
-// queueRejection calls propose right after the key's next command, or after maxDelay.
+// queueRejection calls propose within maxDelay, together with the key's other rejections.
 func (t *contentionTable) queueRejection(key keys.RangeKey, maxDelay time.Duration, propose func()) {
 	t.changeContest(key, func(c *contest) {
 		if c.rejections = append(c.rejections, propose); len(c.rejections) == 1 {
@@ -88,19 +88,15 @@ func (t *contentionTable) queueRejection(key keys.RangeKey, maxDelay time.Durati
 	})
 }
 
-// proposeRejections and endTurn run for every command, and allocate nothing for an uncontested key.
 func (t *contentionTable) proposeRejections(key keys.RangeKey) {
 	var rejections []func()
-	t.mutex.Lock()
-	if c := t.contests[string(key)]; c != nil {
-		rejections, c.rejections = c.rejections, nil
-	}
-	t.mutex.Unlock()
+	t.changeContest(key, func(c *contest) { rejections, c.rejections = c.rejections, nil })
 	for _, propose := range rejections {
 		propose()
 	}
 }
 
+// endTurn runs for every command, and allocates nothing for an uncontested key.
 func (t *contentionTable) endTurn(key keys.RangeKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -10,9 +10,6 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// A rejection waits at most 1/rejectionDelayDivisor of its backoff for the next winner's command.
-const rejectionDelayDivisor = 8
-
 // checkPrecondition returns an encoded pb.Outcome, which is empty for "proceed".
 func (s *service) checkPrecondition(ctx context.Context, key keys.RangeKey, body []byte) ([]byte, error) {
 	command := new(pb.Command)
@@ -21,31 +18,43 @@ func (s *service) checkPrecondition(ctx context.Context, key keys.RangeKey, body
 	}
 	start, backoff := time.Now(), s.contention.addContender(key)
 	defer s.contention.removeContender(key)
-	for {
-		view, err := s.Store.ReadLocal(key)
-		if err != nil {
-			return nil, err
+	// The preview is repeated with the turn, because the previous holder may have won in between.
+	for hasTurn := false; ; {
+		wouldProceed, err := s.previewPrecondition(key, command)
+		if hasTurn && !wouldProceed {
+			s.contention.endTurn(key)
 		}
-		wouldProceed, err := objectstate.PreviewPrecondition(view, key, command)
-		if err := errors.Join(err, view.Iterator.Close()); err != nil {
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		if !wouldProceed {
-			result, err := s.logRejection(ctx, key, body, backoff/rejectionDelayDivisor)
+		case !wouldProceed:
+			result, err := s.logRejection(ctx, key, body, backoff/2)
 			if err == nil {
 				time.Sleep(backoff - time.Since(start))
 			}
 			return result, err
-		}
-		ended := s.contention.beginTurn(key)
-		if ended == nil || time.Since(start) >= turnTimeout {
+		case hasTurn || time.Since(start) >= turnTimeout:
 			return nil, nil
 		}
-		select {
-		case <-ended:
-		case <-time.After(turnTimeout - time.Since(start)):
+		ended := s.contention.beginTurn(key)
+		if hasTurn = ended == nil; !hasTurn {
+			// The holder will probably win, so there is no hurry to compete with the next winner for the CPU.
+			time.Sleep(backoff / 4)
+			select {
+			case <-ended:
+			case <-time.After(turnTimeout - time.Since(start)):
+			}
 		}
 	}
+}
+
+func (s *service) previewPrecondition(key keys.RangeKey, command *pb.Command) (wouldProceed bool, err error) {
+	view, err := s.Store.ReadLocal(key)
+	if err != nil {
+		return false, err
+	}
+	wouldProceed, err = objectstate.PreviewPrecondition(view, key, command)
+	return wouldProceed, errors.Join(err, view.Iterator.Close())
 }
 
 // logRejection proposes a check that is expected to fail, within maxDelay, and returns its outcome.

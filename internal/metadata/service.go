@@ -10,6 +10,7 @@ package metadata
 import (
 	"context"
 	"errors"
+	"log/slog"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -32,6 +33,8 @@ type Options struct {
 	HandleControl func(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error)
 	// GetSystemLocation returns a hint for callers that look for the system range here, or nil.
 	GetSystemLocation func() *pb.RangeLocation
+	// AuditLogger receives the operator's splits and disk confirmations.
+	AuditLogger *slog.Logger
 }
 
 type service struct {
@@ -53,7 +56,7 @@ func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
 func RegisterService(options Options) {
 	s := &service{Options: options}
 	rpc.ExecuteRange.HandleAsync(s.Server, s.executeRequest)
-	rpc.ChangeRange.Handle(s.Server, s.Store.ChangeRange)
+	rpc.ChangeRange.Handle(s.Server, s.changeRange)
 	rpc.ManageStore.Handle(s.Server, s.manageStore)
 }
 
@@ -65,7 +68,6 @@ func (s *service) executeRequest(request *pb.RangeRequest, _ buffer.Slice, reply
 			reply.Send(s.makeResponse(key, result, err))
 			s.contention.endTurn(key)
 		})
-		s.contention.proposeRejections(key)
 	case pb.RequestKind_REQUEST_KIND_QUERY:
 		s.Store.Read(key, func(view statemachine.View, err error) {
 			var result []byte
@@ -134,6 +136,14 @@ func (s *service) makeResponse(key keys.RangeKey, result []byte, err error) (*pb
 	return response, nil
 }
 
+func (s *service) changeRange(ctx context.Context, request *pb.ChangeRangeRequest) (*pb.RangeLocation, error) {
+	location, err := s.Store.ChangeRange(ctx, request)
+	if err == nil && len(request.SplitKey) > 0 {
+		s.AuditLogger.Info("range split", "key", keys.RangeKey(request.SplitKey).String())
+	}
+	return location, err
+}
+
 func (s *service) manageStore(_ context.Context, request *pb.StoreRequest) (*pb.StoreIdentity, error) {
 	if request.Bootstrap != nil {
 		if err := s.Store.Bootstrap(request.Bootstrap); err != nil {
@@ -143,6 +153,7 @@ func (s *service) manageStore(_ context.Context, request *pb.StoreRequest) (*pb.
 	}
 	if request.ConfirmDisk {
 		s.Store.ConfirmDisk()
+		s.AuditLogger.Info("disk confirmed")
 	}
 	identity := s.Store.GetIdentity().CloneVT()
 	identity.FailureDomain = s.FailureDomain

@@ -75,7 +75,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	startedController.Store(control)
 	control.NotifyLeadershipChange()
 	metadata.RegisterService(metadata.Options{Server: n.server, Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
-		HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation})
+		AuditLogger: logger.With("log", "audit"), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation})
 	admin.RegisterService(n.server, n.options.Name, store)
 	n.startWorker(control.Run)
 	n.startWorker(n.member.Run)

@@ -21,6 +21,10 @@ const (
 	// are at least minLingerCallCount. See journal/main-job.md.
 	lingerDivisor      = 8
 	minLingerCallCount = 32
+	// If a wait ends with fewer than minLingerFrameCount frames, the calls are slow rather than many, and
+	// the next lingerBackoffCount batches do not wait.
+	minLingerFrameCount = 6
+	lingerBackoffCount  = 64
 	// With at most maxInlineCallCount calls in progress there is nothing to batch, so senders write themselves.
 	maxInlineCallCount = 2
 	maxLingerTime      = time.Millisecond
@@ -71,7 +75,9 @@ type sendQueue struct {
 	// lingerTimer wakes the writer for a batch that stays incomplete.
 	lingerTimer *time.Timer
 	isLingering bool
-	err         error
+	// skippedLingerCount is the number of batches that are still to be sent without lingering.
+	skippedLingerCount int
+	err                error
 }
 
 func (q *sendQueue) enqueueFrame(header frameHeader, message Message, payload buffer.Slice) error {
@@ -120,7 +126,7 @@ func (q *sendQueue) enqueueFrame(header frameHeader, message Message, payload bu
 // shouldLinger reports whether the queued requests wait for more. Holding back a fraction of the
 // calls in progress adds at most that fraction to their mean latency.
 func (q *sendQueue) shouldLinger() bool {
-	if !q.canLinger || q.queued.size >= socketWriteSize {
+	if !q.canLinger || q.skippedLingerCount > 0 || q.queued.size >= socketWriteSize {
 		return false
 	}
 	callCount := q.callCount.Load()
@@ -158,8 +164,10 @@ func (q *sendQueue) takeBatch(maxSize int) (isTaken bool, err error) {
 	if q.err != nil || q.queued.size > maxSize {
 		return false, q.err
 	}
-	if q.isLingering {
-		q.isLingering = false
+	if q.skippedLingerCount = max(0, q.skippedLingerCount-1); q.isLingering && q.queued.frameCount < minLingerFrameCount {
+		q.skippedLingerCount = lingerBackoffCount
+	}
+	if q.isLingering = false; q.lingerTimer != nil {
 		q.lingerTimer.Stop()
 	}
 	q.writing, q.queued = q.queued, q.writing

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// The collector runs rarely, until the heap nears the configured sizes plus memoryHeadroom.
+	garbageCollectionPercent = 400
+	memoryHeadroom           = 768 << 20
+	reservedDescriptorCount  = 4096
+)
+
+// tuneRuntime prepares the process of a node. The two system calls affect only speed, so their errors
+// are ignored; journal/main-job.md has the gains.
+func tuneRuntime(configuredMemory int64, coreCount int) {
+	if coreCount > 0 {
+		runtime.GOMAXPROCS(coreCount)
+	}
+	// The heap reuses the addresses of this allocation, which is never touched, and so gets huge pages.
+	memoryLimit := configuredMemory + memoryHeadroom
+	_ = unix.Madvise(make([]byte, memoryLimit), unix.MADV_HUGEPAGE)
+	debug.FreeOSMemory()
+	debug.SetGCPercent(garbageCollectionPercent)
+	debug.SetMemoryLimit(memoryLimit)
+
+	// Each doubling of the descriptor table stalls accept for an RCU grace period, so grow it before clients come.
+	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, reservedDescriptorCount-1); err == nil {
+		_ = unix.Close(descriptor)
+	}
+}
