@@ -65,16 +65,31 @@ func (p *Planner) planMoves() {
 	mean := stored / max(capacity, 1)
 	slices.SortStableFunc(projections, func(a, b *projection) int { return cmp.Compare(a.fill, b.fill) })
 	targets := slices.DeleteFunc(slices.Clone(projections), func(t *projection) bool { return !t.disk.canTakeMember(p.now) })
-	for _, source := range slices.Backward(projections) {
-		volumes := source.disk.volumes
-		start := p.random.IntN(max(len(volumes), 1))
-		for offset := range min(len(volumes), sourceSampleSize) {
-			if len(targets) == 0 || source.moveCount == maxMovesPerDisk || !isImbalanced(source, targets[0], mean) {
-				break
+	// The sources take turns, because a disk that serves clients sends at a limited rate.
+	slices.Reverse(projections)
+	for sources := projections; len(sources) > 0; {
+		var remaining []*projection
+		for _, source := range sources {
+			previousCount := source.moveCount
+			if targets = p.planSourceMove(source, targets, mean); source.moveCount > previousCount {
+				remaining = append(remaining, source)
 			}
-			targets = p.planMove(volumes[(start+offset)%len(volumes)], source, targets, mean)
 		}
+		sources = remaining
 	}
+}
+
+// planSourceMove plans at most one move from source, and returns the targets as planMove does.
+func (p *Planner) planSourceMove(source *projection, targets []*projection, mean float64) []*projection {
+	volumes, previousCount := source.disk.volumes, source.moveCount
+	start := p.random.IntN(max(len(volumes), 1))
+	for offset := range min(len(volumes), sourceSampleSize) {
+		if len(targets) == 0 || source.moveCount > previousCount || source.moveCount >= maxMovesPerDisk || !isImbalanced(source, targets[0], mean) {
+			break
+		}
+		targets = p.planMove(volumes[(start+offset)%len(volumes)], source, targets, mean)
+	}
+	return targets
 }
 
 func isImbalanced(source, target *projection, mean float64) bool {

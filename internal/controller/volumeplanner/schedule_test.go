@@ -146,6 +146,25 @@ func TestFillEvensOutAfterGrowthAndThenNothingMoves(t *testing.T) {
 	})
 }
 
+// A disk that serves clients sends at a limited rate, so a round with one source would be slow.
+func TestRoundOfMovesUsesManySources(t *testing.T) {
+	runSimulation(t, maxMovesPerDisk, 1, func(s *simulator) {
+		for index := range 40 * maxMovesPerDisk {
+			s.addSealedVolume(1<<30, index%maxMovesPerDisk, (index+1)%maxMovesPerDisk, (index+2)%maxMovesPerDisk)
+		}
+		initialSizes := s.listStoredBytes()
+		s.startPlanner()
+		s.addNode(1)
+		for s.listStoredBytes()[maxMovesPerDisk] == 0 {
+			advanceTime(tickInterval)
+		}
+		advanceTime(rebalanceInterval - time.Second)
+		for index, size := range s.listStoredBytes()[:maxMovesPerDisk] {
+			require.EqualValues(t, 1<<30, initialSizes[index]-size, "bytes moved from node %d", index)
+		}
+	})
+}
+
 func TestDecommissionKeepsFullRedundancy(t *testing.T) {
 	runSimulation(t, 4, 1, func(s *simulator) {
 		s.addRandomVolumes(40, 1)
