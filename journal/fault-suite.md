@@ -35,6 +35,10 @@ in every scenario, not only under overload. Wrong guesses: a stale report in the
 **Small chunks survived only 2 disk losses at 4+3**, because they had 3 copies. This was found by listing the promises against the design. They now have
 one copy more than the code has parity shards, and `TestErasureCoding` includes them.
 
+**`node confirm-disk NAME` did not find a node by its name** in the long run's build. With the build of 85c11d7 it succeeds.
+
+**A metadata node panicked at a manual split** on a nil audit logger. The binary had been built in the middle of an edit; 85c11d7 passes the logger.
+
 ### In the suite
 
 | Symptom | Cause | Replacement |
@@ -42,6 +46,7 @@ one copy more than the code has parity shards, and `TestErasureCoding` includes 
 | `TestUploads` waited forever after erasing a disk | It waited for an unhealthy status, but repair had already restored full redundancy on the other nodes | It restarts the node at once, waits for every readiness probe, and then trusts `healthy` |
 | Write gap of 2.07 s at the start of a long run | All writers waited for the last creator, whose retry the client had delayed by 2 s on purpose. No request was sent in the gap. | No barrier; the bound and the seed are unchanged |
 | Early reclaiming failed the scenario, but only as "no response" | A GET of missing bytes is retried for longer than the client's attempt timeout | A version that stays unreadable for the whole operation timeout is reported as lost |
+| `node confirm-disk NAME` failed in all 7 phases of a passing long run | The suite tolerated any error from an admin command | Every command but a decommission must succeed |
 
 ### Not resolved
 

@@ -3,8 +3,8 @@
 package fault
 
 import (
-	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -174,10 +174,9 @@ func (s *scenario) tryLockedRemovals(locks *workload.Locks, isThorough bool) {
 	locks.TryAllRemovals()
 }
 
-// runAdminCommands runs each command that changes state. A command may be
-// refused; the history shows whether it affected a locked version.
+// runAdminCommands runs each command that changes state. Only a decommission
+// may be refused. The history shows whether a command affected a locked version.
 func (s *scenario) runAdminCommands(bucket, key string) {
-	const timeout = 30 * time.Second
 	require.NoError(s, s.cluster.SplitRange(bucket, key))
 	credentials, err := s.cluster.CreateKey(fmt.Sprintf("key-%d", s.random.Uint32()))
 	require.NoError(s, err)
@@ -196,11 +195,14 @@ func (s *scenario) runAdminCommands(bucket, key string) {
 		{"node", "activate", leader},
 		{"node", "activate", storageNode},
 	} {
-		ctx, cancel := context.WithTimeout(s.Context(), timeout)
-		if _, err := s.cluster.RunCommand(ctx, arguments...); err != nil {
-			s.logEvent("%v", err)
-		}
-		cancel()
+		require.NoError(s, s.cluster.WaitUntil(func() error {
+			_, err := s.cluster.RunCommand(s.Context(), arguments...)
+			if err != nil && slices.Contains(arguments, "decommission") {
+				s.logEvent("%v", err)
+				return nil
+			}
+			return err
+		}))
 	}
 }
 

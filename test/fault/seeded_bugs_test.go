@@ -3,7 +3,6 @@
 package fault
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/test/fault/checker"
+	"github.com/rangestore/rangestore/test/seededbug"
 )
 
 var runsSeededBugs = flag.Bool("seeded-bugs", false, "build binaries with known bugs and check that the scenarios detect them")
@@ -29,8 +29,8 @@ type seededBug struct {
 func listSeededBugs() []seededBug {
 	return []seededBug{{
 		name: "no token check", path: "internal/objectstate/token.go",
-		original:    "record := r.getOutcomeRecord(key, kindToken, token.Id)",
-		replacement: "var record *pb.OutcomeRecord",
+		original:    "r.getOutcomeRecord(key, kindToken, token.Id)",
+		replacement: "nil",
 		scenario:    "TestManifest", expected: checker.ChangedOutcome,
 	}, {
 		name: "read without ReadIndex", path: "internal/replica/request.go",
@@ -58,18 +58,8 @@ func listSeededBugs() []seededBug {
 
 // buildWithBug builds rangestore with an overlay, so the source tree is not modified.
 func buildWithBug(t *testing.T, bug seededBug) string {
-	directory := t.TempDir()
-	path, err := filepath.Abs(filepath.Join("../..", bug.path))
-	require.NoError(t, err)
-	source, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), bug.original), "occurrences of %q in %s; update the substitution", bug.original, bug.path)
-	modifiedPath, overlayPath := filepath.Join(directory, "modified.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: modifiedPath}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(modifiedPath, []byte(strings.Replace(string(source), bug.original, bug.replacement, 1)), 0o644))
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o644))
-	binary, err := buildBinary(directory, "-overlay", overlayPath)
+	overlayPath := seededbug.WriteOverlay(t, filepath.Join("../..", bug.path), bug.original, bug.replacement)
+	binary, err := buildBinary(t.TempDir(), "-overlay", overlayPath)
 	require.NoError(t, err)
 	return binary
 }
