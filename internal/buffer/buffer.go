@@ -16,7 +16,7 @@ const (
 )
 
 // pools[i] holds buffers with a capacity of 1<<i.
-var pools [maxClassBits + 1]sync.Pool
+var pools [minLargeClassBits]sync.Pool
 
 // Buffer is pooled memory with a reference count.
 type Buffer struct {
@@ -29,14 +29,18 @@ type Buffer struct {
 // Get returns a buffer of size bytes, at most 64 MiB, with undefined content and one reference.
 func Get(size int) *Buffer {
 	class := max(minClassBits, bits.Len(uint(max(size, 1)-1)))
-	pooled, ok := pools[class].Get().(*Buffer)
-	if !ok {
+	var pooled *Buffer
+	if class >= minLargeClassBits {
+		pooled = largeBuffers.takeBuffer(class)
+	} else if pooled, _ = pools[class].Get().(*Buffer); pooled == nil {
 		pooled = &Buffer{memory: make([]byte, 1<<class)}
 	}
 	pooled.Bytes = pooled.memory[:size]
 	pooled.referenceCount.Store(1)
 	return pooled
 }
+
+func (b *Buffer) getClass() int { return bits.Len(uint(len(b.memory) - 1)) }
 
 // GetSlice returns all of Bytes as a Slice, without adding a reference.
 func (b *Buffer) GetSlice() Slice { return Slice{Bytes: b.Bytes, Owner: b} }
@@ -54,8 +58,10 @@ func (b *Buffer) Release() {
 		return
 	}
 	switch remaining := b.referenceCount.Add(-1); {
+	case remaining == 0 && b.getClass() >= minLargeClassBits:
+		largeBuffers.putBuffer(b)
 	case remaining == 0:
-		pools[bits.Len(uint(len(b.memory)-1))].Put(b)
+		pools[b.getClass()].Put(b)
 	case remaining < 0:
 		panic("buffer released more often than retained")
 	}
