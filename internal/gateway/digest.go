@@ -12,8 +12,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// digester computes the MD5 and the optional checksum of one body. It is the only user of MD5 on
-// object bytes, and receives whole chunks.
+// digester computes the MD5 and the optional checksum of one body.
 type digester struct{ md5, checksum hash.Hash }
 
 func newDigester(algorithm pb.ChecksumAlgorithm) digester {

@@ -144,6 +144,8 @@ func (c *fakeCluster) LookupRanges(key keys.RangeKey, limit int) []keys.Span {
 	return spans[:min(limit, len(spans))]
 }
 
+func (*fakeCluster) CacheChunk(volume.ChunkAddress, []byte) {}
+
 func (c *fakeCluster) WriteChunk(_ context.Context, chunk *pb.ChunkReference, data *buffer.Buffer) (uint64, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

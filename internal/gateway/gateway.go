@@ -21,6 +21,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -42,6 +43,7 @@ type Metadata interface {
 // Volumes is the part of *volume.Client that the gateway uses.
 type Volumes interface {
 	WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data *buffer.Buffer) (volumeID uint64, err error)
+	CacheChunk(address volume.ChunkAddress, content []byte)
 	ReadChunk(ctx context.Context, address volume.ChunkAddress, offset, length int) ([]buffer.Slice, error)
 }
 
@@ -65,17 +67,20 @@ type Options struct {
 
 // Gateway serves object and bucket operations. It is safe for concurrent use.
 type Gateway struct {
+	parts     admission
 	metadata  Metadata
 	volumes   Volumes
 	cluster   Cluster
 	logger    *slog.Logger
 	budget    budget
+	hasher    chunkHasher
 	bucketIDs bucketCache
 }
 
 // New returns a Gateway. It starts no goroutine.
 func New(options Options) *Gateway {
 	return &Gateway{
+		parts:    admission{slots: make(chan struct{}, admittedPartsPerCore*runtime.GOMAXPROCS(0))},
 		metadata: options.Metadata,
 		volumes:  options.Volumes,
 		cluster:  options.Cluster,

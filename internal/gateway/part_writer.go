@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
 // maxChunksInFlight bounds the chunks that one write holds.
@@ -61,11 +63,15 @@ func (w *partWrite) writeSingleChunk(ctx context.Context) (outcome *pb.Outcome, 
 		return nil, err
 	}
 	defer data.Release()
+	if w.contentID != nil && len(data.Bytes) <= maxSmallSize && g.parts.acquireSlot() {
+		defer g.parts.releaseSlot()
+	}
 
 	digests := newDigester(w.body.ChecksumAlgorithm)
-	var hashed <-chan struct{}
+	var hashing *hashTask
 	if len(data.Bytes) > maxSmallSize {
-		hashed = startHashing(digests, data, nil)
+		hashing = g.hasher.startTask(digests, data, nil)
+		defer hashing.waitUntilDone()
 	} else {
 		digests.addChunk(data.Bytes)
 		if err := digests.finishPart(&w.body, &w.part); err != nil {
@@ -83,9 +89,13 @@ func (w *partWrite) writeSingleChunk(ctx context.Context) (outcome *pb.Outcome, 
 				return err
 			}
 			w.part.VolumeIds = []uint64{volumeID}
+			if w.command.Precondition != nil {
+				// The next update of this object begins by reading it.
+				g.volumes.CacheChunk(volume.ChunkAddress{VolumeID: volumeID, WriteID: object.WriteID(w.part.WriteId), Size: len(data.Bytes)}, data.Bytes)
+			}
 		}
-		if hashed != nil {
-			<-hashed
+		if hashing != nil {
+			hashing.waitUntilDone()
 			if err := digests.finishPart(&w.body, &w.part); err != nil {
 				return err
 			}
@@ -162,7 +172,7 @@ func (w *partWrite) writeChunks(ctx context.Context, owner *pb.ChunkOwner, diges
 		return outcome.err
 	}
 
-	var previousHashed <-chan struct{}
+	var previousHashing *hashTask
 	for index, isLast := uint32(0), false; !isLast; index++ {
 		for len(pending) > 0 && (len(pending[0]) > 0 || len(pending) == maxChunksInFlight ||
 			!memory.tryGrow(int64(len(pending)+1)*object.ChunkSize)) {
@@ -178,13 +188,13 @@ func (w *partWrite) writeChunks(ctx context.Context, owner *pb.ChunkOwner, diges
 			data.Release()
 			break
 		}
-		hashed := startHashing(digests, data, previousHashed)
+		hashing := w.gateway.hasher.startTask(digests, data, previousHashing)
 		done := make(chan chunkOutcome, 1)
-		previousHashed, pending = hashed, append(pending, done)
+		previousHashing, pending = hashing, append(pending, done)
 		go func() {
 			volumeID, err := w.writeChunk(ctx, owner, index, data)
 			data.Release()
-			<-hashed
+			hashing.waitUntilDone()
 			done <- chunkOutcome{volumeID: volumeID, err: err}
 		}()
 	}
@@ -194,21 +204,6 @@ func (w *partWrite) writeChunks(ctx context.Context, owner *pb.ChunkOwner, diges
 		}
 	}
 	return nil
-}
-
-// startHashing adds data to digests once previous, unless nil, is closed, and then closes the result.
-func startHashing(digests digester, data *buffer.Buffer, previous <-chan struct{}) <-chan struct{} {
-	hashed := make(chan struct{})
-	data.Retain()
-	go func() {
-		if previous != nil {
-			<-previous
-		}
-		digests.addChunk(data.Bytes)
-		data.Release()
-		close(hashed)
-	}()
-	return hashed
 }
 
 // startAttempt gives the part a new write ID, and returns the owner that its chunks must name.
@@ -227,6 +222,9 @@ func (w *partWrite) startAttempt(bucketID uint64) (*pb.ChunkOwner, error) {
 }
 
 func (w *partWrite) writeChunk(ctx context.Context, owner *pb.ChunkOwner, index uint32, data *buffer.Buffer) (uint64, error) {
+	if len(data.Bytes) > maxSmallSize {
+		defer w.gateway.hasher.recordWrite(time.Now())
+	}
 	volumeID, err := w.gateway.volumes.WriteChunk(ctx, &pb.ChunkReference{Owner: owner, WriteId: w.part.WriteId, ChunkIndex: index}, data)
 	if err != nil {
 		return 0, convertVolumeError("store chunk", err)

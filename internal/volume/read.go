@@ -38,6 +38,13 @@ func (c *Client) ReadChunk(ctx context.Context, address ChunkAddress, offset, le
 	return []buffer.Slice{{Bytes: content[offset : offset+length]}}, nil
 }
 
+// CacheChunk keeps a copy of a small chunk that has just been written.
+func (c *Client) CacheChunk(address ChunkAddress, content []byte) {
+	if address.Size < smallChunkLimit {
+		c.chunks.putValue(address, slices.Clone(content))
+	}
+}
+
 // readIntoCache returns the chunk as one slice without an owner.
 func (c *Client) readIntoCache(ctx context.Context, key readKey) ([]buffer.Slice, error) {
 	pieces, err := c.readRange(ctx, key)

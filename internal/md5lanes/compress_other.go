@@ -1,0 +1,13 @@
+//go:build !amd64 || purego
+
+package md5lanes
+
+const hasLanes = false
+
+func compressLanes(*laneState, *[laneCount]*byte, int, *[64]uint32) {
+	panic("compressLanes is called although hasLanes is false")
+}
+
+func compressPair(*[2][4]uint32, *byte, *byte, int, *[64]uint32) {
+	panic("compressPair is called although hasLanes is false")
+}
