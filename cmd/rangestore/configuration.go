@@ -9,11 +9,15 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/agnivade/levenshtein"
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
 )
 
-const environmentPrefix = "RANGESTORE"
+const (
+	environmentPrefix = "RANGESTORE"
+	maxTypoDistance   = 2
+)
 
 // configurationFile is the path of a file that supplies the flags that were not given otherwise.
 type configurationFile string
@@ -83,12 +87,29 @@ func (*commandLine) BeforeResolve(parsed *kong.Context) error {
 		}
 		givenFlags[trace.Flag] = true
 	}
-	flags := listFlags(parsed.Model.Node)
+	return checkEnvironment(parsed)
+}
+
+// checkEnvironment refuses a misspelled variable. It only reports any other unknown one, because launch
+// scripts and Kubernetes services put their own variables under the same prefix.
+func checkEnvironment(parsed *kong.Context) error {
+	var knownVariables []string
+	for _, flag := range listFlags(parsed.Model.Node) {
+		knownVariables = append(knownVariables, flag.Envs...)
+	}
 	for _, assignment := range os.Environ() {
 		variable, _, _ := strings.Cut(assignment, "=")
-		if strings.HasPrefix(variable, environmentPrefix+"_") && !slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return slices.Contains(flag.Envs, variable) }) {
-			return fmt.Errorf("environment variable %s is not a setting", variable)
+		if !strings.HasPrefix(variable, environmentPrefix+"_") || slices.Contains(knownVariables, variable) {
+			continue
 		}
+		for _, flag := range parsed.Flags() {
+			for _, known := range flag.Envs {
+				if levenshtein.ComputeDistance(strings.ToUpper(variable), known) <= min(maxTypoDistance, len(flag.Name)/4) {
+					return fmt.Errorf("environment variable %s is not a setting; the nearest is %s", variable, known)
+				}
+			}
+		}
+		fmt.Fprintf(parsed.Stderr, "rangestore: environment variable %s is not a setting, and has no effect\n", variable)
 	}
 	return nil
 }

@@ -115,6 +115,14 @@ func TestInvalidEnvironmentIsRefusedWithTheVariable(t *testing.T) {
 	}
 }
 
+func TestLaunchScriptVariablesAreNoError(t *testing.T) {
+	for _, variable := range []string{"RANGESTORE_BINARY", "RANGESTORE_ENDPOINT", "RANGESTORE_SERVICE_HOST"} {
+		t.Setenv(variable, "value")
+	}
+	_, err := parseArguments(t, "dev", "--demo")
+	require.NoError(t, err)
+}
+
 func TestEveryCommandThatPrintsAResultTakesJSON(t *testing.T) {
 	for _, command := range newParser(t.Context(), new(commandLine)).Model.Leaves(true) {
 		var flagNames []string
