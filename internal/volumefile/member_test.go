@@ -2,9 +2,12 @@ package volumefile
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -303,6 +306,20 @@ func TestHolePunchingReturnsAdjacentSmallShards(t *testing.T) {
 	require.Greater(t, size, int64(1000*4096))
 	require.Less(t, allocated, int64(130*4096))
 	requireShards(t, member, shards[900:])
+}
+
+// The scrubber has listed shards that are deleted and deallocated before it reads them. A warning
+// would make the operator replace a healthy disk.
+func TestShardsDeletedDuringScrubCauseNoWarning(t *testing.T) {
+	var log strings.Builder
+	options := newTestOptions(NewMemoryFS())
+	options.IdleDelay, options.Logger = time.Hour, slog.New(slog.NewTextHandler(&log, nil))
+	member, shards := createMember(t, options), makeShards(0, 1000, 4096)
+	require.NoError(t, writeShards(member, false, shards...))
+	require.NoError(t, member.Scrub(t.Context(), func(ctx context.Context, _ int64) error {
+		return errors.Join(member.DeleteShards(getIDs(shards)), member.Reclaim(ctx, skipThrottle))
+	}))
+	require.Empty(t, log.String())
 }
 
 func TestRewriteReturnsScatteredSmallShards(t *testing.T) {

@@ -50,7 +50,18 @@ func (m *Member) ReadShard(id ChunkID, offset, length int) (content buffer.Slice
 
 // markDamaged records damage durably. If that fails, the next read or scrub finds the damage again.
 func (m *Member) markDamaged(entries []entry) {
-	if entries = slices.DeleteFunc(entries, entry.isDamaged); len(entries) > 0 {
+	if len(entries) == 0 {
+		return
+	}
+	// A record that was deleted or replaced since it was looked up may be deallocated, not damaged.
+	lookupErr := m.useFile(func(f *memberFile) error {
+		entries = slices.DeleteFunc(entries, func(failed entry) bool {
+			current, exists, err := f.findEntry(failed.id)
+			return failed.isDamaged() || err == nil && (!exists || current != failed)
+		})
+		return nil
+	})
+	if lookupErr == nil && len(entries) > 0 {
 		err := m.commitMarks(nil, entries)
 		m.store.options.Logger.Warn("Shards fail verification", "path", m.getPath(), "count", len(entries), "first_chunk", entries[0].id, "record_error", err)
 	}

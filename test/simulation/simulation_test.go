@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,6 +29,8 @@ var (
 	progressTimeout = flag.Duration("progress-timeout", 3*time.Minute, "longest wait for a response or for recovery")
 	outputDirectory = flag.String("output-directory", os.TempDir(), "parent of the logs and histories of failed seeds")
 )
+
+const logName = "nodes.log"
 
 // simulation is a cluster under load.
 type simulation struct {
@@ -56,7 +59,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 func startSimulation(t *testing.T, seed uint64) *simulation {
 	directory, err := os.MkdirTemp(*outputDirectory, fmt.Sprintf("rangestore-simulation-%d-", seed))
 	require.NoError(t, err)
-	logFile, err := os.Create(filepath.Join(directory, "nodes.log"))
+	logFile, err := os.Create(filepath.Join(directory, logName))
 	require.NoError(t, err)
 	s := &simulation{stopLoad: func() {}}
 	t.Cleanup(func() { s.checkHistories(t, directory); _ = logFile.Close() })
@@ -161,9 +164,19 @@ func (s *simulation) verifyAfterPowerLoss() {
 		s.topology, status.RangeCount, s.rangeChangeCount.Load(), s.network.getFaultCount(), s.faultProbability)
 }
 
+// checkLog fails on reports of damage and on panics, which redundancy and retries hide from clients.
+// The simulation corrupts no byte, so a power loss must never look like damage.
+func checkLog(t *testing.T, path string) {
+	content, err := os.ReadFile(path)
+	assert.NoError(t, err)
+	pattern := regexp.MustCompile(`(?m)^.*(corrupt|fail verification|unreadable records|disk has failed|lacks acknowledged entries|panicked).*$`)
+	assert.Empty(t, pattern.FindAllString(string(content), 3))
+}
+
 // checkHistories runs after the cluster has stopped, also if the test has failed.
 func (s *simulation) checkHistories(t *testing.T, directory string) {
 	isAborted := t.Failed()
+	checkLog(t, filepath.Join(directory, logName))
 	for _, current := range s.workloads {
 		violations := current.Check()
 		if isAborted {
