@@ -88,6 +88,28 @@ func TestSecondProcessWithOneNameIsRefused(t *testing.T) {
 	})
 }
 
+// A gateway has no internal listener, so every gateway reports the empty address.
+func TestGatewaysDoNotConflictOverTheEmptyAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		first := c.startGateway("first", "")
+		require.NoError(t, first.WaitUntilReady(c.ctx))
+		second, duplicate := c.startGateway("second", ""), c.startGateway("first", "")
+		time.Sleep(5 * time.Second)
+		require.True(t, first.IsReady())
+		require.True(t, second.IsReady())
+		require.False(t, duplicate.IsReady())
+
+		duplicate.stop()
+		first.stop()
+		c.setLeader(1)
+		require.NoError(t, c.startGateway("third", "").WaitUntilReady(c.ctx))
+		time.Sleep(5 * time.Second)
+		require.True(t, second.IsReady())
+		require.False(t, c.findNode("first").IsLive)
+	})
+}
+
 func TestQuickRestartEndsThePreviousBootsLiveness(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)

@@ -23,6 +23,7 @@ const (
 )
 
 // registry holds the registered nodes and their last heartbeats. No two have one name or address.
+// A gateway has no address, and is absent from byAddress.
 type registry struct {
 	clock     clock.Clock
 	mutex     sync.Mutex
@@ -61,10 +62,16 @@ type admission struct {
 func newRegistry(local clock.Clock, records []*pb.NodeRecord) *registry {
 	r := &registry{clock: local, byName: make(map[string]*node), byAddress: make(map[string]*node)}
 	for _, record := range records {
-		loaded := &node{report: record.Report, registration: record.Report, state: record.State, receivedAt: local.GetMonotonic()}
-		r.byName[record.Report.Name], r.byAddress[record.Report.Address] = loaded, loaded
+		r.indexNode(&node{report: record.Report, registration: record.Report, state: record.State, receivedAt: local.GetMonotonic()})
 	}
 	return r
+}
+
+func (r *registry) indexNode(indexed *node) {
+	r.byName[indexed.report.Name] = indexed
+	if indexed.report.Address != "" {
+		r.byAddress[indexed.report.Address] = indexed
+	}
 }
 
 // getIdentity returns report without its measurements.
@@ -102,14 +109,13 @@ func (r *registry) admitHeartbeat(heartbeat *pb.Heartbeat) (admission, error) {
 	}
 	if current == nil {
 		current = &node{report: report}
-		r.byName[report.Name] = current
 	}
 	result.isLatest = current.report.BootId != report.BootId || heartbeat.Sequence > current.sequence
 	if result.isLatest {
 		delete(r.byAddress, current.report.Address)
-		r.byAddress[report.Address] = current
 		current.report, current.hasReported, current.isChallenged, current.receivedAt = report, true, false, now
 		current.sequence, current.configVersion = heartbeat.Sequence, heartbeat.ConfigVersion
+		r.indexNode(current)
 		if identity := getIdentity(report); !identity.EqualVT(current.registration) {
 			result.changedIdentity = identity
 		}
