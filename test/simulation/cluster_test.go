@@ -35,7 +35,7 @@ func selectTopology(seed uint64) topology {
 	return []topology{
 		{metadataCount: 6, replicaCount: 5, storageCount: 8, dataCount: 4, parityCount: 3},
 		{metadataCount: 3, replicaCount: 3, storageCount: 4, dataCount: 4, parityCount: 3},
-		{metadataCount: 4, replicaCount: 3, storageCount: 5, dataCount: 2, parityCount: 2},
+		{metadataCount: 4, replicaCount: 3, storageCount: 8, dataCount: 4, parityCount: 2},
 	}[seed%3]
 }
 

@@ -45,6 +45,7 @@ type simulation struct {
 // All workloads run while ranges split and move, and messages, power, disks and clocks fail. After
 // a final power loss, every acknowledged version must be readable and every history must be valid.
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
