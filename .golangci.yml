@@ -4,41 +4,48 @@ linters:
   enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, misspell, nolintlint, revive, unconvert, unparam, usestdlibvars]
   settings:
     # The layers of docs/architecture.md: a package imports only from its own layer or a lower one.
+    # Each rule names the packages that may import a layer, so an unlisted package is in the base layer.
     depguard:
       rules:
-        services:
-          files: ["**/internal/{gateway,metadata,storage,controller}/**", "!$test"]
-          deny: &interfaces
+        interfaces:
+          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node}/**", "!$test"]
+          deny:
             - {pkg: github.com/rangestore/rangestore/internal/s3api, desc: interface layer}
             - {pkg: github.com/rangestore/rangestore/internal/auth, desc: interface layer}
             - {pkg: github.com/rangestore/rangestore/internal/admin, desc: interface layer}
             - {pkg: github.com/rangestore/rangestore/internal/devcluster, desc: interface layer}
             - {pkg: github.com/rangestore/rangestore/internal/bench, desc: interface layer}
             - {pkg: github.com/rangestore/rangestore/internal/node, desc: interface layer}
-        clients-and-below:
-          files: ["**/internal/{metadataclient,volume,membership,replica,objectstate,systemstate,volumefile,object,keys,clock,checksum,crc32c,md5lanes,statemachine,buffer,rpc,pb}/**", "!$test"]
-          deny: *interfaces
-        no-services:
-          files: ["**/internal/{metadataclient,volume,membership,replica,objectstate,systemstate,volumefile,object,keys,clock,checksum,crc32c,md5lanes,statemachine,buffer,rpc,pb}/**", "!$test"]
+        services:
+          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/gateway, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/metadata$, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/metadata/, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/storage, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/controller, desc: service layer}
-        no-clients:
-          files: ["**/internal/{replica,objectstate,systemstate,volumefile,object,keys,clock,checksum,crc32c,md5lanes,statemachine,buffer,rpc,pb}/**", "!$test"]
+        clients:
+          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,metadataclient,volume,membership}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/metadataclient, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/volume$, desc: client layer}
+            - {pkg: github.com/rangestore/rangestore/internal/volume/, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/membership, desc: client layer}
-        no-engines:
-          files: ["**/internal/{object,keys,clock,checksum,crc32c,md5lanes,statemachine,buffer,rpc,pb}/**", "!$test"]
+        engines:
+          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,metadataclient,volume,membership,replica,objectstate,systemstate,volumefile}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/replica, desc: engine layer}
             - {pkg: github.com/rangestore/rangestore/internal/objectstate, desc: engine layer}
             - {pkg: github.com/rangestore/rangestore/internal/systemstate, desc: engine layer}
             - {pkg: github.com/rangestore/rangestore/internal/volumefile, desc: engine layer}
+        tests:
+          files: ["**/internal/**", "**/cmd/rangestore/**", "!$test"]
+          deny:
+            - {pkg: github.com/rangestore/rangestore/test/, desc: test code}
+        black-box:
+          files: ["**/test/fault/**"]
+          deny:
+            - {pkg: github.com/rangestore/rangestore/internal/, desc: the fault suite shares no code with the product}
   exclusions:
     presets: [std-error-handling]
 formatters:
