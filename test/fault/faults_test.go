@@ -158,6 +158,18 @@ func (s *scenario) eraseDisks(whileStopped func(), nodes ...*cluster.Node) {
 		require.NoError(s, node.EraseDisk())
 	}
 	whileStopped()
+	s.startAfterDiskLoss(nodes...)
+}
+
+// startAfterDiskLoss restarts stopped nodes of one role. Calls alternate between waiting until the
+// status reports the nodes as dead, and restarting them before the controller can miss them.
+func (s *scenario) startAfterDiskLoss(nodes ...*cluster.Node) {
+	const minCopyCount = 3
+	if s.diskLossCount++; s.diskLossCount%2 == 1 {
+		// Repair can restore full redundancy meanwhile, unless too few nodes remain for the copies or shards.
+		expectsDegraded := len(s.cluster.ListNodes(nodes[0].Role))-len(nodes) < minCopyCount || len(nodes) == parityCount
+		require.NoError(s, s.cluster.WaitUntilDead(expectsDegraded, nodes...))
+	}
 	s.startNodes(nodes...)
 }
 
@@ -180,7 +192,13 @@ func (s *scenario) restoreOldDisk(node *cluster.Node) {
 	s.waitForWrites()
 	cluster.Kill(node)
 	require.NoError(s, node.RestoreDiskImage())
-	s.startNodes(node)
+	if node.Role == cluster.Storage {
+		s.startAfterDiskLoss(node)
+	} else {
+		// A metadata node returns at once, while its peers still count its acknowledgments.
+		s.startNodes(node)
+	}
+	s.holdFault()
 }
 
 // flipBits corrupts the files of a running node, and restarts it so that it

@@ -92,6 +92,8 @@ type scenario struct {
 	workloads []workload.Workload
 	load      sync.WaitGroup
 	stopLoad  func()
+
+	diskLossCount int
 }
 
 // startScenario starts a cluster with short delays. When the test ends, failed or not, the histories are checked.

@@ -3,8 +3,10 @@
 package fault
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -174,8 +176,8 @@ func (s *scenario) tryLockedRemovals(locks *workload.Locks, isThorough bool) {
 	locks.TryAllRemovals()
 }
 
-// runAdminCommands runs each command that changes state. Only a decommission
-// may be refused. The history shows whether a command affected a locked version.
+// runAdminCommands runs each command that changes state until it succeeds.
+// The history shows whether a command affected a locked version.
 func (s *scenario) runAdminCommands(bucket, key string) {
 	require.NoError(s, s.cluster.SplitRange(bucket, key))
 	credentials, err := s.cluster.CreateKey(fmt.Sprintf("key-%d", s.random.Uint32()))
@@ -195,15 +197,26 @@ func (s *scenario) runAdminCommands(bucket, key string) {
 		{"node", "activate", leader},
 		{"node", "activate", storageNode},
 	} {
-		require.NoError(s, s.cluster.WaitUntil(func() error {
-			_, err := s.cluster.RunCommand(s.Context(), arguments...)
-			if err != nil && slices.Contains(arguments, "decommission") {
-				s.logEvent("%v", err)
-				return nil
-			}
-			return err
-		}))
+		require.NoError(s, s.cluster.WaitUntil(func() error { return s.tryAdminCommand(arguments) }))
 	}
+}
+
+// tryAdminCommand returns an error if the command must be repeated. A decommission may be refused
+// as infeasible, or outlast the timeout. A report of damage fails the test without a retry.
+func (s *scenario) tryAdminCommand(arguments []string) error {
+	const timeout = 30 * time.Second
+	ctx, cancel := context.WithTimeout(s.Context(), timeout)
+	defer cancel()
+	_, err := s.cluster.RunCommand(ctx, arguments...)
+	if err == nil {
+		return nil
+	}
+	s.logEvent("%v", err)
+	require.NotContains(s, err.Error(), "damaged or unreadable")
+	if slices.Contains(arguments, "decommission") && (ctx.Err() != nil || strings.Contains(err.Error(), "cannot decommission")) {
+		return nil
+	}
+	return err
 }
 
 // All workloads run at once on a cluster with 5 replicas per range while random nodes fail in random ways.

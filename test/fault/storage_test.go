@@ -63,15 +63,13 @@ func (s *scenario) readWithoutCache(objects *workload.Objects) {
 // and waits until the original bytes are on disk again. The long run also flips
 // bits at random offsets, which hits parity shards and file metadata.
 func (s *scenario) corruptObjects(objects *workload.Objects, nodes []*cluster.Node) {
-	const sampleCount, patternSize = 40, 24
-	// The bytes of a coded object are on one disk only, so their return proves a repair.
-	contents := slices.DeleteFunc(objects.ListContents(), func(content history.Content) bool {
-		return content.Size < 128<<10 || content.Size > 8<<20
-	})
+	const sampleCount, patternSize, minCodedSize, maxChunkSize = 40, 24, 128 << 10, 8 << 20
+	// The bytes of a coded chunk are on one disk only, so their return proves a repair.
+	contents := slices.DeleteFunc(objects.ListContents(), func(content history.Content) bool { return content.Size < minCodedSize })
 	var patterns, corrupted [][]byte
 	for range sampleCount {
 		data := contents[s.random.IntN(len(contents))].Generate()
-		offset := s.random.IntN(len(data) - patternSize)
+		offset := s.random.IntN(min(len(data), maxChunkSize) - patternSize)
 		patterns = append(patterns, data[offset:offset+patternSize])
 	}
 	for _, node := range nodes {

@@ -48,7 +48,7 @@ type Violation struct {
 // Violations is the result of a check; it is empty if the history is valid.
 type Violations []Violation
 
-func (v *Violations) add(rule Rule, format string, arguments ...any) {
+func (v *Violations) addViolation(rule Rule, format string, arguments ...any) {
 	*v = append(*v, Violation{rule, fmt.Sprintf(format, arguments...)})
 }
 
@@ -87,15 +87,15 @@ func CheckResponses(operations []*history.Operation) (violations Violations) {
 		response := &operation.Response
 		switch {
 		case !response.IsDefinitive():
-			violations.add(NoResponse, "%v", operation)
+			violations.addViolation(NoResponse, "%v", operation)
 		case response.IsCorrupt:
-			violations.add(WrongContent, "%v", operation)
+			violations.addViolation(WrongContent, "%v", operation)
 		case !response.IsSuccess() && !slices.Contains(listPermittedCodes(&operation.Request), response.Code):
-			violations.add(UnexpectedResponse, "%v", operation)
+			violations.addViolation(UnexpectedResponse, "%v", operation)
 		}
 		for _, retry := range operation.OtherAttempts {
 			if operation.Request.Kind.HasToken() && retry.Response.IsDefinitive() && retry.Response != *response {
-				violations.add(ChangedOutcome, "retry returned %+v: %v", retry.Response, operation)
+				violations.addViolation(ChangedOutcome, "retry returned %+v: %v", retry.Response, operation)
 			}
 		}
 	}

@@ -77,7 +77,7 @@ func newInventory(versions ...int) *history.Operation {
 	return newOperation(0, 0, history.Request{Kind: history.Inventory}, history.Response{Page: page})
 }
 
-func modify(operation *history.Operation, change func(*history.Operation)) *history.Operation {
+func modifyOperation(operation *history.Operation, change func(*history.Operation)) *history.Operation {
 	change(operation)
 	return operation
 }
@@ -104,7 +104,7 @@ func runCases(t *testing.T, check func(operations) Violations, initial operation
 
 func TestCheckResponses(t *testing.T) {
 	newRetriedPut := func(retry history.Response) operations {
-		return operations{modify(newPut(1, 2, 1), func(o *history.Operation) { o.OtherAttempts = []history.Attempt{{Response: retry}} })}
+		return operations{modifyOperation(newPut(1, 2, 1), func(o *history.Operation) { o.OtherAttempts = []history.Attempt{{Response: retry}} })}
 	}
 	runCases(t, CheckResponses, nil, []testCase{
 		{"same outcome", "", newRetriedPut(newPut(1, 2, 1).Response)},
@@ -113,7 +113,7 @@ func TestCheckResponses(t *testing.T) {
 		{"rejected retry", ChangedOutcome, newRetriedPut(newRejection(1, 2, 1).Response)},
 		{"no response", NoResponse, operations{{}}},
 		{"missing bucket", UnexpectedResponse, operations{newFailure(1, 2, history.Request{Kind: history.GetObject}, "NoSuchBucket")}},
-		{"corrupt body", WrongContent, operations{modify(newRead(1, 2, 1), func(o *history.Operation) { o.Response.IsCorrupt = true })}},
+		{"corrupt body", WrongContent, operations{modifyOperation(newRead(1, 2, 1), func(o *history.Operation) { o.Response.IsCorrupt = true })}},
 	})
 }
 
@@ -129,7 +129,7 @@ func TestCheckVersions(t *testing.T) {
 		{"aborted upload is readable", UnexpectedVersion, operations{newRead(5, 6, 2)}},
 		{"deleted version is listed", UnexpectedVersion, operations{newDeletion(5, 6), newInventory(1)}},
 		{"deleted version is readable", StaleRead, operations{newDeletion(5, 6), newVersionRead(7, 8, 1)}},
-		{"other content", WrongContent, operations{modify(newRead(5, 6, 1), func(o *history.Operation) { o.Response.Content.ID++ })}},
+		{"other content", WrongContent, operations{modifyOperation(newRead(5, 6, 1), func(o *history.Operation) { o.Response.Content.ID++ })}},
 		{"reused version ID", UnexpectedResponse, operations{newPut(5, 6, 1)}},
 		{"not read back", UnverifiedVersion, operations{newPut(5, 6, 2)}},
 	})

@@ -106,7 +106,7 @@ func (c *listingChecker) compareEntries(left, right history.Entry) int {
 func (c *listingChecker) checkShape(operation *history.Operation) bool {
 	listing, page := operation.Request.Listing, operation.Response.Page
 	if len(page.Entries) > listing.PageSize || page.IsTruncated && len(page.Entries) < listing.PageSize {
-		c.violations.add(PageSize, "%d entries, truncated=%t: %v", len(page.Entries), page.IsTruncated, operation)
+		c.violations.addViolation(PageSize, "%d entries, truncated=%t: %v", len(page.Entries), page.IsTruncated, operation)
 		return false
 	}
 	previousKey := listing.After.Key
@@ -114,11 +114,11 @@ func (c *listingChecker) checkShape(operation *history.Operation) bool {
 	for _, entry := range page.Entries {
 		isMarker := entry.VersionID != "" && entry.ETag == ""
 		if entry.VersionID != "" && c.getSequence(entry) == 0 {
-			c.violations.add(StaleEntry, "%+v in %v", entry, operation)
+			c.violations.addViolation(StaleEntry, "%+v in %v", entry, operation)
 			return false
 		}
 		if entry.Key < previousKey || c.compareEntries(previousByType[isMarker], entry) >= 0 {
-			c.violations.add(PageOrder, "%+v follows %+v in %v", entry, previousByType[isMarker], operation)
+			c.violations.addViolation(PageOrder, "%+v follows %+v in %v", entry, previousByType[isMarker], operation)
 			return false
 		}
 		previousKey, previousByType[isMarker] = entry.Key, entry
@@ -172,7 +172,7 @@ func (c *listingChecker) checkObjectPage(operation *history.Operation) {
 			isPermitted[entry] = true
 		}
 		if isRequired && !isListed[entry.Key] {
-			c.violations.add(SkippedEntry, "key %q in %v", key, operation)
+			c.violations.addViolation(SkippedEntry, "key %q in %v", key, operation)
 		}
 	}
 	c.checkPermitted(operation, isPermitted)
@@ -194,7 +194,7 @@ func (c *listingChecker) checkVersionPage(operation *history.Operation) {
 		// A version never returns after its deletion, so one in the first and last state is in all.
 		for _, entry := range states[0] {
 			if isPermitted[entry] && !isListed[entry] && slices.Contains(states[len(states)-1], entry) {
-				c.violations.add(SkippedEntry, "%+v in %v", entry, operation)
+				c.violations.addViolation(SkippedEntry, "%+v in %v", entry, operation)
 			}
 		}
 	}
@@ -204,7 +204,7 @@ func (c *listingChecker) checkVersionPage(operation *history.Operation) {
 func (c *listingChecker) checkPermitted(operation *history.Operation, isPermitted map[history.Entry]bool) {
 	for _, entry := range operation.Response.Page.Entries {
 		if !isPermitted[entry] {
-			c.violations.add(StaleEntry, "%+v in %v", entry, operation)
+			c.violations.addViolation(StaleEntry, "%+v in %v", entry, operation)
 		}
 	}
 }

@@ -22,7 +22,7 @@ func CheckLocks(operations []*history.Operation) (violations Violations) {
 			continue
 		}
 		if (request.Kind == history.DeleteBucket || request.Kind == history.SuspendVersioning) && response.IsSuccess() {
-			violations.add(WeakenedLock, "%v", operation)
+			violations.addViolation(WeakenedLock, "%v", operation)
 		}
 		lock := locks[versionID{getObjectID(operation), request.VersionID}]
 		if lock == nil || operation.Return >= lock.ProtectedUntil || !response.IsDefinitive() {
@@ -30,7 +30,7 @@ func CheckLocks(operations []*history.Operation) (violations Violations) {
 		}
 		switch {
 		case request.Kind.IsDelete() && response.IsSuccess(), request.Kind == history.GetObject && !response.IsSuccess():
-			violations.add(LockedDeletion, "lock %+v: %v", *lock, operation)
+			violations.addViolation(LockedDeletion, "lock %+v: %v", *lock, operation)
 		case request.Kind == history.PutRetention && response.IsSuccess():
 			updateRetention(lock, request.Lock, operation, &violations)
 		case request.Kind == history.GetRetention && response.IsSuccess():
@@ -42,7 +42,7 @@ func CheckLocks(operations []*history.Operation) (violations Violations) {
 
 func updateRetention(lock, observed *history.Lock, operation *history.Operation, violations *Violations) {
 	if observed.Mode != lock.Mode || observed.RetainUntil.Before(lock.RetainUntil) {
-		violations.add(WeakenedLock, "lock %+v: %v", *lock, operation)
+		violations.addViolation(WeakenedLock, "lock %+v: %v", *lock, operation)
 		return
 	}
 	lock.RetainUntil = observed.RetainUntil

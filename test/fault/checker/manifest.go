@@ -47,7 +47,7 @@ func buildChain(operations []*history.Operation) ([]*generation, Violations) {
 	for _, operation := range operations {
 		if operation.Request.IfNoneMatch && operation.Response.IsSuccess() {
 			if chain = append(chain, &generation{write: operation}); len(chain) > 1 {
-				violations.add(MultipleWinners, "%v and %v", chain[0].write, operation)
+				violations.addViolation(MultipleWinners, "%v and %v", chain[0].write, operation)
 			}
 		}
 	}
@@ -61,7 +61,7 @@ func buildChain(operations []*history.Operation) ([]*generation, Violations) {
 		delete(winners, id)
 	}
 	for _, winner := range winners {
-		violations.add(NotLinearizable, "winner does not descend from the first version through acknowledged writes: %v", winner)
+		violations.addViolation(NotLinearizable, "winner does not descend from the first version through acknowledged writes: %v", winner)
 	}
 	return chain, violations
 }
@@ -77,7 +77,7 @@ func attachObservations(chain []*generation, operations []*history.Operation, vi
 		case request.Kind == history.GetObject && request.VersionID == "":
 			current := generations[response.ETag]
 			if current == nil {
-				violations.add(NotLinearizable, "read returned no acknowledged generation: %v", operation)
+				violations.addViolation(NotLinearizable, "read returned no acknowledged generation: %v", operation)
 				continue
 			}
 			current.firstRead = selectFirstReturn(current.firstRead, operation)
@@ -87,7 +87,7 @@ func attachObservations(chain []*generation, operations []*history.Operation, vi
 		case request.IfMatch != "" && !response.IsSuccess():
 			current := generations[request.IfMatch]
 			if current == nil || current == chain[len(chain)-1] || response.Code != "PreconditionFailed" {
-				violations.add(NotLinearizable, "rejection has no acknowledged winner: %v", operation)
+				violations.addViolation(NotLinearizable, "rejection has no acknowledged winner: %v", operation)
 				continue
 			}
 			current.firstRejectedIfMatch = selectFirstReturn(current.firstRejectedIfMatch, operation)
@@ -119,7 +119,7 @@ func checkRealTimeOrder(chain []*generation, violations *Violations) {
 			if latest.Request.Kind == history.GetObject {
 				rule = StaleRead
 			}
-			violations.add(rule, "%v must precede, but was called after the return of, %v", latest, operation)
+			violations.addViolation(rule, "%v must precede, but was called after the return of, %v", latest, operation)
 		}
 		if current.lastRead != nil && current.lastRead.Call > latest.Call {
 			latest = current.lastRead
@@ -131,7 +131,7 @@ func checkRealTimeOrder(chain []*generation, violations *Violations) {
 func checkChainInventory(chain []*generation, entries []history.Entry, violations *Violations) {
 	for index, entry := range entries[:min(len(entries), len(chain))] {
 		if expected := chain[len(chain)-1-index].write; entry.VersionID != expected.Response.VersionID {
-			violations.add(PageOrder, "inventory entry %d is %+v, expected the version of %v", index, entry, expected)
+			violations.addViolation(PageOrder, "inventory entry %d is %+v, expected the version of %v", index, entry, expected)
 			return
 		}
 	}

@@ -52,7 +52,7 @@ func checkLinearizable(initialState registerState, operations []*history.Operati
 		events[index] = porcupine.Operation{Input: operation, Call: int64(operation.Call), Return: int64(operation.Return)}
 	}
 	if result := porcupine.CheckOperationsTimeout(model, events, searchTimeout); result != porcupine.Ok {
-		violations.add(NotLinearizable, "Porcupine result %s for %d operations that include %v", result, len(operations), operations[0])
+		violations.addViolation(NotLinearizable, "Porcupine result %s for %d operations that include %v", result, len(operations), operations[0])
 	}
 }
 
@@ -88,7 +88,7 @@ func indexWinners(operations []*history.Operation) (winners map[etagID]*history.
 		}
 		id := etagID{getObjectID(operation), operation.Request.IfMatch}
 		if winner := winners[id]; winner != nil {
-			violations.add(MultipleWinners, "%v and %v", winner, operation)
+			violations.addViolation(MultipleWinners, "%v and %v", winner, operation)
 			continue
 		}
 		winners[id] = operation

@@ -28,7 +28,7 @@ func CheckUploads(operations []*history.Operation, lifecycleDay time.Duration) (
 	uploads := indexUploads(operations)
 	for _, upload := range uploads {
 		if upload.completion != nil && upload.abort != nil {
-			violations.add(AbortedUpload, "completion %v, abort %v", upload.completion, upload.abort)
+			violations.addViolation(AbortedUpload, "completion %v, abort %v", upload.completion, upload.abort)
 		}
 	}
 	for _, operation := range operations {
@@ -45,14 +45,14 @@ func CheckUploads(operations []*history.Operation, lifecycleDay time.Duration) (
 			isClosed := closure != nil && closure.Call <= operation.Return
 			isExpired := upload.creation.Request.MayExpire && upload.completion == nil && operation.Return >= upload.creation.Call+lifecycleDay
 			if !isClosed && !isExpired {
-				violations.add(LostUpload, "creation %v, then %v", upload.creation, operation)
+				violations.addViolation(LostUpload, "creation %v, then %v", upload.creation, operation)
 			}
 		case code == "InvalidPart" && !upload.isPartReplaced:
-			violations.add(LostUpload, "%v", operation)
+			violations.addViolation(LostUpload, "%v", operation)
 		case code == "NoSuchKey" && operation.Request.VersionID == "" && upload.completion != nil && upload.completion.Return < operation.Call:
-			violations.add(StaleRead, "completion %v, read %v", upload.completion, operation)
+			violations.addViolation(StaleRead, "completion %v, read %v", upload.completion, operation)
 		case operation.Request.Kind == history.UploadPart && operation.Response.IsSuccess() && closure != nil && closure.Return < operation.Call:
-			violations.add(NotLinearizable, "part %v accepted after %v", operation, closure)
+			violations.addViolation(NotLinearizable, "part %v accepted after %v", operation, closure)
 		}
 	}
 	return violations
@@ -86,7 +86,7 @@ func checkUploadPage(listing *history.Operation, uploads map[objectID]*uploadRec
 		upload := uploads[objectID{listing.Request.Bucket, entry.Key}]
 		if upload == nil || upload.creation.Response.UploadID != entry.VersionID ||
 			upload.getClosure() != nil && upload.getClosure().Return < listing.Call {
-			violations.add(LeakedUpload, "%+v in %v", entry, listing)
+			violations.addViolation(LeakedUpload, "%+v in %v", entry, listing)
 		}
 	}
 }

@@ -18,7 +18,7 @@ func indexVersions(operations []*history.Operation) (versions map[versionID]*ver
 		}
 		id := versionID{getObjectID(operation), operation.Response.VersionID}
 		if previous := versions[id]; previous != nil || id.version == "" {
-			violations.add(UnexpectedResponse, "version ID is empty or reused: %v", operation)
+			violations.addViolation(UnexpectedResponse, "version ID is empty or reused: %v", operation)
 		}
 		versions[id] = &versionRecord{write: operation}
 	}
@@ -51,12 +51,12 @@ func CheckVersions(operations []*history.Operation) Violations {
 		case operation.Response.IsDefinitive():
 			checkVersionRead(operation, versions, &violations)
 		case operation.IsTimedOut && isWritten[getObjectID(operation)]:
-			violations.add(LostVersion, "unreadable for the whole operation timeout: %v", operation)
+			violations.addViolation(LostVersion, "unreadable for the whole operation timeout: %v", operation)
 		}
 	}
 	for _, record := range versions {
 		if request := &record.write.Request; request.Kind.CreatesVersion() && !request.MayExpire && record.deletion == nil && !record.isRead {
-			violations.add(UnverifiedVersion, "%v", record.write)
+			violations.addViolation(UnverifiedVersion, "%v", record.write)
 		}
 	}
 	return violations
@@ -69,19 +69,19 @@ func checkVersionRead(read *history.Operation, versions map[versionID]*versionRe
 	}
 	if !read.Response.IsSuccess() {
 		if requested != nil && !requested.write.Request.MayExpire && (requested.deletion == nil || requested.deletion.Call > read.Return) {
-			violations.add(LostVersion, "write %v, read %v", requested.write, read)
+			violations.addViolation(LostVersion, "write %v, read %v", requested.write, read)
 		}
 		return
 	}
 	returned := versions[versionID{getObjectID(read), read.Response.VersionID}]
 	switch {
 	case returned == nil || returned.write.Call > read.Return:
-		violations.add(UnexpectedVersion, "%v", read)
+		violations.addViolation(UnexpectedVersion, "%v", read)
 	case requested != nil && requested != returned,
 		returned.write.Request.Content != read.Response.Content, returned.write.Response.ETag != read.Response.ETag:
-		violations.add(WrongContent, "write %v, read %v", returned.write, read)
+		violations.addViolation(WrongContent, "write %v, read %v", returned.write, read)
 	case returned.deletion != nil && returned.deletion.Return < read.Call:
-		violations.add(StaleRead, "deletion %v, read %v", returned.deletion, read)
+		violations.addViolation(StaleRead, "deletion %v, read %v", returned.deletion, read)
 	}
 }
 
@@ -92,17 +92,17 @@ func checkInventory(inventory *history.Operation, versions map[versionID]*versio
 		id := versionID{objectID{bucket, entry.Key}, entry.VersionID}
 		switch record := versions[id]; {
 		case isListed[id]:
-			violations.add(PageOrder, "inventory of bucket %q repeats %+v", bucket, entry)
+			violations.addViolation(PageOrder, "inventory of bucket %q repeats %+v", bucket, entry)
 		case record == nil || record.deletion != nil:
-			violations.add(UnexpectedVersion, "inventory of bucket %q has %+v", bucket, entry)
+			violations.addViolation(UnexpectedVersion, "inventory of bucket %q has %+v", bucket, entry)
 		case record.write.Response.ETag != entry.ETag:
-			violations.add(WrongContent, "inventory has %+v, write %v", entry, record.write)
+			violations.addViolation(WrongContent, "inventory has %+v, write %v", entry, record.write)
 		}
 		isListed[id] = true
 	}
 	for id, record := range versions {
 		if id.bucket == bucket && record.deletion == nil && !record.write.Request.MayExpire && !isListed[id] {
-			violations.add(LostVersion, "inventory lacks %v", record.write)
+			violations.addViolation(LostVersion, "inventory lacks %v", record.write)
 		}
 	}
 }

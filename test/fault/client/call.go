@@ -43,12 +43,12 @@ func (c *call) applyOptions(options *s3.Options) {
 	}
 }
 
-func (c *call) invoke(ctx context.Context, sdk *s3.Client) (history.Response, error) {
+func (c *call) invokeOperation(ctx context.Context, sdk *s3.Client) (history.Response, error) {
 	switch c.Kind {
 	case history.PutObject, history.CopyObject, history.CreateUpload, history.UploadPart, history.CompleteUpload:
-		return c.write(ctx, sdk)
+		return c.sendWrite(ctx, sdk)
 	case history.DeleteObject, history.DeleteObjects, history.AbortUpload:
-		return c.delete(ctx, sdk)
+		return c.sendDeletion(ctx, sdk)
 	case history.GetObject:
 		return c.getObject(ctx, sdk)
 	case history.GetRetention:
@@ -57,11 +57,11 @@ func (c *call) invoke(ctx context.Context, sdk *s3.Client) (history.Response, er
 		page, err := c.listPage(ctx, sdk)
 		return history.Response{Status: http.StatusOK, Page: page}, err
 	default:
-		return history.Response{Status: http.StatusOK}, c.configure(ctx, sdk)
+		return history.Response{Status: http.StatusOK}, c.sendConfiguration(ctx, sdk)
 	}
 }
 
-func (c *call) write(ctx context.Context, sdk *s3.Client) (history.Response, error) {
+func (c *call) sendWrite(ctx context.Context, sdk *s3.Client) (history.Response, error) {
 	response := history.Response{Status: http.StatusOK}
 	mode, retainUntil, legalHold := convertLock(c.Lock)
 	var ifNoneMatch *string
@@ -113,7 +113,7 @@ func (c *call) write(ctx context.Context, sdk *s3.Client) (history.Response, err
 	return response, nil
 }
 
-func (c *call) delete(ctx context.Context, sdk *s3.Client) (history.Response, error) {
+func (c *call) sendDeletion(ctx context.Context, sdk *s3.Client) (history.Response, error) {
 	response := history.Response{Status: http.StatusNoContent}
 	switch c.Kind {
 	case history.DeleteObject:
@@ -179,8 +179,8 @@ func (c *call) getRetention(ctx context.Context, sdk *s3.Client) (history.Respon
 	return history.Response{Status: http.StatusOK, Lock: lock}, nil
 }
 
-// configure performs the calls that change a bucket or a retention and have no output.
-func (c *call) configure(ctx context.Context, sdk *s3.Client) (err error) {
+// sendConfiguration performs the calls that change a bucket or a retention and have no output.
+func (c *call) sendConfiguration(ctx context.Context, sdk *s3.Client) (err error) {
 	switch c.Kind {
 	case history.CreateBucket:
 		_, err = sdk.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &c.Bucket})

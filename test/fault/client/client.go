@@ -163,7 +163,7 @@ func (c *Client) Send(affinity int, request history.Request) *history.Operation 
 	if !request.Kind.IsRead() {
 		operation.Call = start
 	}
-	c.record(operation)
+	c.recordOperation(operation)
 	return operation
 }
 
@@ -174,7 +174,7 @@ func (c *Client) SendOnce(ctx context.Context, affinity int, request history.Req
 	call := newCall(operation, affinity)
 	call.body, call.isPayloadUnsigned = body, true
 	operation.Attempt = c.sendAttempt(ctx, affinity%len(c.endpoints), call, c.options.AttemptTimeout)
-	c.record(operation)
+	c.recordOperation(operation)
 	return operation
 }
 
@@ -186,7 +186,7 @@ func newCall(operation *history.Operation, affinity int) *call {
 	return &call{Request: &operation.Request, token: operation.Token, tokenHeader: tokenHeaders[affinity%2]}
 }
 
-func (c *Client) record(operation *history.Operation) {
+func (c *Client) recordOperation(operation *history.Operation) {
 	if operation.Request.Kind.CreatesVersion() && operation.Response.IsSuccess() {
 		c.successCount.Add(1)
 	}
@@ -217,7 +217,7 @@ func (c *Client) sendAttempt(ctx context.Context, index int, call *call, timeout
 	defer cancel()
 	usedOffset := c.clockOffset.Load()
 	attempt := history.Attempt{Endpoint: index, Call: c.history.GetTime()}
-	response, err := call.invoke(ctx, c.endpoints[index].sdk)
+	response, err := call.invokeOperation(ctx, c.endpoints[index].sdk)
 	attempt.Return = c.history.GetTime()
 	if err != nil {
 		var serverTime time.Time

@@ -121,6 +121,18 @@ func (c *Cluster) WaitUntilHealthy() error {
 	})
 }
 
+// WaitUntilDead waits until the controller reports stopped nodes as dead and, if
+// expectsDegraded is set, the cluster as not healthy.
+func (c *Cluster) WaitUntilDead(expectsDegraded bool, nodes ...*Node) error {
+	return c.WaitUntil(func() error {
+		status, err := c.GetStatus()
+		if err == nil && (expectsDegraded && status.Healthy || slices.ContainsFunc(nodes, status.isLive) || !bytes.Contains(status.Checks, []byte(`"nodes_dead"`))) {
+			err = fmt.Errorf("status has healthy=%t and nodes %+v while %v are stopped", status.Healthy, status.Nodes, nodes)
+		}
+		return err
+	})
+}
+
 func (n *Node) checkReadiness() error {
 	client := http.Client{Timeout: commandTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := client.Get("http://" + n.adminAddress + "/health/ready")

@@ -81,7 +81,7 @@ func (c *Cluster) Start(options Options) error {
 		return err
 	}
 	c.Network = &Network{nodes: c.nodes}
-	if err := c.Network.listen(); err != nil {
+	if err := c.Network.startProxies(); err != nil {
 		return err
 	}
 	for _, node := range c.nodes {
@@ -157,7 +157,7 @@ func (c *Cluster) CheckProcesses() (err error) {
 func (c *Cluster) Close() {
 	Kill(c.nodes...)
 	if c.Network != nil {
-		c.Network.close()
+		c.Network.closeProxies()
 	}
 	if c.reservation != nil {
 		c.reservation.Close()

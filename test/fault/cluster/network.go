@@ -35,7 +35,7 @@ type connection struct {
 	isIdentified     bool
 }
 
-func (n *Network) listen() error {
+func (n *Network) startProxies() error {
 	n.blocked, n.changed, n.connections = map[link]bool{}, make(chan struct{}), map[*connection]bool{}
 	for _, node := range n.nodes {
 		listener, err := net.Listen("tcp", node.proxyAddress)
@@ -49,14 +49,14 @@ func (n *Network) listen() error {
 				if err != nil {
 					return
 				}
-				go n.serve(&connection{inbound: inbound, acceptor: node})
+				go n.serveConnection(&connection{inbound: inbound, acceptor: node})
 			}
 		}()
 	}
 	return nil
 }
 
-func (n *Network) close() {
+func (n *Network) closeProxies() {
 	for _, listener := range n.listeners {
 		listener.Close()
 	}
@@ -92,7 +92,7 @@ func (n *Network) Heal() {
 	n.changed = make(chan struct{})
 }
 
-func (n *Network) serve(c *connection) {
+func (n *Network) serveConnection(c *connection) {
 	defer c.inbound.Close()
 	outbound, err := net.Dial("tcp", c.acceptor.listenAddress)
 	if err != nil {
@@ -101,14 +101,14 @@ func (n *Network) serve(c *connection) {
 	n.mutex.Lock()
 	n.connections[c] = true
 	n.mutex.Unlock()
-	go n.relay(c, outbound, c.inbound, false)
-	n.relay(c, c.inbound, outbound, true)
+	go n.relayBytes(c, outbound, c.inbound, false)
+	n.relayBytes(c, c.inbound, outbound, true)
 	n.mutex.Lock()
 	delete(n.connections, c)
 	n.mutex.Unlock()
 }
 
-func (n *Network) relay(c *connection, source, destination net.Conn, isFromDialer bool) {
+func (n *Network) relayBytes(c *connection, source, destination net.Conn, isFromDialer bool) {
 	defer destination.Close()
 	buffer := make([]byte, relayBufferSize)
 	for {

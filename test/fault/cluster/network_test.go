@@ -20,8 +20,8 @@ func TestNetworkStallsOneDirection(t *testing.T) {
 	acceptor := &Node{listenAddress: server.Addr().String(), proxyAddress: "127.0.0.1:0"}
 	dialer := &Node{process: process, proxyAddress: "127.0.0.1:0"}
 	network := &Network{nodes: []*Node{acceptor, dialer}}
-	require.NoError(t, network.listen())
-	defer network.close()
+	require.NoError(t, network.startProxies())
+	defer network.closeProxies()
 
 	checkDirection := func(sender, receiver net.Conn) {
 		buffer := make([]byte, 1)

@@ -66,12 +66,12 @@ func (l *Listings) writeKey(w *worker) {
 	case len(versions) == maxVersionsPerKey || len(versions) > 0 && choice < 2:
 		victim := w.random.IntN(len(versions))
 		request.VersionID, l.versions[index] = versions[victim], slices.Delete(slices.Clone(versions), victim, victim+1)
-		w.send(request)
+		w.sendRequest(request)
 		return
 	case choice >= 5:
 		request.Kind, request.Content = history.PutObject, l.newContent(smallObjectSize)
 	}
-	if response := w.send(request); response.IsSuccess() {
+	if response := w.sendRequest(request); response.IsSuccess() {
 		l.versions[index] = append(versions, response.VersionID)
 	}
 }

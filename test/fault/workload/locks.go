@@ -118,7 +118,7 @@ func (l *Locks) createLockedVersion(w *worker, variant lockVariant) bool {
 		return false
 	}
 	if variant == defaultRetentionPut {
-		w.send(history.Request{Kind: history.DeleteObject, Bucket: request.Bucket, Key: request.Key})
+		w.sendRequest(history.Request{Kind: history.DeleteObject, Bucket: request.Bucket, Key: request.Key})
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -143,49 +143,49 @@ func (l *Locks) TryAllRemovals() {
 
 func (l *Locks) tryBucketRemovals(w *worker) {
 	for _, bucket := range []string{l.bucket, l.defaultBucket} {
-		w.send(history.Request{Kind: history.SuspendVersioning, Bucket: bucket})
-		w.send(history.Request{Kind: history.DeleteBucket, Bucket: bucket})
+		w.sendRequest(history.Request{Kind: history.SuspendVersioning, Bucket: bucket})
+		w.sendRequest(history.Request{Kind: history.DeleteBucket, Bucket: bucket})
 	}
 }
 
 func (l *Locks) tryRemovals(w *worker, write *history.Operation) {
 	lock := write.Request.Lock
 	target := history.Request{Bucket: write.Request.Bucket, Key: write.Request.Key, VersionID: write.Response.VersionID}
-	send := func(kind history.Kind, lock *history.Lock) *history.Response {
+	sendRequest := func(kind history.Kind, lock *history.Lock) *history.Response {
 		request := target
 		request.Kind, request.Lock = kind, lock
 		// Bypassing governance retention is legitimate, and must not affect any other lock.
 		request.BypassRetention = lock != nil && write.Request.Lock.Mode != history.Governance
-		return w.send(request)
+		return w.sendRequest(request)
 	}
 	if lock.Mode != "" {
-		if current := send(history.GetRetention, nil).Lock; current != nil {
-			send(history.PutRetention, &history.Lock{})
-			send(history.PutRetention, &history.Lock{Mode: lock.Mode, RetainUntil: current.RetainUntil.Add(-time.Second)})
+		if current := sendRequest(history.GetRetention, nil).Lock; current != nil {
+			sendRequest(history.PutRetention, &history.Lock{})
+			sendRequest(history.PutRetention, &history.Lock{Mode: lock.Mode, RetainUntil: current.RetainUntil.Add(-time.Second)})
 			if lock.Mode == history.Compliance {
-				send(history.PutRetention, &history.Lock{Mode: history.Governance, RetainUntil: current.RetainUntil})
-				send(history.PutRetention, l.newLock(history.Governance, 2*longRetention))
+				sendRequest(history.PutRetention, &history.Lock{Mode: history.Governance, RetainUntil: current.RetainUntil})
+				sendRequest(history.PutRetention, l.newLock(history.Governance, 2*longRetention))
 			}
 			// With the clock past the date, this is an extension that is due in a second. It must not release the lock.
-			send(history.PutRetention, l.newLock(lock.Mode, time.Second))
-			send(history.GetRetention, nil)
+			sendRequest(history.PutRetention, l.newLock(lock.Mode, time.Second))
+			sendRequest(history.GetRetention, nil)
 		}
 	}
-	send(history.DeleteObject, lock)
-	send(history.DeleteObjects, lock)
+	sendRequest(history.DeleteObject, lock)
+	sendRequest(history.DeleteObjects, lock)
 	if target.Bucket == l.bucket {
 		l.overwriteVersion(w, write)
 	}
-	send(history.GetObject, nil)
+	sendRequest(history.GetObject, nil)
 }
 
 // overwriteVersion makes a locked version noncurrent by each call that can.
 func (l *Locks) overwriteVersion(w *worker, write *history.Operation) {
 	key := write.Request.Key
-	w.send(history.Request{Kind: history.CopyObject, Key: key, VersionID: write.Response.VersionID, Content: write.Request.Content, MayExpire: true})
-	w.send(history.Request{Kind: history.PutObject, Key: key, Content: l.newContent(smallObjectSize), MayExpire: true})
-	w.send(history.Request{Kind: history.DeleteObject, Key: key, VersionID: "null"})
-	w.send(history.Request{Kind: history.DeleteObject, Key: key})
+	w.sendRequest(history.Request{Kind: history.CopyObject, Key: key, VersionID: write.Response.VersionID, Content: write.Request.Content, MayExpire: true})
+	w.sendRequest(history.Request{Kind: history.PutObject, Key: key, Content: l.newContent(smallObjectSize), MayExpire: true})
+	w.sendRequest(history.Request{Kind: history.DeleteObject, Key: key, VersionID: "null"})
+	w.sendRequest(history.Request{Kind: history.DeleteObject, Key: key})
 }
 
 // Run implements Workload. One worker polls short locks, and the others create and try to remove long ones.
@@ -215,9 +215,9 @@ func (l *Locks) deleteShortLock(w *worker, timeout time.Duration) time.Duration 
 	start := time.Now()
 	request := history.Request{Kind: history.PutObject, Key: l.newKey(), Content: l.newContent(smallObjectSize),
 		Lock: l.newLock(history.Compliance, shortRetention), MayExpire: true}
-	version := w.send(request).VersionID
+	version := w.sendRequest(request).VersionID
 	for version != "" && time.Since(start) < timeout && l.client.GetError() == nil {
-		if w.send(history.Request{Kind: history.DeleteObject, Key: request.Key, VersionID: version, Lock: request.Lock}).IsSuccess() {
+		if w.sendRequest(history.Request{Kind: history.DeleteObject, Key: request.Key, VersionID: version, Lock: request.Lock}).IsSuccess() {
 			return time.Since(start)
 		}
 		time.Sleep(pollInterval)

@@ -40,11 +40,11 @@ func (m *Manifest) Run(ctx context.Context) {
 		m.runWorkers(ctx, m.writerCount, func(w *worker) {
 			if !hasStarted[w.index] {
 				hasStarted[w.index] = true
-				w.send(history.Request{Kind: history.PutObject, Key: ManifestKey, IfNoneMatch: true, Content: m.newContent(smallObjectSize)})
+				w.sendRequest(history.Request{Kind: history.PutObject, Key: ManifestKey, IfNoneMatch: true, Content: m.newContent(smallObjectSize)})
 			}
 			time.Sleep(w.getRandomDuration(maxManifestDelay))
-			if read := w.send(history.Request{Kind: history.GetObject, Key: ManifestKey}); read.IsSuccess() {
-				w.send(history.Request{Kind: history.PutObject, Key: ManifestKey, IfMatch: read.ETag, Content: m.newContent(smallObjectSize)})
+			if read := w.sendRequest(history.Request{Kind: history.GetObject, Key: ManifestKey}); read.IsSuccess() {
+				w.sendRequest(history.Request{Kind: history.PutObject, Key: ManifestKey, IfMatch: read.ETag, Content: m.newContent(smallObjectSize)})
 			}
 		})
 	})
@@ -60,7 +60,7 @@ func (m *Manifest) runProbes(ctx context.Context) {
 	for index := 0; ctx.Err() == nil; index++ {
 		if m.client.GetWriteCount() > 0 {
 			probes.TryGo(func() error {
-				m.newWorker(index).send(history.Request{Kind: history.GetObject, Key: ManifestKey})
+				m.newWorker(index).sendRequest(history.Request{Kind: history.GetObject, Key: ManifestKey})
 				return nil
 			})
 		}

@@ -77,7 +77,7 @@ func (o *Objects) Run(ctx context.Context) {
 			read.Content, read.Offset = write.Request.Content, w.random.IntN(write.Request.Content.Size)
 			read.Length = 1 + w.random.IntN(read.Content.Size-read.Offset)
 		}
-		w.send(read)
+		w.sendRequest(read)
 	})
 }
 

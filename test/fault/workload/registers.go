@@ -63,7 +63,7 @@ func (r *Registers) Run(ctx context.Context) {
 				request.Content.ID = w.random.Uint64N(repeatedContentCount)
 			}
 		}
-		if etag := w.send(request).ETag; etag != "" {
+		if etag := w.sendRequest(request).ETag; etag != "" {
 			observedETags[w.index] = etag
 		}
 	})
@@ -72,7 +72,7 @@ func (r *Registers) Run(ctx context.Context) {
 // Verify implements Workload.
 func (r *Registers) Verify() error {
 	for index := int64(0); index <= r.operationCount.Load(); index += operationsPerKey {
-		r.newWorker(0).send(history.Request{Kind: history.GetObject, Key: getRegisterKey(index)})
+		r.newWorker(0).sendRequest(history.Request{Kind: history.GetObject, Key: getRegisterKey(index)})
 	}
 	return r.client.GetError()
 }

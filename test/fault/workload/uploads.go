@@ -102,36 +102,36 @@ func (u *Uploads) runUpload(w *worker) {
 	case request.MayExpire:
 		u.raceLifecycle(w, completion, start)
 	case percentile < 30:
-		if w.race(completion, abort).IsSuccess() {
+		if w.raceRequests(completion, abort).IsSuccess() {
 			u.completionWins.Add(1)
 		} else {
 			u.abortWins.Add(1)
 		}
 	case percentile < 35:
-		w.send(abort)
-		w.send(completion)
+		w.sendRequest(abort)
+		w.sendRequest(completion)
 	case percentile < 45:
 		replacement := history.Request{Kind: history.UploadPart, Key: request.Key, UploadID: completion.UploadID, PartNumber: 1,
 			Content: u.newContent(u.options.PartSize)}
-		w.race(completion, replacement)
-		w.send(abort)
+		w.raceRequests(completion, replacement)
+		w.sendRequest(abort)
 	case percentile < 55:
-		if version := w.send(completion).VersionID; version != "" {
-			w.race(history.Request{Kind: history.DeleteObject, Key: request.Key, VersionID: version},
+		if version := w.sendRequest(completion).VersionID; version != "" {
+			w.raceRequests(history.Request{Kind: history.DeleteObject, Key: request.Key, VersionID: version},
 				history.Request{Kind: history.GetObject, Key: request.Key, VersionID: version})
 		}
 		return
 	default:
-		w.race(completion, read)
+		w.raceRequests(completion, read)
 	}
-	w.send(read)
+	w.sendRequest(read)
 }
 
 // raceLifecycle completes an upload at about the age at which the lifecycle rule aborts it.
 func (u *Uploads) raceLifecycle(w *worker, completion history.Request, start time.Time) {
 	day := u.options.LifecycleDay
 	time.Sleep(time.Until(start.Add(min(time.Duration(u.abortAge.Load()), 10*day) - day/2 + w.getRandomDuration(day))))
-	if w.send(completion).IsSuccess() {
+	if w.sendRequest(completion).IsSuccess() {
 		u.lateCompletionWins.Add(1)
 		u.abortAge.Add(int64(day / 100))
 	} else {
@@ -142,28 +142,28 @@ func (u *Uploads) raceLifecycle(w *worker, completion history.Request, start tim
 
 // uploadParts creates an upload, sends its parts, and returns the request that completes it.
 func (w *worker) uploadParts(creation history.Request, partSize int) (completion history.Request, isUploaded bool) {
-	response := w.send(creation)
+	response := w.sendRequest(creation)
 	completion = creation
 	completion.Kind, completion.UploadID = history.CompleteUpload, response.UploadID
 	for offset := 0; response.IsSuccess() && offset < creation.Content.Size; offset += partSize {
-		response = w.send(history.Request{Kind: history.UploadPart, Bucket: creation.Bucket, Key: creation.Key, UploadID: completion.UploadID,
+		response = w.sendRequest(history.Request{Kind: history.UploadPart, Bucket: creation.Bucket, Key: creation.Key, UploadID: completion.UploadID,
 			PartNumber: offset/partSize + 1, Content: creation.Content, Offset: offset, Length: partSize})
 		completion.PartETags = append(completion.PartETags, response.ETag)
 	}
 	return completion, response.IsSuccess()
 }
 
-// race sends two requests at about the same time through different endpoints, and returns the response to the first.
-func (w *worker) race(first, second history.Request) *history.Response {
+// raceRequests sends two requests at about the same time through different endpoints, and returns the response to the first.
+func (w *worker) raceRequests(first, second history.Request) *history.Response {
 	firstDelay, secondDelay := w.getRandomDuration(maxRaceDelay), w.getRandomDuration(maxRaceDelay)
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() {
 		time.Sleep(secondDelay)
-		w.newWorker(w.index + 1).send(second)
+		w.newWorker(w.index + 1).sendRequest(second)
 	})
 	time.Sleep(firstDelay)
-	return w.send(first)
+	return w.sendRequest(first)
 }
 
 // WaitForLifecycle waits until the lifecycle rule has aborted all remaining uploads.

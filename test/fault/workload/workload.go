@@ -91,8 +91,8 @@ func (b *base) newWorker(index int) *worker {
 	return &worker{base: b, index: index, random: rand.New(rand.NewPCG(b.seed, uint64(index)))}
 }
 
-// send performs a request, by default on the main bucket.
-func (w *worker) send(request history.Request) *history.Response {
+// sendRequest performs a request, by default on the main bucket.
+func (w *worker) sendRequest(request history.Request) *history.Response {
 	if request.Bucket == "" {
 		request.Bucket = w.bucket
 	}
@@ -191,7 +191,7 @@ func newVersionRead(write *history.Operation) history.Request {
 // walkPages requests consecutive pages while visit returns true, and reports whether it reached the last one.
 func (w *worker) walkPages(kind history.Kind, listing history.Listing, visit func(*history.Page) bool) bool {
 	for {
-		page := w.send(history.Request{Kind: kind, Listing: new(listing)}).Page
+		page := w.sendRequest(history.Request{Kind: kind, Listing: new(listing)}).Page
 		if page == nil || !visit(page) {
 			return false
 		}
