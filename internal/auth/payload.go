@@ -39,7 +39,7 @@ type Payload struct {
 	err            error
 }
 
-func (p *Payload) initialize(request *httpserver.Request, payloadHash string, verifier chunkVerifier) error {
+func (p *Payload) openBody(request *httpserver.Request, payloadHash string, verifier chunkVerifier) error {
 	*p = Payload{Size: request.ContentLength, source: request.Body, TrailerName: strings.ToLower(request.Header.Join("x-amz-trailer"))}
 	if p.TrailerName != "" && payloadHash != streamingUnsignedTrailer && payloadHash != streamingSignedTrailer {
 		return object.NewError(object.InvalidRequest, "x-amz-trailer requires x-amz-content-sha256 to be %s or %s.", streamingUnsignedTrailer, streamingSignedTrailer)

@@ -27,7 +27,7 @@ func (b encodedBody) openPayload(t testing.TB, wrap func(io.Reader) io.Reader) *
 	}}
 	key := deriveSigningKey(testCredentials.SecretAccessKey, "20130524/us-east-1"+scopeSuffix)
 	payload := new(Payload)
-	require.NoError(t, payload.initialize(request, b.payloadHash, chunkVerifier{key, "20130524T000000Z", b.seedSignature}))
+	require.NoError(t, payload.openBody(request, b.payloadHash, chunkVerifier{key, "20130524T000000Z", b.seedSignature}))
 	return payload
 }
 

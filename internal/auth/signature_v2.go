@@ -49,7 +49,7 @@ func (a *Authenticator) verifyV2(request *Request, now time.Time, identity *Iden
 		return newSignatureError()
 	}
 	identity.AccessKey, identity.SignedAt = accessKey, now
-	return identity.Payload.initialize(request.Request, unsignedPayload, chunkVerifier{})
+	return identity.Payload.openBody(request.Request, unsignedPayload, chunkVerifier{})
 }
 
 func buildStringToSignV2(request *Request, expires string) []byte {

@@ -151,7 +151,7 @@ func (a *Authenticator) verifyV4(request *Request, signature *signatureV4, ident
 	}
 	moveQueryHeaders(request)
 	identity.AccessKey, identity.SignedAt = accessKey, signature.signedAt
-	return identity.Payload.initialize(request.Request, signature.payloadHash,
+	return identity.Payload.openBody(request.Request, signature.payloadHash,
 		chunkVerifier{key: key, timestamp: signature.timestamp, previousSignature: signature.value})
 }
 

@@ -33,14 +33,14 @@ func newCRCRing(polynomial uint64, width int) *crcRing {
 		power := one
 		for digit := range ring.shifts[position] {
 			ring.shifts[position][digit] = power
-			power = ring.multiply(power, step)
+			power = ring.multiplyPolynomials(power, step)
 		}
 		step = power
 	}
 	return ring
 }
 
-func (r *crcRing) multiply(left, right uint64) uint64 {
+func (r *crcRing) multiplyPolynomials(left, right uint64) uint64 {
 	var product uint64
 	for coefficients := bits.Reverse64(left) >> (64 - r.width); coefficients != 0; coefficients >>= 1 {
 		product ^= right & -(coefficients & 1)
@@ -58,7 +58,7 @@ func CombineCRC(algorithm pb.ChecksumAlgorithm, left, right []byte, rightSize in
 	}
 	combined := decodeCRC(left)
 	for position, remainder := 0, uint64(rightSize); remainder != 0; position, remainder = position+1, remainder>>8 {
-		combined = ring.multiply(ring.shifts[position][byte(remainder)], combined)
+		combined = ring.multiplyPolynomials(ring.shifts[position][byte(remainder)], combined)
 	}
 	return binary.BigEndian.AppendUint64(nil, combined^decodeCRC(right))[8-ring.width/8:]
 }

@@ -2,6 +2,12 @@
 //
 // Timeouts and tickers use package time directly: they affect only liveness. Every reading that
 // reaches replicated state goes through a Clock, so tests can skew it.
+//
+// Invariants:
+//
+//  1. The UptimeUs of a command time is a committed sample, so it never exceeds the cluster's uptime.
+//  2. ElapsedUs counts from the earliest moment at which that sample can have been taken.
+//  3. The local wall clock never affects a command time.
 package clock
 
 import (

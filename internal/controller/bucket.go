@@ -89,7 +89,7 @@ func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange) (*pb.B
 		for rejection = ctx.Err(); rejection == nil; rejection = ctx.Err() {
 			now := t.getTime(t.confirmed.Load().sample)
 			now.SignedAtUs = change.GetSignedAtUs()
-			result, rejection = t.propose(&pb.SystemCommand{Operation: &pb.SystemCommand_BeginBucketChange{
+			result, rejection = t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_BeginBucketChange{
 				BeginBucketChange: &pb.BeginBucketChange{Change: change, NewBucketId: object.NewRandomID(), Time: now},
 			}})
 			if rejection != nil || result.PendingChange == nil {
@@ -98,7 +98,7 @@ func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange) (*pb.B
 			t.finishPendingChange(result.PendingChange)
 		}
 	})
-	if err := t.waitFor(ctx, done); err != nil {
+	if err := t.waitForEvent(ctx, done); err != nil {
 		return nil, err
 	}
 	if rejection != nil {
@@ -115,13 +115,13 @@ func (t *term) finishPendingChange(pending *pb.PendingBucketChange) {
 		if err != nil && !errors.Is(err, object.BucketNotEmpty) {
 			return
 		}
-		result, _ := t.propose(&pb.SystemCommand{Operation: &pb.SystemCommand_AdvanceBucketChange{
+		result, _ := t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_AdvanceBucketChange{
 			AdvanceBucketChange: &pb.AdvanceBucketChange{
 				Name: target.Name, BucketId: target.Id, Generation: target.Config.Generation, IsNotEmpty: err != nil,
 			},
 		}})
 		if result == nil {
-			t.sleep(bucketRetryDelay)
+			t.sleepFor(bucketRetryDelay)
 			continue
 		}
 		pending = result.PendingChange
@@ -157,7 +157,7 @@ func (t *term) configureSpan(ctx context.Context, bucket *pb.Bucket, span keys.S
 			return err
 		case ctx.Err() == nil:
 			t.logger.Warn("bucket change will be retried", "bucket", bucket.Name, "key", key, "error", err)
-			t.sleep(bucketRetryDelay)
+			t.sleepFor(bucketRetryDelay)
 		}
 	}
 	return nil

@@ -102,7 +102,7 @@ func TestSuccessorResumesAnInterruptedChange(t *testing.T) {
 		})
 		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
 		defer cancel()
-		_, err := c.control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: &pb.BucketChange{
+		_, err := c.sendControlRequest(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: &pb.BucketChange{
 			Name: bucket.Name, RequestId: []byte("request"), Change: &pb.BucketChange_SetVersioning{SetVersioning: pb.Versioning_VERSIONING_ENABLED},
 		}}})
 		require.ErrorIs(t, err, object.ServiceUnavailable)

@@ -10,16 +10,15 @@ import (
 
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
 	maxClockSkew       = 5 * time.Second
 	diskFillingPercent = 85
-	// diskFullPercent is the fill at which a disk refuses writes.
-	diskFullPercent   = 95
-	maxReclaimBacklog = 1_000_000
-	maxDetailCount    = 8
+	maxReclaimBacklog  = 1_000_000
+	maxDetailCount     = 8
 )
 
 // The codes of the health checks. Operators' scripts depend on them.
@@ -190,7 +189,7 @@ func (l *checkList) checkDisk(nodeName string, disk *pb.DiskReport) {
 	switch fillPercent := 100 * (disk.CapacityBytes - disk.AvailableBytes) / max(1, disk.CapacityBytes); {
 	case disk.IsFailed:
 		l.addFinding(checkDisksFailed, 1, "%s: %s", nodeName, disk.Path)
-	case fillPercent >= diskFullPercent:
+	case fillPercent >= object.FullDiskPercent:
 		l.addFinding(checkDisksFull, 1, "%s: %s is %d%% full", nodeName, disk.Path, fillPercent)
 	case fillPercent >= diskFillingPercent:
 		l.addFinding(checkDisksFilling, 1, "%s: %s is %d%% full", nodeName, disk.Path, fillPercent)

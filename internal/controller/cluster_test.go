@@ -89,7 +89,7 @@ type testNode struct {
 // newTestCluster starts three metadata nodes, which hold every range, and initializes the cluster.
 func newTestCluster(t *testing.T) *testCluster {
 	c := newUninitializedCluster(t)
-	c.mustControl(&pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: &pb.Initialize{}}})
+	c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: &pb.Initialize{}}})
 	time.Sleep(time.Second)
 	return c
 }
@@ -262,11 +262,11 @@ func (n *testNode) Control(ctx context.Context, request *pb.ControlRequest) (*pb
 		<-ctx.Done()
 		return nil, object.ServiceUnavailable
 	}
-	return n.cluster.control(ctx, request)
+	return n.cluster.sendControlRequest(ctx, request)
 }
 
-// control retries on every controller, deposed ones too, as package metadataclient does.
-func (c *testCluster) control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+// sendControlRequest retries on every controller, deposed ones too, as package metadataclient does.
+func (c *testCluster) sendControlRequest(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		for _, node := range c.nodes {
 			response, err := node.controller.HandleRequest(ctx, request.CloneVT())
@@ -278,20 +278,20 @@ func (c *testCluster) control(ctx context.Context, request *pb.ControlRequest) (
 	return nil, object.ServiceUnavailable
 }
 
-func (c *testCluster) mustControl(request *pb.ControlRequest) *pb.ControlResponse {
+func (c *testCluster) requireControlResponse(request *pb.ControlRequest) *pb.ControlResponse {
 	c.Helper()
-	response, err := c.control(c.ctx, request)
+	response, err := c.sendControlRequest(c.ctx, request)
 	require.NoError(c, err)
 	return response
 }
 
 func (c *testCluster) getStatus() *pb.ClusterStatus {
-	return c.mustControl(&pb.ControlRequest{Operation: &pb.ControlRequest_GetStatus{GetStatus: &pb.Empty{}}}).Status
+	return c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_GetStatus{GetStatus: &pb.Empty{}}}).Status
 }
 
 func (c *testCluster) changeBucket(change *pb.BucketChange) (*pb.Bucket, error) {
 	change.Name, change.RequestId = "bucket", []byte(rand.Text())
-	response, err := c.control(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})
+	response, err := c.sendControlRequest(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})
 	return response.GetBucket(), err
 }
 

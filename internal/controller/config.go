@@ -27,10 +27,10 @@ func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*
 		command.RootKey = systemstate.NewAccessKey("root")
 	}
 	command.RootKey.Grants = []*pb.Grant{{Bucket: "*", Actions: []string{"*"}}}
-	if err := t.waitFor(ctx, t.sampled); err != nil {
+	if err := t.waitForEvent(ctx, t.sampled); err != nil {
 		return nil, err
 	}
-	result, err := t.propose(&pb.SystemCommand{Operation: &pb.SystemCommand_Initialize{Initialize: command}})
+	result, err := t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_Initialize{Initialize: command}})
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*
 }
 
 func (t *term) updateSettings(ctx context.Context, settings *pb.Settings, requestID []byte) (*pb.Settings, error) {
-	result, err := t.propose(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_PutSettings{PutSettings: settings}})
+	result, err := t.proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_PutSettings{PutSettings: settings}})
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (t *term) updateSettings(ctx context.Context, settings *pb.Settings, reques
 }
 
 func (t *term) changeAccessKey(ctx context.Context, change *pb.AccessKeyChange, requestID []byte) ([]*pb.AccessKey, error) {
-	result, err := t.propose(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccessKey{ChangeAccessKey: change}})
+	result, err := t.proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccessKey{ChangeAccessKey: change}})
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (t *term) changeAccessKey(ctx context.Context, change *pb.AccessKeyChange, 
 func (t *term) waitForDistribution(ctx context.Context, version uint64) {
 	deadline := time.Now().Add(distributionTimeout)
 	for !t.nodes.isConfigDistributed(version) && time.Now().Before(deadline) && ctx.Err() == nil {
-		if !t.sleep(20 * time.Millisecond) {
+		if !t.sleepFor(20 * time.Millisecond) {
 			return
 		}
 	}

@@ -101,7 +101,7 @@ func (c *Controller) Run(ctx context.Context) {
 		_, isLeader := c.store.Locate(keys.MakeSystemKey())
 		if current := c.current.Load(); current != nil && (!isLeader || current.ctx.Err() != nil) {
 			c.current.Store(nil)
-			current.stop()
+			current.endTerm()
 		}
 		if ctx.Err() != nil && c.current.Load() == nil {
 			return
@@ -125,7 +125,7 @@ func (c *Controller) HandleRequest(ctx context.Context, request *pb.ControlReque
 		return nil, c.makeRedirect()
 	}
 	var response *pb.ControlResponse
-	err := current.waitFor(ctx, current.loaded)
+	err := current.waitForEvent(ctx, current.loaded)
 	if err == nil {
 		response, err = current.handleRequest(ctx, request)
 	}

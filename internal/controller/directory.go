@@ -125,7 +125,7 @@ func (d *directory) splitSpan(span keys.Span) (pieces []keys.Span) {
 
 // findGaps returns the parts of the key space that reports, which are in key order, do not cover.
 func findGaps(reports []*pb.RangeReport) (gaps []keys.Span) {
-	position, end := keys.SpaceSystem.GetSpan().Start, keys.SpaceObject.GetSpan().End
+	position, end := keys.GetFullSpan().Start, keys.GetFullSpan().End
 	for _, report := range reports {
 		if start := report.Location.Range.StartKey; bytes.Compare(position, start) < 0 {
 			gaps = append(gaps, keys.Span{Start: position, End: start})

@@ -38,7 +38,7 @@ type readRound struct {
 // confirmState returns the state of an initialized cluster, as of a moment during the call at
 // which this term was the current one.
 func (t *term) confirmState(ctx context.Context) (*confirmedState, error) {
-	if err := t.waitFor(ctx, t.sampled); err != nil {
+	if err := t.waitForEvent(ctx, t.sampled); err != nil {
 		return nil, err
 	}
 	t.reads.mutex.Lock()
@@ -48,7 +48,7 @@ func (t *term) confirmState(ctx context.Context) (*confirmedState, error) {
 	}
 	round := t.reads.next
 	t.reads.mutex.Unlock()
-	if err := t.waitFor(ctx, round.done); err != nil {
+	if err := t.waitForEvent(ctx, round.done); err != nil {
 		return nil, err
 	}
 	confirmed := t.confirmed.Load()
@@ -59,7 +59,7 @@ func (t *term) confirmState(ctx context.Context) (*confirmedState, error) {
 }
 
 func (t *term) runReadRounds() {
-	for t.waitFor(t.ctx, t.reads.requested) == nil {
+	for t.waitForEvent(t.ctx, t.reads.requested) == nil {
 		startedAt := time.Now()
 		t.reads.mutex.Lock()
 		round := t.reads.next
@@ -138,7 +138,7 @@ func (t *term) storeRegistration(admission admission) error {
 	if identity == nil {
 		return nil
 	}
-	if _, err := t.propose(&pb.SystemCommand{Operation: &pb.SystemCommand_RegisterNode{RegisterNode: identity}}); err != nil {
+	if _, err := t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_RegisterNode{RegisterNode: identity}}); err != nil {
 		return err
 	}
 	t.nodes.setRegistration(identity)

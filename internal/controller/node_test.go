@@ -31,11 +31,11 @@ func (c *testCluster) findNode(name string) *pb.NodeStatus {
 }
 
 func (c *testCluster) changeKey(change *pb.AccessKeyChange) *pb.AccessKey {
-	return c.mustControl(&pb.ControlRequest{Operation: &pb.ControlRequest_ChangeAccessKey{ChangeAccessKey: change}}).AccessKeys[0]
+	return c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_ChangeAccessKey{ChangeAccessKey: change}}).AccessKeys[0]
 }
 
 func (c *testCluster) setNodeState(name string, state pb.NodeState) error {
-	_, err := c.control(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_SetNodeState{SetNodeState: &pb.SetNodeState{Name: name, State: state}}})
+	_, err := c.sendControlRequest(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_SetNodeState{SetNodeState: &pb.SetNodeState{Name: name, State: state}}})
 	return err
 }
 
@@ -51,12 +51,12 @@ func TestNodesNeverJoinAnUninitializedOrForeignCluster(t *testing.T) {
 		_, err := c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}})
 		require.ErrorContains(t, err, "rangestore init")
 
-		c.mustControl(&pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: &pb.Initialize{}}})
+		c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: &pb.Initialize{}}})
 		require.NoError(t, c.nodes[0].WaitUntilReady(c.ctx))
 		foreign, errForeign := c.makeNode(&pb.NodeReport{Name: "foreign", Address: "foreign:1"}), errors.New("disk of another cluster")
 		foreign.startMember(func(uint64) error { return errForeign })
 		require.ErrorIs(t, foreign.WaitUntilReady(c.ctx), errForeign)
-		_, err = c.control(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Heartbeat{
+		_, err = c.sendControlRequest(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Heartbeat{
 			Heartbeat: &pb.Heartbeat{Node: foreign.report, ClusterId: testClusterID + 1},
 		}})
 		require.ErrorIs(t, err, object.InvalidRequest)
@@ -137,7 +137,7 @@ func TestStatusAndStopSafetyNameTheCause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
 		checkStop := func(name string) *pb.StopSafety {
-			return c.mustControl(&pb.ControlRequest{Operation: &pb.ControlRequest_CheckSafeToStop{CheckSafeToStop: name}}).StopSafety
+			return c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_CheckSafeToStop{CheckSafeToStop: name}}).StopSafety
 		}
 		status := c.getStatus()
 		require.Empty(t, status.Checks)
@@ -200,7 +200,7 @@ func TestKeyChangesReachEveryNode(t *testing.T) {
 		found, err := connected.GetAccessKey(c.ctx, key.Id)
 		require.NoError(t, err)
 		require.Len(t, found.Grants, 1)
-		listed := c.mustControl(&pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: &pb.Empty{}}})
+		listed := c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: &pb.Empty{}}})
 		require.Len(t, listed.AccessKeys, 2)
 		require.NotContains(t, listed.String(), key.Secret)
 

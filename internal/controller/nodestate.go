@@ -75,7 +75,7 @@ func (t *term) findAwaitedNode(role pb.NodeRole) string {
 // storeNodeState reads the states back, because a replayed outcome need not be the current state.
 // The caller holds nodeStateMutex.
 func (t *term) storeNodeState(change *pb.SetNodeState, requestID []byte) error {
-	if _, err := t.propose(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_SetNodeState{SetNodeState: change}}); err != nil {
+	if _, err := t.proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_SetNodeState{SetNodeState: change}}); err != nil {
 		return err
 	}
 	t.logAudit("node state changed", "name", change.Name, "state", change.State.String())
@@ -92,7 +92,7 @@ func (t *term) storeNodeState(change *pb.SetNodeState, requestID []byte) error {
 }
 
 func (t *term) removeNode(name string) error {
-	if _, err := t.propose(&pb.SystemCommand{Operation: &pb.SystemCommand_RemoveNode{RemoveNode: name}}); err != nil {
+	if _, err := t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_RemoveNode{RemoveNode: name}}); err != nil {
 		return err
 	}
 	t.nodes.removeNode(name)
@@ -102,7 +102,7 @@ func (t *term) removeNode(name string) error {
 
 // runNodeMaintenance finishes decommissions and unregisters expired nodes. A failed step is repeated.
 func (t *term) runNodeMaintenance() {
-	for t.sleep(nodeMaintenanceInterval) {
+	for t.sleepFor(nodeMaintenanceInterval) {
 		err := t.finishDecommissions()
 		for _, name := range t.nodes.listExpiredNames(nodeExpiry) {
 			err = errors.Join(err, t.removeNode(name))

@@ -31,7 +31,7 @@ func (t *term) runRangePlanner() {
 				sendSignal(changeFinished)
 			})
 		}
-		t.sleep(max(minPlanInterval, min(planIdleFactor*time.Since(startedAt), 4*planInterval)))
+		t.sleepFor(max(minPlanInterval, min(planIdleFactor*time.Since(startedAt), 4*planInterval)))
 		select {
 		case <-changeFinished:
 		case <-time.After(planInterval - time.Since(startedAt)):

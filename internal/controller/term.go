@@ -63,7 +63,7 @@ func startTerm(ctx context.Context, controller *Controller) *term {
 }
 
 func (t *term) loadState() error {
-	result, err := t.propose(&pb.SystemCommand{Operation: &pb.SystemCommand_BeginTerm{BeginTerm: &pb.Empty{}}})
+	result, err := t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_BeginTerm{BeginTerm: &pb.Empty{}}})
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (t *term) loadState() error {
 
 func (t *term) runPlanners() {
 	for t.GetSettings() == nil {
-		if !t.sleep(10 * time.Millisecond) {
+		if !t.sleepFor(10 * time.Millisecond) {
 			return
 		}
 	}
@@ -102,7 +102,7 @@ func (t *term) runPlanners() {
 	t.runRangePlanner()
 }
 
-// startTask runs task on a goroutine that stop waits for, unless the term has ended.
+// startTask runs task on a goroutine that endTerm waits for, unless the term has ended.
 func (t *term) startTask(task func()) {
 	t.taskMutex.Lock()
 	defer t.taskMutex.Unlock()
@@ -111,7 +111,7 @@ func (t *term) startTask(task func()) {
 	}
 }
 
-func (t *term) stop() {
+func (t *term) endTerm() {
 	t.taskMutex.Lock()
 	t.cancel(errors.New("the store does not lead the system range"))
 	t.taskMutex.Unlock()
@@ -119,8 +119,8 @@ func (t *term) stop() {
 	t.logger.Info("controller term ended", "controller_id", formatID(t.id), "cause", context.Cause(t.ctx))
 }
 
-// sleep returns false if the term has ended.
-func (t *term) sleep(duration time.Duration) bool {
+// sleepFor returns false if the term has ended.
+func (t *term) sleepFor(duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 	case <-t.ctx.Done():
@@ -128,7 +128,7 @@ func (t *term) sleep(duration time.Duration) bool {
 	return t.ctx.Err() == nil
 }
 
-func (t *term) waitFor(ctx context.Context, event <-chan struct{}) error {
+func (t *term) waitForEvent(ctx context.Context, event <-chan struct{}) error {
 	select {
 	case <-event:
 		return nil
@@ -153,8 +153,8 @@ func (t *term) waitForStore(done <-chan error) error {
 	}
 }
 
-// propose commits a command of this term to the system range. A rejection is an error.
-func (t *term) propose(command *pb.SystemCommand) (*pb.SystemResult, error) {
+// proposeCommand commits a command of this term to the system range. A rejection is an error.
+func (t *term) proposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error) {
 	command.ControllerId = t.id
 	encoded, err := command.MarshalVT()
 	if err != nil {

@@ -56,7 +56,7 @@ func (t *term) runSampler() {
 			}
 			continue
 		}
-		if _, err := t.propose(&pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}}); err == nil {
+		if _, err := t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}}); err == nil {
 			if step := time.Duration(sample.WallUs-expectedWall) * time.Microsecond; step.Abs() > maxClockSkew {
 				t.logger.Warn("cluster wall time stepped", "step", step, "wall", time.UnixMicro(sample.WallUs).UTC())
 			}
@@ -65,7 +65,7 @@ func (t *term) runSampler() {
 				close(t.sampled)
 			}
 		}
-		t.sleep(sampleInterval)
+		t.sleepFor(sampleInterval)
 	}
 }
 

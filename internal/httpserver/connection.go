@@ -48,13 +48,13 @@ func newConnection(server *Server, socket net.Conn) *connection {
 	return c
 }
 
-func (c *connection) abort() {
+func (c *connection) closeSocket() {
 	c.cancel()
 	_ = c.socket.Close()
 }
 
-func (c *connection) serve() {
-	defer c.abort()
+func (c *connection) serveRequests() {
+	defer c.closeSocket()
 	defer func() {
 		if value := recover(); value != nil {
 			c.server.options.Logger.Error("request handler panicked", "path", c.request.Path, "panic", value, "stack", string(debug.Stack()))
@@ -95,10 +95,10 @@ func (c *connection) serveRequest() bool {
 		return false
 	}
 	c.setReadBudget(timeout)
-	c.body.reset(c, framing.expectsContinue)
-	c.response.reset(c.request.Method == http.MethodHead, framing.closesConnection)
+	c.body.startBody(c, framing.expectsContinue)
+	c.response.startResponse(c.request.Method == http.MethodHead, framing.closesConnection)
 	c.server.options.Handler(&c.response, &c.request)
-	if !c.response.finish() {
+	if !c.response.flushOutput() {
 		return false
 	}
 	if c.response.closesConnection {
@@ -110,9 +110,9 @@ func (c *connection) serveRequest() bool {
 
 func (c *connection) refuseRequest(err error) {
 	c.body = requestBody{}
-	c.response.reset(false, true)
+	c.response.startResponse(false, true)
 	c.server.options.RefuseRequest(&c.response, err)
-	if c.response.finish() {
+	if c.response.flushOutput() {
 		c.closeGracefully()
 	}
 }

@@ -24,7 +24,7 @@ type requestBody struct {
 	err error
 }
 
-func (b *requestBody) reset(c *connection, expectsContinue bool) {
+func (b *requestBody) startBody(c *connection, expectsContinue bool) {
 	*b = requestBody{connection: c, remainingSize: c.request.ContentLength, awaitsContinue: expectsContinue}
 	if b.remainingSize == 0 {
 		b.err = io.EOF

@@ -24,7 +24,7 @@ type response struct {
 	err              error
 }
 
-func (r *response) reset(discardsBody, closesConnection bool) {
+func (r *response) startResponse(discardsBody, closesConnection bool) {
 	r.fields, r.output, r.remainingSize, r.err = r.fields[:0], r.output[:0], -1, nil
 	r.discardsBody, r.closesConnection = discardsBody, closesConnection
 }
@@ -82,7 +82,7 @@ func (r *response) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// finish sends the buffered bytes, and reports whether the client got a complete response.
-func (r *response) finish() bool {
+// flushOutput sends the buffered bytes, and reports whether the client got a complete response.
+func (r *response) flushOutput() bool {
 	return r.err == nil && r.connection.writeBuffers(r.output, nil) == nil && r.remainingSize == 0
 }

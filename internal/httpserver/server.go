@@ -85,12 +85,12 @@ func (s *Server) startConnection(socket net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isStopping.Load() {
-		c.abort()
+		c.closeSocket()
 		return
 	}
 	s.connections[c] = struct{}{}
 	s.running.Go(func() {
-		c.serve()
+		c.serveRequests()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.connections, c)
@@ -107,7 +107,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	}
 	for c := range s.connections {
 		if c.isIdle.CompareAndSwap(true, false) {
-			c.abort()
+			c.closeSocket()
 		}
 	}
 	s.mutex.Unlock()
@@ -124,7 +124,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for c := range s.connections {
-		c.abort()
+		c.closeSocket()
 	}
 	return ctx.Err()
 }

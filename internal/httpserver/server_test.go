@@ -76,7 +76,7 @@ func startServer(t *testing.T, options Options) (*Server, func() *testClient) {
 	}
 }
 
-func (c *testClient) send(text string) {
+func (c *testClient) sendText(text string) {
 	_, err := io.WriteString(c.socket, text)
 	require.NoError(c.t, err)
 }
@@ -88,7 +88,7 @@ type testResponse struct {
 	closesConnection bool
 }
 
-func (c *testClient) receive(method string) testResponse {
+func (c *testClient) readResponse(method string) testResponse {
 	response, err := http.ReadResponse(c.reader, &http.Request{Method: method})
 	require.NoError(c.t, err)
 	defer response.Body.Close()
@@ -111,17 +111,17 @@ func TestPipelinedRequestsKeepTheirFraming(t *testing.T) {
 	_, dial := startServer(t, Options{})
 	client := dial()
 	large := strings.Repeat("0123456789", 5000)
-	client.send(formatPut("//a/../%2f?x=1", 3, "X-TEST:  one \r\nx-test:two\r\nExpect: 200\r\n") + "abc\r\n" +
+	client.sendText(formatPut("//a/../%2f?x=1", 3, "X-TEST:  one \r\nx-test:two\r\nExpect: 200\r\n") + "abc\r\n" +
 		"PUT http://h/b?y HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nde\r\n1;x=y\r\nf\r\n0\r\n\r\n" +
 		"HEAD /refuse HTTP/1.1\r\nHost: h\r\n\r\n" +
 		formatPut("/", len(large), "Connection: close\r\n") + large)
-	first := client.receive("PUT")
+	first := client.readResponse("PUT")
 	require.Equal(t, []string{"abc", "//a/../%2f?x=1", "one,two", "a  Injected: b"},
 		[]string{first.body, first.header.Get("Target"), first.header.Get("Echo"), first.header.Get("Unsafe")})
-	second := client.receive("PUT")
+	second := client.readResponse("PUT")
 	require.Equal(t, []string{"def", "/b?y"}, []string{second.body, second.header.Get("Target")})
-	require.Equal(t, "7", client.receive("HEAD").header.Get("Content-Length"))
-	require.Equal(t, large, client.receive("PUT").body)
+	require.Equal(t, "7", client.readResponse("HEAD").header.Get("Content-Length"))
+	require.Equal(t, large, client.readResponse("PUT").body)
 	client.requireClosed()
 }
 
@@ -129,13 +129,13 @@ func TestContinueIsSentOnlyWhenTheBodyIsRead(t *testing.T) {
 	_, dial := startServer(t, Options{})
 	client := dial()
 	for _, body := range []string{"abc", ""} {
-		client.send(formatPut("/", len(body), "Expect: 100-continue\r\n"))
-		require.Equal(t, http.StatusContinue, client.receive("PUT").status)
-		client.send(body)
-		require.Equal(t, body, client.receive("PUT").body)
+		client.sendText(formatPut("/", len(body), "Expect: 100-continue\r\n"))
+		require.Equal(t, http.StatusContinue, client.readResponse("PUT").status)
+		client.sendText(body)
+		require.Equal(t, body, client.readResponse("PUT").body)
 	}
-	client.send(formatPut("/refuse", 3, "Expect: 100-continue\r\n"))
-	response := client.receive("PUT")
+	client.sendText(formatPut("/refuse", 3, "Expect: 100-continue\r\n"))
+	response := client.readResponse("PUT")
 	require.Equal(t, http.StatusForbidden, response.status)
 	require.True(t, response.closesConnection)
 }
@@ -144,8 +144,8 @@ func TestRefusalReachesAClientThatSendsItsWholeBodyFirst(t *testing.T) {
 	_, dial := startServer(t, Options{})
 	client := dial()
 	for _, size := range []int{1, maxDiscardSize, 32 << 20} {
-		client.send(formatPut("/refuse", size, "") + strings.Repeat("x", size))
-		response := client.receive("PUT")
+		client.sendText(formatPut("/refuse", size, "") + strings.Repeat("x", size))
+		response := client.readResponse("PUT")
 		require.Equal(t, "refused", response.body)
 		require.Equal(t, size > maxDiscardSize, response.closesConnection)
 	}
@@ -170,8 +170,8 @@ func TestInvalidRequestsAreRefusedAndEndTheConnection(t *testing.T) {
 		formatPut("/", 0, "Transfer-Encoding: chunked\r\n") + "0\r\nA: b\r\n\r\n": "trailer",
 	} {
 		client := dial()
-		client.send(request)
-		response := client.receive("PUT")
+		client.sendText(request)
+		response := client.readResponse("PUT")
 		require.Equal(t, http.StatusBadRequest, response.status, "%.80q", request)
 		require.Contains(t, response.body, expectedMessage)
 		client.requireClosed()
@@ -181,16 +181,16 @@ func TestInvalidRequestsAreRefusedAndEndTheConnection(t *testing.T) {
 func TestTruncatedBodyIsAnError(t *testing.T) {
 	_, dial := startServer(t, Options{})
 	client := dial()
-	client.send(formatPut("/", 10, "") + "abc")
+	client.sendText(formatPut("/", 10, "") + "abc")
 	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
-	require.Equal(t, io.ErrUnexpectedEOF.Error(), client.receive("PUT").body)
+	require.Equal(t, io.ErrUnexpectedEOF.Error(), client.readResponse("PUT").body)
 }
 
 func TestIncompleteResponseEndsTheConnection(t *testing.T) {
 	_, dial := startServer(t, Options{})
 	for path, expectedSuffix := range map[string]string{"/short": "Content-Length: 10\r\n\r\n12345", "/panic": ""} {
 		client := dial()
-		client.send(formatPut(path, 0, ""))
+		client.sendText(formatPut(path, 0, ""))
 		received, err := io.ReadAll(client.reader)
 		require.NoError(t, err)
 		require.True(t, bytes.HasSuffix(received, []byte(expectedSuffix)), "%q", received)
@@ -209,16 +209,16 @@ func TestSlowClientsTimeOut(t *testing.T) {
 		writeResult <- err
 	}})
 	silentClient, headerClient, bodyClient, downloadClient := dial(), dial(), dial(), dial()
-	headerClient.send("PUT / HTTP/1.1\r\nHo")
-	downloadClient.send("GET / HTTP/1.1\r\nHost: h\r\n\r\n")
-	bodyClient.send(formatPut("/", 1<<20, ""))
+	headerClient.sendText("PUT / HTTP/1.1\r\nHo")
+	downloadClient.sendText("GET / HTTP/1.1\r\nHost: h\r\n\r\n")
+	bodyClient.sendText(formatPut("/", 1<<20, ""))
 	// A byte now and then must not renew the timeout.
 	go func() {
 		for err := error(nil); err == nil; _, err = bodyClient.socket.Write([]byte("x")) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}()
-	require.Equal(t, ErrBodyTimeout.Error(), bodyClient.receive("PUT").body)
+	require.Equal(t, ErrBodyTimeout.Error(), bodyClient.readResponse("PUT").body)
 	silentClient.requireClosed()
 	headerClient.requireClosed()
 	require.True(t, isTimeout(<-writeResult))
@@ -232,22 +232,22 @@ func TestHandlerDelayIsNotChargedToTheClient(t *testing.T) {
 	}})
 	client := dial()
 	body := strings.Repeat("x", 3*readBufferSize)
-	client.send(formatPut("/", len(body), "") + body)
-	require.Equal(t, body, client.receive("PUT").body)
+	client.sendText(formatPut("/", len(body), "") + body)
+	require.Equal(t, body, client.readResponse("PUT").body)
 }
 
 func TestShutdownWaitsForActiveRequestsOnly(t *testing.T) {
 	server, dial := startServer(t, Options{})
 	idleClient, activeClient := dial(), dial()
-	idleClient.send(formatPut("/", 0, ""))
-	idleClient.receive("PUT")
-	activeClient.send(formatPut("/", 3, "Expect: 100-continue\r\n"))
-	activeClient.receive("PUT")
+	idleClient.sendText(formatPut("/", 0, ""))
+	idleClient.readResponse("PUT")
+	activeClient.sendText(formatPut("/", 3, "Expect: 100-continue\r\n"))
+	activeClient.readResponse("PUT")
 	result := make(chan error)
 	go func() { result <- server.Shutdown(context.Background()) }()
 	idleClient.requireClosed()
-	activeClient.send("abc")
-	response := activeClient.receive("PUT")
+	activeClient.sendText("abc")
+	response := activeClient.readResponse("PUT")
 	require.Equal(t, "abc", response.body)
 	require.True(t, response.closesConnection)
 	require.NoError(t, <-result)
@@ -260,7 +260,7 @@ func TestShutdownCancelsRequestsAtItsDeadline(t *testing.T) {
 		<-request.Context.Done()
 	}})
 	client := dial()
-	client.send(formatPut("/", 0, ""))
+	client.sendText(formatPut("/", 0, ""))
 	<-ctx.Done()
 	require.ErrorIs(t, server.Shutdown(ctx), context.Canceled)
 	client.requireClosed()

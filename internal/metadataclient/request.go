@@ -155,7 +155,7 @@ func (r *routedRequest) computeBackoff() time.Duration {
 func (c *Client) sendRequest(ctx context.Context, request *pb.RangeRequest) ([]byte, error) {
 	r := requestPool.Get().(*routedRequest)
 	defer r.releaseRequest()
-	key, start, lastErr := keys.RangeKey(request.Key), time.Now(), error(context.DeadlineExceeded)
+	key, start, lastErr := keys.RangeKey(request.Key), time.Now(), context.DeadlineExceeded
 	c.startAttempt(ctx, r, request)
 	for isBackingOff := false; ; {
 		select {

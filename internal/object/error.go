@@ -1,4 +1,9 @@
 // Package object holds the identifiers, limits and errors that every layer shares.
+//
+// Invariants:
+//
+//  1. An Error keeps its Code across EncodeError and DecodeError; an error without one becomes InternalError.
+//  2. ChunkSize and the layout of a WriteID are part of the on-disk format.
 package object
 
 import (

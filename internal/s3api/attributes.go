@@ -44,13 +44,13 @@ func (c *call) parseAttributes() (*pb.ObjectAttributes, error) {
 		return nil, err
 	}
 	if attributes.Tags != nil {
-		err = c.authorize(auth.Tag, c.bucket, c.key)
+		err = c.authorizeAction(auth.Tag, c.bucket, c.key)
 	}
 	if err == nil && attributes.Retention != nil {
-		err = c.authorize(auth.SetRetention, c.bucket, c.key)
+		err = c.authorizeAction(auth.SetRetention, c.bucket, c.key)
 	}
 	if err == nil && attributes.LegalHold == pb.LegalHold_LEGAL_HOLD_ON {
-		err = c.authorize(auth.SetLegalHold, c.bucket, c.key)
+		err = c.authorizeAction(auth.SetLegalHold, c.bucket, c.key)
 	}
 	return attributes, err
 }

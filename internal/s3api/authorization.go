@@ -31,13 +31,13 @@ func (c *call) authorizeOperation() error {
 		}
 		return nil
 	case auth.List:
-		return c.authorize(action, c.bucket, c.Query.Get("prefix"))
+		return c.authorizeAction(action, c.bucket, c.Query.Get("prefix"))
 	default:
-		return c.authorize(action, c.bucket, c.key)
+		return c.authorizeAction(action, c.bucket, c.key)
 	}
 }
 
-func (c *call) authorize(action auth.Action, bucket, key string) error {
+func (c *call) authorizeAction(action auth.Action, bucket, key string) error {
 	if !auth.IsAllowed(c.identity.AccessKey, action, bucket, key) {
 		return object.NewError(object.AccessDenied, "The access key has no grant for the action %q on %q.", action, bucket+"/"+key)
 	}
@@ -48,7 +48,7 @@ func (c *call) authorizeBypass(key string) error {
 	if !c.bypassesGovernance {
 		return nil
 	}
-	return c.authorize(auth.BypassGovernance, c.bucket, key)
+	return c.authorizeAction(auth.BypassGovernance, c.bucket, key)
 }
 
 func (c *call) authorizeDeletion(key, versionID string) error {
@@ -56,7 +56,7 @@ func (c *call) authorizeDeletion(key, versionID string) error {
 	if versionID != "" {
 		action = auth.DeleteVersion
 	}
-	if err := c.authorize(action, c.bucket, key); err != nil {
+	if err := c.authorizeAction(action, c.bucket, key); err != nil {
 		return err
 	}
 	return c.authorizeBypass(key)

@@ -44,7 +44,7 @@ func (c *call) createBucket() error {
 	if err := checkBucketName(c.bucket); err != nil {
 		return err
 	}
-	if denial := c.authorize(auth.CreateBucket, c.bucket, ""); denial != nil {
+	if denial := c.authorizeAction(auth.CreateBucket, c.bucket, ""); denial != nil {
 		// Some clients try to create the bucket before every upload, and go on after this error.
 		if _, err := c.getBucket(); err == nil {
 			return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists.", c.bucket)

@@ -36,13 +36,13 @@ type call struct {
 	queryStorage                         [8]httpserver.Field
 }
 
-func (c *call) initialize(server *Server, response httpserver.ResponseWriter, request *httpserver.Request) {
+func (c *call) startCall(server *Server, response httpserver.ResponseWriter, request *httpserver.Request) {
 	c.server, c.response, c.Request.Request, c.operation = server, response, request, server.router.unknown
 	c.requestID = strconv.FormatUint(rand.Uint64()|1<<63, 16)
 	response.AddHeader("x-amz-request-id", c.requestID)
 }
 
-func (c *call) reset() {
+func (c *call) resetCall() {
 	if c.holdsLargeDocumentSlot {
 		<-c.server.largeDocumentSlots
 	}

@@ -129,7 +129,7 @@ func (s *Server) refuseRequest(response httpserver.ResponseWriter, cause error) 
 	}
 	err := object.NewError(code, "%v", cause)
 	var c call
-	c.initialize(s, response, nil)
+	c.startCall(s, response, nil)
 	c.sendError(err)
 	s.metrics.recordRequest(c.operation, err, 0)
 }

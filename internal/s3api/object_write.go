@@ -80,7 +80,7 @@ func (c *call) parseDirective(name string) (bool, error) {
 func (c *call) parseCopySource() (gateway.CopySource, error) {
 	name, err := parseSourceName(c.Header.Get("x-amz-copy-source"))
 	if err == nil {
-		err = c.authorize(auth.Read, name.Bucket, name.Key)
+		err = c.authorizeAction(auth.Read, name.Bucket, name.Key)
 	}
 	return gateway.CopySource{VersionName: name, Conditions: c.parseReadConditions("x-amz-copy-source-")}, err
 }

@@ -113,9 +113,9 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 	start := time.Now()
 	c := s.calls.Get().(*call)
 	defer s.calls.Put(c)
-	defer c.reset()
-	c.initialize(s, response, request)
-	err := c.execute()
+	defer c.resetCall()
+	c.startCall(s, response, request)
+	err := c.executeOperation()
 	if err != nil {
 		c.sendError(err)
 	}
@@ -125,7 +125,7 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 	s.metrics.recordRequest(c.operation, err, time.Since(start))
 }
 
-func (c *call) execute() error {
+func (c *call) executeOperation() error {
 	clusterTime := c.server.cluster.GetTime()
 	if clusterTime == nil {
 		return object.NewError(object.ServiceUnavailable, "This node has not joined an initialized cluster yet.")

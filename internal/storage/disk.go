@@ -20,7 +20,7 @@ import (
 const (
 	memberDirectoryPrefix = "members-"
 	// Client writes stop earlier than repair, which needs room to restore redundancy.
-	maxClientFillPercent = 95
+	maxClientFillPercent = object.FullDiskPercent
 	maxRepairFillPercent = 98
 	maxReportedDamage    = 256
 	monitorInterval      = 500 * time.Millisecond

@@ -98,11 +98,11 @@ func (p *pass) planBalancing() {
 		move: func(placed *placement, _, target *store, reason string) { p.startTransfer(placed, target, reason) },
 	}} {
 		b.pass = p
-		b.run()
+		b.balanceStores()
 	}
 }
 
-func (b *balancer) run() {
+func (b *balancer) balanceStores() {
 	totalCount, totalLoad := 0, 0.0
 	for _, candidate := range b.stores {
 		if assigned := b.getAssignment(candidate); candidate.isStable {

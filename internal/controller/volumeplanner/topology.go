@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -14,7 +15,7 @@ const (
 	// node for offline.
 	firstReportTimeout = 3 * time.Second
 	// minAvailablePercent is the free space below which a disk gets no new members.
-	minAvailablePercent = 5
+	minAvailablePercent = 100 - object.FullDiskPercent
 	// damageReportLag covers the heartbeats that still list damage that has just been repaired.
 	damageReportLag = 2 * time.Second
 )
