@@ -3,11 +3,13 @@ package metadata
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -25,9 +27,12 @@ const (
 // BootstrapStores creates the first ranges on the metadata nodes at addresses, waiting for them to
 // start. It finishes an interrupted bootstrap, and changes nothing in an existing cluster.
 func BootstrapStores(ctx context.Context, client *rpc.Client, addresses []string) error {
+	if len(addresses) == 0 {
+		return errors.New("no metadata node is listed")
+	}
 	var stores []*pb.StoreIdentity
 	var plan *pb.BootstrapPlan
-	hasCluster := false
+	var clusterID uint64
 	for _, address := range addresses {
 		store, err := waitForStore(ctx, client, address)
 		if err != nil {
@@ -36,15 +41,19 @@ func BootstrapStores(ctx context.Context, client *rpc.Client, addresses []string
 		if slices.ContainsFunc(stores, func(other *pb.StoreIdentity) bool { return other.StoreId == store.StoreId }) {
 			return fmt.Errorf("metadata node %s is listed twice", store.Address)
 		}
-		stores, plan, hasCluster = append(stores, store), cmp.Or(plan, store.Plan), hasCluster || store.ClusterId != 0
+		if clusterID = cmp.Or(clusterID, store.ClusterId); store.ClusterId != 0 && store.ClusterId != clusterID {
+			return fmt.Errorf("the metadata nodes belong to different clusters: %s to %016x, and an earlier one to %016x", store.Address, store.ClusterId, clusterID)
+		}
+		stores, plan = append(stores, store), cmp.Or(plan, store.Plan)
 	}
-	if !hasCluster {
+	if clusterID == 0 {
 		plan = planRanges(stores)
 	}
 	// In store ID order, so that of two concurrent calls one fails at the first store.
 	slices.SortFunc(stores, func(left, right *pb.StoreIdentity) int { return cmp.Compare(left.StoreId, right.StoreId) })
 	for _, store := range stores {
-		if store.ClusterId != 0 || !isInPlan(plan, store.StoreId) {
+		// A store can have the cluster ID without the plan, because heartbeats return that ID.
+		if store.Plan != nil || !isInPlan(plan, store.StoreId) {
 			continue
 		}
 		if _, err := rpc.ManageStore.Call(ctx, client, store.Address, &pb.StoreRequest{Bootstrap: plan}); err != nil {
@@ -60,9 +69,7 @@ func waitForStore(ctx context.Context, client *rpc.Client, address string) (*pb.
 		if err == nil {
 			return store, nil
 		}
-		select {
-		case <-time.After(startupPollInterval):
-		case <-ctx.Done():
+		if clock.WaitForDuration(ctx, startupPollInterval) != nil {
 			return nil, fmt.Errorf("contact metadata node %s: %w", address, err)
 		}
 	}

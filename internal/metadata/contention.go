@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// turnTimeout is how long one conditional writer can make the other writers of its key wait.
+	// turnTimeout is how long one conditional writer can block the other writers of its key.
 	turnTimeout = 100 * time.Millisecond
 	// A loser is answered after backoffPerContender for each other contender, up to turnTimeout.
 	// Losers retry at once, and their retries would otherwise slow the winners down.
@@ -79,11 +79,12 @@ func (t *contentionTable) beginTurn(key keys.RangeKey) (ended <-chan struct{}) {
 	return ended
 }
 
-// queueRejection calls propose within maxDelay, together with the key's other rejections.
-func (t *contentionTable) queueRejection(key keys.RangeKey, maxDelay time.Duration, propose func()) {
+// queueRejection calls propose with the key's other rejections, after the delay of the first of them.
+// The caller is a contender.
+func (t *contentionTable) queueRejection(key keys.RangeKey, delay time.Duration, propose func()) {
 	t.changeContest(key, func(c *contest) {
 		if c.rejections = append(c.rejections, propose); len(c.rejections) == 1 {
-			time.AfterFunc(maxDelay, func() { t.proposeRejections(key) })
+			time.AfterFunc(delay, func() { t.proposeRejections(key) })
 		}
 	})
 }

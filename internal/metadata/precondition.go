@@ -38,7 +38,7 @@ func (s *service) checkPrecondition(ctx context.Context, key keys.RangeKey, body
 		}
 		ended := s.contention.beginTurn(key)
 		if hasTurn = ended == nil; !hasTurn {
-			// The holder will probably win, so there is no hurry to compete with the next winner for the CPU.
+			// The holder will probably win, so an early wakeup would only take CPU time from the next winner.
 			time.Sleep(backoff / 4)
 			select {
 			case <-ended:
@@ -57,14 +57,14 @@ func (s *service) previewPrecondition(key keys.RangeKey, command *pb.Command) (w
 	return wouldProceed, errors.Join(err, view.Iterator.Close())
 }
 
-// logRejection proposes a check that is expected to fail, within maxDelay, and returns its outcome.
-func (s *service) logRejection(ctx context.Context, key keys.RangeKey, command []byte, maxDelay time.Duration) ([]byte, error) {
+// logRejection proposes a check that is expected to fail, through queueRejection, and returns its outcome.
+func (s *service) logRejection(ctx context.Context, key keys.RangeKey, command []byte, delay time.Duration) ([]byte, error) {
 	type outcome struct {
 		result []byte
 		err    error
 	}
 	outcomes := make(chan outcome, 1)
-	s.contention.queueRejection(key, maxDelay, func() {
+	s.contention.queueRejection(key, delay, func() {
 		s.Store.Propose(key, command, func(result []byte, err error) { outcomes <- outcome{result, err} })
 	})
 	select {

@@ -3,8 +3,9 @@
 //
 // Invariants:
 //
-//  1. Commands reach the log as the bytes that the caller sent; only apply judges them.
+//  1. Commands reach the log as the bytes that the caller sent; only apply evaluates them.
 //  2. A precondition check answers "proceed" from unconfirmed state, but rejects only through the log.
+//  3. A cluster has one bootstrap plan, which every store in it persists with its first replicas.
 package metadata
 
 import (
