@@ -41,7 +41,7 @@ type Options struct {
 	Logger        *slog.Logger
 	// StopDelay gives load balancers time to see the failed readiness probe.
 	StopDelay time.Duration
-	// Listen replaces net.Listen for TCP, and ChooseFault disturbs outgoing requests. Both are for tests.
+	// Listen replaces net.Listen for TCP, and ChooseFault injects faults into outgoing requests. Both are for tests.
 	Listen      func(address string) (net.Listener, error)
 	ChooseFault func(address string, method rpc.MethodID) rpc.Fault
 }
@@ -131,7 +131,7 @@ func (n *Node) openListener(purpose, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-// joinCluster starts the heartbeat. addToReport adds what the role has to say, and storeClusterID
+// joinCluster creates n.member. addToReport sets the role's fields of each heartbeat, and storeClusterID
 // writes the cluster ID to the node's disks.
 func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.NodeReport), storeClusterID func(uint64) error) {
 	options.Metadata, options.Clock, options.Logger = n.metadata, n.options.Clock, n.options.Logger

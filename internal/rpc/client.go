@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
-	"github.com/rangestore/rangestore/internal/object"
-	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const bulkConnectionCount = 4
@@ -51,21 +49,6 @@ func NewClient(options ClientOptions) *Client {
 
 // Close closes all connections, which fails the calls in progress.
 func (c *Client) Close() { c.cancel() }
-
-// GetResponseCount returns a counter that changes with each response from address on lane. If it
-// stands still while calls are waiting, the node makes no progress.
-func (c *Client) GetResponseCount(address string, lane Lane) (count uint64) {
-	if c.isLocal(address) {
-		return c.local.calls.responseCount.Load()
-	}
-	slots := c.getSlots(address, lane)
-	for index := range slots {
-		if connection := slots[index].Load(); connection != nil {
-			count += connection.calls.responseCount.Load()
-		}
-	}
-	return count
-}
 
 // GetConnectionCount returns the number of outgoing connections.
 func (c *Client) GetConnectionCount() (count int) {
@@ -170,82 +153,6 @@ func (c *Client) sendRequest(address string, method MethodID, lane Lane, request
 func wrapUnreachable(address string, cause error) error {
 	// The cause is flattened, so that a closed client's context error is not taken for the caller's.
 	return fmt.Errorf("%w: %s: %s", ErrUnreachable, address, cause.Error())
-}
-
-// callback receives an encoded response that is valid until it returns.
-type callback func(encoded []byte, payload buffer.Slice, err error)
-
-// Pending is a call in progress.
-type Pending struct {
-	table  *callTable
-	callID uint64
-	// err is set if the request was not queued.
-	err error
-}
-
-// Cancel abandons the call, which the peer may still execute. It returns true if the callback has
-// not run and never will.
-func (p Pending) Cancel() bool { return p.table != nil && p.table.removeCall(p.callID) != nil }
-
-type callTable struct {
-	responseCount atomic.Uint64
-	callCount     atomic.Int64
-
-	mutex      sync.Mutex
-	lastCallID uint64
-	callbacks  map[uint64]callback
-}
-
-func (t *callTable) addCall(done callback) Pending {
-	if done == nil {
-		return Pending{}
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.callbacks == nil {
-		t.callbacks = map[uint64]callback{}
-	}
-	t.lastCallID++
-	t.callbacks[t.lastCallID] = done
-	t.callCount.Store(int64(len(t.callbacks)))
-	return Pending{table: t, callID: t.lastCallID}
-}
-
-func (t *callTable) removeCall(callID uint64) callback {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	done := t.callbacks[callID]
-	delete(t.callbacks, callID)
-	t.callCount.Store(int64(len(t.callbacks)))
-	return done
-}
-
-func (t *callTable) finishCall(header frameHeader, message []byte, payload buffer.Slice) {
-	t.responseCount.Add(1)
-	switch done := t.removeCall(header.callID); {
-	case done == nil:
-		payload.Release()
-	case header.kind == frameError:
-		failure := new(pb.Error)
-		err := failure.UnmarshalVT(message)
-		if err == nil {
-			err = object.DecodeError(failure)
-		}
-		done(nil, buffer.Slice{}, err)
-	default:
-		done(message, payload, nil)
-	}
-}
-
-func (t *callTable) failCalls(err error) {
-	t.mutex.Lock()
-	callbacks := t.callbacks
-	t.callbacks = nil
-	t.callCount.Store(0)
-	t.mutex.Unlock()
-	for _, done := range callbacks {
-		done(nil, buffer.Slice{}, err)
-	}
 }
 
 // localResponder returns the responses of the server in this process.

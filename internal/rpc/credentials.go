@@ -30,7 +30,7 @@ type Credentials struct {
 }
 
 // NewCredentials derives a key pair from the cluster secret. Each side of a connection proves that
-// it has that key, so certificate dates and names play no part. A byte-order mark and surrounding
+// it has that key, so certificate dates and names are ignored. A byte-order mark and surrounding
 // white space are not part of the secret.
 func NewCredentials(secret []byte) (*Credentials, error) {
 	secret = bytes.TrimSpace(bytes.TrimPrefix(secret, []byte("\ufeff")))

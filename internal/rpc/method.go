@@ -2,13 +2,13 @@
 //
 // A frame is a protobuf message and an optional payload that bypasses protobuf. Each connection has
 // one writer that sends whatever is queued when its previous write ends, so calls batch by
-// themselves; only a connection with many calls in progress holds requests back briefly. Connections
+// themselves; only a connection with many calls in progress delays requests briefly. Connections
 // open on demand and close when idle.
 //
 // Invariants:
 //
 //  1. The callback of a call runs exactly once, unless Cancel returns true. A peer that is dead,
-//     paused or cut off fails its calls within about 5 seconds.
+//     paused or partitioned fails its calls within about 5 seconds.
 //  2. Frames on one lane, except LaneBulk, arrive in order, but any of them may be lost.
 //  3. A frame from another cluster is never dispatched.
 //  4. Senders keep their payload reference, and rpc takes its own. Receivers own the payload that

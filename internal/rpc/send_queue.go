@@ -86,14 +86,15 @@ func (q *sendQueue) enqueueFrame(header frameHeader, message Message, payload bu
 		return object.NewError(object.InternalError, "method %d: %d-byte message with %d-byte payload exceeds the limit of %d",
 			header.method, messageSize, payloadSize, MaxMessageSize)
 	}
-	// Small responses are always queued: their number is bounded by the requests that were accepted.
-	if unsent := q.unsentBytes.Load(); unsent > maxQueuedBytes && (header.kind == frameRequest || messageSize+payloadSize > maxCopiedPayloadSize) {
-		return object.NewError(object.SlowDown, "send queue holds %d bytes, limit %d", unsent, maxQueuedBytes)
-	}
 	q.mutex.Lock()
 	if err := q.err; err != nil {
 		q.mutex.Unlock()
 		return err
+	}
+	// Small responses are always queued: their number is bounded by the requests that were accepted.
+	if unsent := q.unsentBytes.Load(); unsent > maxQueuedBytes && (header.kind == frameRequest || messageSize+payloadSize > maxCopiedPayloadSize) {
+		q.mutex.Unlock()
+		return object.NewError(object.SlowDown, "send queue holds %d bytes, limit %d", unsent, maxQueuedBytes)
 	}
 	batch := &q.queued
 	wasEmpty := batch.size == 0

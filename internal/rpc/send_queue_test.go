@@ -1,0 +1,115 @@
+package rpc
+
+import (
+	"bytes"
+	"crypto/tls"
+	"math"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+// newTestQueue returns the queue of a client connection with callCount calls in progress and no writer.
+func newTestQueue(callCount int64) *sendQueue {
+	queue := &sendQueue{wakeup: make(chan struct{}, 1), callCount: new(atomic.Int64), canLinger: true}
+	queue.callCount.Store(callCount)
+	return queue
+}
+
+// measureLinger queues frameCount requests, takes them as the writer does, and returns its wait.
+func measureLinger(t *testing.T, queue *sendQueue, frameCount, payloadSize int) time.Duration {
+	start := time.Now()
+	for range frameCount {
+		require.NoError(t, queue.enqueueFrame(frameHeader{}, nil, buffer.Slice{Bytes: make([]byte, payloadSize)}))
+	}
+	<-queue.wakeup
+	_, err := queue.takeBatch(math.MaxInt)
+	require.NoError(t, err)
+	require.Equal(t, frameCount, queue.writing.frameCount)
+	queue.writing.resetBatch()
+	return time.Since(start)
+}
+
+func TestRequestsLingerOnlyInASmallBatchOfABusyConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fullFrameCount = 100
+		busy := newTestQueue(fullFrameCount * lingerDivisor)
+		require.Equal(t, maxLingerTime, measureLinger(t, busy, fullFrameCount-1, 0))
+		require.Zero(t, measureLinger(t, busy, fullFrameCount, 0))
+		require.Zero(t, measureLinger(t, busy, 1, socketWriteSize))
+		time.Sleep(2 * maxLingerTime)
+		require.Empty(t, busy.wakeup, "the timer of a sent batch has fired")
+		require.Zero(t, measureLinger(t, newTestQueue(minLingerCallCount-1), 1, 0))
+		busy.canLinger = false
+		require.Zero(t, measureLinger(t, busy, 1, 0))
+	})
+}
+
+func TestLingeringPausesAfterAWaitThatCollectsFewFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newTestQueue(1000)
+		require.Equal(t, maxLingerTime, measureLinger(t, queue, minLingerFrameCount-1, 0))
+		for range lingerBackoffCount {
+			require.Zero(t, measureLinger(t, queue, 1, 0))
+		}
+		require.Equal(t, maxLingerTime, measureLinger(t, queue, 1, 0))
+	})
+}
+
+// Callers resend to a node that answers SlowDown, and avoid one that is unreachable.
+func TestClosedQueueReportsItsErrorEvenIfItWasFull(t *testing.T) {
+	queue, payload := newTestQueue(0), buffer.Slice{Bytes: make([]byte, MaxMessageSize)}
+	for range maxQueuedBytes / MaxMessageSize {
+		require.NoError(t, queue.enqueueFrame(frameHeader{}, nil, payload))
+	}
+	require.ErrorIs(t, queue.enqueueFrame(frameHeader{}, nil, buffer.Slice{}), object.SlowDown)
+	queue.closeQueue(net.ErrClosed)
+	require.ErrorIs(t, queue.enqueueFrame(frameHeader{}, nil, buffer.Slice{}), net.ErrClosed)
+}
+
+// The peer reads nothing until the kernel's buffers are full, so one inline write is partial.
+func TestInlineWritesNeverBlockAndKeepTheirOrder(t *testing.T) {
+	const frameCount, payloadSize = 1024, 64 << 10
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	credentials, err := NewCredentials([]byte("the secret of this test"))
+	require.NoError(t, err)
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer dialed.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	queue, raw := newTestQueue(0), newSocket(dialed, new(atomic.Bool))
+	queue.secured, queue.raw = tls.Client(raw, credentials.config), raw
+	receiver, handshakes := tls.Server(accepted, credentials.config), make(chan error, 1)
+	go func() { handshakes <- receiver.Handshake() }()
+	require.NoError(t, queue.secured.Handshake())
+	require.NoError(t, <-handshakes)
+
+	for index := range uint64(frameCount) {
+		payload := buffer.Slice{Bytes: bytes.Repeat([]byte{byte(index)}, payloadSize)}
+		require.NoError(t, queue.enqueueFrame(frameHeader{callID: index}, nil, payload))
+	}
+	require.Less(t, queue.queued.frameCount, frameCount, "no frame was written inline")
+	require.True(t, raw.hasOutput(), "no write was partial")
+
+	defer queue.closeQueue(net.ErrClosed)
+	go func() { _ = queue.runWriter(queue.secured, raw) }()
+	reader := frameReader{source: receiver}
+	for index := range uint64(frameCount) {
+		header, _, payload, err := reader.readFrame()
+		require.NoError(t, err)
+		require.Equal(t, index, header.callID)
+		require.Equal(t, payloadSize, bytes.Count(payload.Bytes, []byte{byte(index)}))
+		payload.Release()
+	}
+}
