@@ -12,7 +12,7 @@ const (
 	maxAdmissionWait = 250 * time.Millisecond
 )
 
-// admission limits the small parts that are being stored and committed. Thousands of agents can
+// admission limits the small parts that are being stored and committed. Thousands of clients can
 // saturate the CPU; the excess then waits here, and not in the run queues and send queues that
 // listings, restores and manifest updates pass through several times.
 type admission struct {
