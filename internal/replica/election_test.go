@@ -191,10 +191,10 @@ func TestQueuedCommandsShareOneEntryAndFewMessages(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 		r := s.nodes[1].findReplica(key)
 		lastIndex, messageCount := r.log.last.index, s.messageCount
-		for range 999 {
+		for range maxEntryCommandCount - 1 {
 			s.nodes[1].startWrite(key)
 		}
-		require.Equal(t, listResult{length: 1000}, s.writeAmong(key, 1, 0, 2).listResult)
+		require.Equal(t, listResult{length: maxEntryCommandCount}, s.writeAmong(key, 1, 0, 2).listResult)
 		require.Equal(t, lastIndex+1, r.log.last.index)
 		require.Equal(t, messageCount+4, s.messageCount, "one append and one response per follower")
 	})

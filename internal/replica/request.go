@@ -23,6 +23,10 @@ const (
 	// maxInflightEntries is small, so that commands accumulate into large entries under load.
 	maxInflightEntries = 2
 	targetEntrySize    = 256 << 10
+	// A read waits until the entries in flight are applied, so their commands are limited too. One
+	// more entry, if it is full, keeps the pipeline busy. See journal/listing-at-scale.md.
+	maxEntryCommandCount   = 256
+	maxInflightFullEntries = 3
 )
 
 type proposal struct {
@@ -147,11 +151,15 @@ func (q *requestState) isIdle() bool { return !q.hasQueued() && len(q.entries)+l
 // proposeCommands puts the queued commands into one entry, and reports whether it proposed one.
 func (r *replica) proposeCommands() bool {
 	q := &r.requests
-	if len(q.queuedProposals) == 0 || len(q.entries) >= maxInflightEntries {
+	maxEntryCount := maxInflightEntries
+	if len(q.queuedProposals) >= maxEntryCommandCount {
+		maxEntryCount = maxInflightFullEntries
+	}
+	if len(q.queuedProposals) == 0 || len(q.entries) >= maxEntryCount {
 		return false
 	}
 	count, size := 0, 1+binary.MaxVarintLen64
-	for ; count < len(q.queuedProposals) && size < targetEntrySize; count++ {
+	for ; count < min(len(q.queuedProposals), maxEntryCommandCount) && size < targetEntrySize; count++ {
 		size += len(q.queuedProposals[count].key) + len(q.queuedProposals[count].command) + 6
 	}
 	proposals := q.queuedProposals[:count:count]

@@ -23,7 +23,7 @@ type CheckOptions struct {
 	Seed        uint64 `default:"1" help:"Seed for the positions."`
 }
 
-// CheckResult holds the latencies of a check in which every answer was right.
+// CheckResult holds the latencies of a check in which every answer was correct.
 type CheckResult struct {
 	FlatListing      bench.Latency `json:"flat_listing"`
 	DelimiterListing bench.Latency `json:"delimiter_listing"`

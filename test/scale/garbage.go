@@ -50,7 +50,7 @@ type DeleteOptions struct {
 	SplitCount      int  `name:"splits" default:"16" help:"Ranges to split during the deletes, in addition to the cluster's own splits."`
 }
 
-// ListingResult holds the latencies of pages that were all right.
+// ListingResult holds the latencies of pages that were all correct.
 type ListingResult struct {
 	Flat      bench.Latency `json:"flat"`
 	Delimiter bench.Latency `json:"delimiter"`
@@ -112,23 +112,11 @@ func DeleteKeys(ctx context.Context, client *admin.Client, clients *S3Clients, d
 	}
 	log := &deleteLog{sentTimes: make([]atomic.Uint32, dataset.KeyCount), answeredTimes: make([]atomic.Uint32, dataset.KeyCount)}
 	checker := &listingChecker{clients: clients, dataset: dataset, beginListing: log.beginListing}
-	var takenCount atomic.Int64
-	isDeleting := func() bool { return int(takenCount.Load()) < len(order) }
-
 	group, groupContext := errgroup.WithContext(ctx)
-	for range options.StreamCount {
-		group.Go(func() error {
-			for s := w.newStream(options.BatchSize); ; {
-				first := int(takenCount.Add(int64(options.BatchSize))) - options.BatchSize
-				if first >= len(order) {
-					return nil
-				}
-				if err := s.deleteBatch(groupContext, log, order[first:min(first+options.BatchSize, len(order))]); err != nil {
-					return err
-				}
-			}
-		})
-	}
+	takenCount := w.startStreams(group, options.WriteOptions, len(order), func(s *stream, first, end int) error {
+		return s.deleteBatch(groupContext, log, order[first:end])
+	})
+	isDeleting := func() bool { return int(takenCount.Load()) < len(order) }
 	group.Go(func() error {
 		for index := 1; index <= options.SplitCount && len(order) > 0; index++ {
 			position := len(order) * index / (options.SplitCount + 1)

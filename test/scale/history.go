@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
-	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -21,24 +20,13 @@ func LoadHistory(ctx context.Context, client *admin.Client, dataset Dataset, opt
 	if err != nil {
 		return WriteResult{}, err
 	}
-	var takenCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range options.StreamCount {
-		group.Go(func() error {
-			for s := w.newStream(options.BatchSize); ; {
-				first := int(takenCount.Add(int64(options.BatchSize))) - options.BatchSize
-				if first >= dataset.VersionsPerKey {
-					return nil
-				}
-				for versionIndex := first; versionIndex < min(first+options.BatchSize, dataset.VersionsPerKey); versionIndex++ {
-					s.addPut(ctx, 0, versionIndex)
-				}
-				if err := s.sendBatch(ctx); err != nil {
-					return err
-				}
-			}
-		})
-	}
+	w.startStreams(group, options, dataset.VersionsPerKey, func(s *stream, first, end int) error {
+		for versionIndex := first; versionIndex < end; versionIndex++ {
+			s.addPut(ctx, 0, versionIndex)
+		}
+		return s.sendBatch(ctx)
+	})
 	return w.meter.measureWrites(progress, group.Wait)
 }
 

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -125,6 +127,26 @@ func (w *writer) newStream(batchSize int) *stream {
 	}
 	s.put.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: attributes, Part: &s.part}}
 	return s
+}
+
+// startStreams adds streams to group that divide the indexes below count into batches, in ascending
+// order. The result counts the indexes taken, and ends above count.
+func (w *writer) startStreams(group *errgroup.Group, options WriteOptions, count int, writeBatch func(s *stream, first, end int) error) *atomic.Int64 {
+	takenCount := new(atomic.Int64)
+	for range options.StreamCount {
+		group.Go(func() error {
+			for s := w.newStream(options.BatchSize); ; {
+				first := int(takenCount.Add(int64(options.BatchSize))) - options.BatchSize
+				if first >= count {
+					return nil
+				}
+				if err := writeBatch(s, first, min(first+options.BatchSize, count)); err != nil {
+					return err
+				}
+			}
+		})
+	}
+	return takenCount
 }
 
 func (s *stream) addCommand(keyIndex int, command *pb.Command) {

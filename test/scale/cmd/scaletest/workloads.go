@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster"
+	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/test/scale"
 )
 
@@ -63,10 +63,11 @@ type restartCommand struct {
 }
 
 func (c *restartCommand) Run(ctx context.Context, flags *clusterFlags) error {
-	if _, err := os.Stat(filepath.Join(flags.Dir, devcluster.DescriptionFileName)); err != nil {
-		return err
+	if flags.Dir == "" {
+		return errors.New("--dir is required")
 	}
-	cluster, err := devcluster.Start(ctx, devcluster.Options{Executable: c.Executable, Directory: flags.Dir, BasePort: c.BasePort})
+	cluster, err := devcluster.Start(ctx, devcluster.Options{Executable: c.Executable, Directory: flags.Dir, BasePort: c.BasePort,
+		ChangeSettings: func(*pb.Settings) {}})
 	if err != nil {
 		return err
 	}
