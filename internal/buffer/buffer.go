@@ -28,7 +28,7 @@ type Buffer struct {
 
 // Get returns a buffer of size bytes, at most 64 MiB, with undefined content and one reference.
 func Get(size int) *Buffer {
-	class := max(minClassBits, bits.Len(uint(max(size, 1)-1)))
+	class := selectClass(size)
 	var pooled *Buffer
 	if class >= minLargeClassBits {
 		pooled = largeBuffers.takeBuffer(class)
@@ -40,7 +40,12 @@ func Get(size int) *Buffer {
 	return pooled
 }
 
-func (b *Buffer) getClass() int { return bits.Len(uint(len(b.memory) - 1)) }
+// GetCapacity returns the memory that a buffer of size bytes occupies.
+func GetCapacity(size int) int { return 1 << selectClass(size) }
+
+func selectClass(size int) int { return max(minClassBits, bits.Len(uint(max(size, 1)-1))) }
+
+func (b *Buffer) getClass() int { return selectClass(len(b.memory)) }
 
 // GetSlice returns all of Bytes as a Slice, without adding a reference.
 func (b *Buffer) GetSlice() Slice { return Slice{Bytes: b.Bytes, Owner: b} }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"hash"
 	"hash/crc32"
+	"strings"
 
 	"github.com/minio/crc64nvme"
 
@@ -59,4 +60,14 @@ func GetSize(algorithm pb.ChecksumAlgorithm) int {
 // IsCRC reports whether CombineCRC accepts the algorithm.
 func IsCRC(algorithm pb.ChecksumAlgorithm) bool {
 	return algorithm == CRC32 || algorithm == CRC32C || algorithm == CRC64NVME
+}
+
+// IsKnown reports whether algorithm is None or one that New accepts.
+func IsKnown(algorithm pb.ChecksumAlgorithm) bool {
+	return algorithm == None || GetSize(algorithm) != 0
+}
+
+// GetAlgorithmName returns the name that S3 uses, such as CRC32C.
+func GetAlgorithmName(algorithm pb.ChecksumAlgorithm) string {
+	return strings.TrimPrefix(algorithm.String(), "CHECKSUM_ALGORITHM_")
 }

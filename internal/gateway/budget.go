@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"context"
-	"math/bits"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 )
 
@@ -39,15 +39,14 @@ func newBudget(size int64) budget {
 	}
 }
 
-// reserve waits for the memory of one buffer of size bytes, at most object.ChunkSize.
-func (p poolPair) reserve(ctx context.Context, size int64) (reservation, error) {
+// reserveMemory waits for the memory of one buffer of size bytes, at most object.ChunkSize.
+func (p poolPair) reserveMemory(ctx context.Context, size int64) (reservation, error) {
 	pool := p.large
 	if size <= maxSmallSize {
 		pool = p.small
 	}
-	// Package buffer rounds capacities up to a power of two.
-	capacity := int64(1) << bits.Len64(uint64(max(size, 1024)-1))
-	if err := pool.acquire(ctx, capacity); err != nil {
+	capacity := int64(buffer.GetCapacity(int(size)))
+	if err := pool.acquireBytes(ctx, capacity); err != nil {
 		return reservation{}, err
 	}
 	return reservation{pool: pool, size: capacity}, nil
@@ -66,7 +65,7 @@ func newMemoryPool(size, largestReservation int64) *memoryPool {
 	return &memoryPool{bytes: semaphore.NewWeighted(size), size: size, timeout: reservationTimeout}
 }
 
-func (p *memoryPool) acquire(ctx context.Context, size int64) error {
+func (p *memoryPool) acquireBytes(ctx context.Context, size int64) error {
 	if p.bytes.TryAcquire(size) {
 		return nil
 	}
@@ -88,9 +87,9 @@ type reservation struct {
 	size int64
 }
 
-// tryGrow raises the reservation to at least size if half of the pool then remains free. A request
+// tryGrowReservation raises the reservation to at least size if half of the pool then remains free. A request
 // whose client stalls keeps what it has, so pipelining must leave room for other requests to start.
-func (r *reservation) tryGrow(size int64) bool {
+func (r *reservation) tryGrowReservation(size int64) bool {
 	if size > r.size {
 		headroom := r.pool.size / 2
 		if !r.pool.bytes.TryAcquire(size - r.size + headroom) {
@@ -102,12 +101,12 @@ func (r *reservation) tryGrow(size int64) bool {
 	return true
 }
 
-// shrink lowers the reservation to at most size.
-func (r *reservation) shrink(size int64) {
+// shrinkReservation lowers the reservation to at most size.
+func (r *reservation) shrinkReservation(size int64) {
 	if size < r.size {
 		r.pool.bytes.Release(r.size - size)
 		r.size = size
 	}
 }
 
-func (r *reservation) release() { r.shrink(0) }
+func (r *reservation) releaseMemory() { r.shrinkReservation(0) }

@@ -32,7 +32,7 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 	rejection := &pb.Command{Token: token, Operation: &pb.Command_RejectRequest{RejectRequest: object.EncodeError(err)}}
 	var recorded *pb.Outcome
 	err = g.runInBucket(ctx, request.Bucket, func(bucketID uint64) (err error) {
-		recorded, err = g.propose(ctx, &request.Caller, keys.MakeObjectKey(bucketID, request.Key), rejection)
+		recorded, err = g.proposeCommand(ctx, &request.Caller, keys.MakeObjectKey(bucketID, request.Key), rejection)
 		return err
 	})
 	if err != nil {

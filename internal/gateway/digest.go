@@ -5,7 +5,6 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"hash"
-	"strings"
 
 	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/object"
@@ -42,7 +41,7 @@ func (d digester) finishPart(body *Body, part *pb.Part) error {
 		expected = body.Trailer.GetChecksum()
 	}
 	if (expected != nil || body.Trailer != nil) && !bytes.Equal(expected, part.Checksum.Value) {
-		return newDigestError(getAlgorithmName(body.ChecksumAlgorithm), expected, part.Checksum.Value)
+		return newDigestError(checksum.GetAlgorithmName(body.ChecksumAlgorithm), expected, part.Checksum.Value)
 	}
 	return nil
 }
@@ -50,8 +49,4 @@ func (d digester) finishPart(body *Body, part *pb.Part) error {
 func newDigestError(name string, expected, computed []byte) error {
 	return object.NewError(object.BadDigest, "the request gives %s %s, but the body has %s",
 		name, base64.StdEncoding.EncodeToString(expected), base64.StdEncoding.EncodeToString(computed))
-}
-
-func getAlgorithmName(algorithm pb.ChecksumAlgorithm) string {
-	return strings.TrimPrefix(algorithm.String(), "CHECKSUM_ALGORITHM_")
 }

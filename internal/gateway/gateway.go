@@ -1,5 +1,5 @@
 // Package gateway implements the S3 operations on top of the metadata ranges and the volumes. It
-// keeps no durable state and knows nothing of HTTP or XML.
+// keeps no durable state and does not depend on HTTP or XML.
 //
 // Invariants:
 //
@@ -114,7 +114,7 @@ func (g *Gateway) stampCommand(caller *Caller, command *pb.Command) (err error) 
 	return nil
 }
 
-func (g *Gateway) propose(ctx context.Context, caller *Caller, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+func (g *Gateway) proposeCommand(ctx context.Context, caller *Caller, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
 	if err := g.stampCommand(caller, command); err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func (g *Gateway) mutateObject(ctx context.Context, caller *Caller, name ObjectN
 		return nil, err
 	}
 	err = g.runInBucket(ctx, name.Bucket, func(bucketID uint64) (err error) {
-		outcome, err = g.propose(ctx, caller, keys.MakeObjectKey(bucketID, name.Key), command)
+		outcome, err = g.proposeCommand(ctx, caller, keys.MakeObjectKey(bucketID, name.Key), command)
 		return err
 	})
 	return outcome, err

@@ -33,13 +33,13 @@ func (g *Gateway) GetObject(ctx context.Context, request *GetObjectRequest) (Obj
 	if !isComplete {
 		size = maxFetchSize
 	}
-	memory, err := g.budget.reads.reserve(ctx, size)
+	memory, err := g.budget.reads.reserveMemory(ctx, size)
 	if err != nil {
 		return ObjectResult{}, err
 	}
 	if !isComplete {
 		if result, layout, err = g.lookUpVersion(ctx, request, object.MaxPartCount); err != nil || result.IsNotModified {
-			memory.release()
+			memory.releaseMemory()
 			return result, err
 		}
 	}

@@ -91,8 +91,7 @@ func parseUploadID(text string) (id uploadID, ok bool) {
 	if !decodeHex(id[:], text) {
 		return id, false
 	}
-	algorithm := id.getChecksumAlgorithm()
-	return id, algorithm == checksum.None || checksum.GetSize(algorithm) != 0
+	return id, checksum.IsKnown(id.getChecksumAlgorithm())
 }
 
 // decodeHex reports whether text is the hexadecimal form of exactly len(destination) bytes.

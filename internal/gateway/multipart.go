@@ -52,7 +52,7 @@ func (g *Gateway) UploadPart(ctx context.Context, request *UploadPartRequest) (*
 	if algorithm := id.getChecksumAlgorithm(); algorithm != checksum.None {
 		if given := request.Body.ChecksumAlgorithm; given != checksum.None && given != algorithm {
 			return nil, object.NewError(object.InvalidRequest, "the part has a %s checksum, but the upload was created with %s",
-				getAlgorithmName(given), getAlgorithmName(algorithm))
+				checksum.GetAlgorithmName(given), checksum.GetAlgorithmName(algorithm))
 		}
 		state.body.ChecksumAlgorithm = algorithm
 	}
@@ -60,7 +60,7 @@ func (g *Gateway) UploadPart(ctx context.Context, request *UploadPartRequest) (*
 	state.commit.UploadId, state.commit.Part = state.contentID, &state.part
 	state.operation.CommitPart = &state.commit
 	state.command.Operation = &state.operation
-	if _, err := state.run(ctx); err != nil {
+	if _, err := state.storeAndCommitPart(ctx); err != nil {
 		return nil, err
 	}
 	state.part.LastModifiedUs = state.command.Time.WallUs + state.command.Time.ElapsedUs

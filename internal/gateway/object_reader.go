@@ -54,7 +54,7 @@ type fetch struct {
 // openReader takes over memory, and returns once the first bytes have arrived.
 func (g *Gateway) openReader(ctx context.Context, layout *pb.QueryResult, memory reservation) (*ObjectReader, error) {
 	if err := validateLayout(layout); err != nil {
-		memory.release()
+		memory.releaseMemory()
 		return nil, err
 	}
 	reader := &ObjectReader{
@@ -124,7 +124,7 @@ func (r *ObjectReader) Close() {
 		}
 	}
 	r.fetches, r.err = nil, io.ErrClosedPipe
-	r.memory.release()
+	r.memory.releaseMemory()
 }
 
 // peekBytes returns the next bytes, which stay valid until discardBytes.
@@ -160,7 +160,7 @@ func (r *ObjectReader) discardBytes(count int) {
 	}
 	r.fetches = r.fetches[1:]
 	r.heldSize -= int64(first.length)
-	r.memory.shrink(max(r.baseSize, r.heldSize))
+	r.memory.shrinkReservation(max(r.baseSize, r.heldSize))
 }
 
 func (r *ObjectReader) startFetches() {
@@ -173,7 +173,7 @@ func (r *ObjectReader) startFetches() {
 		index, offset := r.partOffset/object.ChunkSize, r.partOffset%object.ChunkSize
 		chunkSize := min(object.ChunkSize, part.Size-index*object.ChunkSize)
 		length := min(chunkSize-offset, r.unrequestedSize, maxFetchSize)
-		if r.heldSize+length > maxReadAheadSize || !r.memory.tryGrow(r.heldSize+length) {
+		if r.heldSize+length > maxReadAheadSize || !r.memory.tryGrowReservation(r.heldSize+length) {
 			return
 		}
 		next := &fetch{

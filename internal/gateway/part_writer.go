@@ -31,7 +31,7 @@ type partWrite struct {
 	probe [1]byte
 }
 
-func (w *partWrite) run(ctx context.Context) (*pb.Outcome, error) {
+func (w *partWrite) storeAndCommitPart(ctx context.Context) (*pb.Outcome, error) {
 	switch size := w.body.Size; {
 	case size > object.MaxPartSize:
 		return nil, newTooLargeError(size)
@@ -53,11 +53,11 @@ func (w *partWrite) writeSingleChunk(ctx context.Context) (outcome *pb.Outcome, 
 	if _, err := g.resolveBucket(ctx, w.name.Bucket); err != nil {
 		return nil, err
 	}
-	memory, err := g.budget.writes.reserve(ctx, w.body.Size)
+	memory, err := g.budget.writes.reserveMemory(ctx, w.body.Size)
 	if err != nil {
 		return nil, err
 	}
-	defer memory.release()
+	defer memory.releaseMemory()
 	data, _, err := w.readChunk()
 	if err != nil {
 		return nil, err
@@ -100,7 +100,7 @@ func (w *partWrite) writeSingleChunk(ctx context.Context) (outcome *pb.Outcome, 
 				return err
 			}
 		}
-		outcome, err = g.propose(ctx, &w.caller, owner.RangeKey, &w.command)
+		outcome, err = g.proposeCommand(ctx, &w.caller, owner.RangeKey, &w.command)
 		return err
 	})
 	return outcome, err
@@ -114,11 +114,11 @@ func (w *partWrite) writeStream(ctx context.Context) (*pb.Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	memory, err := g.budget.writes.reserve(ctx, object.ChunkSize)
+	memory, err := g.budget.writes.reserveMemory(ctx, object.ChunkSize)
 	if err != nil {
 		return nil, err
 	}
-	defer memory.release()
+	defer memory.releaseMemory()
 	owner, err := w.startAttempt(bucketID)
 	if err != nil {
 		return nil, err
@@ -127,11 +127,11 @@ func (w *partWrite) writeStream(ctx context.Context) (*pb.Outcome, error) {
 	if err := w.writeChunks(ctx, owner, digests, &memory); err != nil {
 		return nil, err
 	}
-	memory.release()
+	memory.releaseMemory()
 	if err := digests.finishPart(&w.body, &w.part); err != nil {
 		return nil, err
 	}
-	return g.propose(ctx, &w.caller, owner.RangeKey, &w.command)
+	return g.proposeCommand(ctx, &w.caller, owner.RangeKey, &w.command)
 }
 
 // confirmBucket returns an ID that the bucket had during this call. It asks the key's own range,
@@ -154,7 +154,7 @@ type chunkOutcome struct {
 }
 
 // writeChunks reads the body while earlier chunks are hashed and stored. It holds more than one
-// chunk only while memory is plentiful.
+// chunk only while tryGrowReservation succeeds.
 func (w *partWrite) writeChunks(ctx context.Context, owner *pb.ChunkOwner, digests digester, memory *reservation) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var pending []chan chunkOutcome
@@ -168,14 +168,14 @@ func (w *partWrite) writeChunks(ctx context.Context, owner *pb.ChunkOwner, diges
 		outcome := <-pending[0]
 		pending = pending[1:]
 		w.part.VolumeIds = append(w.part.VolumeIds, outcome.volumeID)
-		memory.shrink(int64(max(len(pending), 1)) * object.ChunkSize)
+		memory.shrinkReservation(int64(max(len(pending), 1)) * object.ChunkSize)
 		return outcome.err
 	}
 
 	var previousHashing *hashTask
 	for index, isLast := uint32(0), false; !isLast; index++ {
 		for len(pending) > 0 && (len(pending[0]) > 0 || len(pending) == maxChunksInFlight ||
-			!memory.tryGrow(int64(len(pending)+1)*object.ChunkSize)) {
+			!memory.tryGrowReservation(int64(len(pending)+1)*object.ChunkSize)) {
 			if err := awaitOldest(); err != nil {
 				return err
 			}

@@ -31,7 +31,7 @@ func (g *Gateway) putObject(ctx context.Context, request *PutObjectRequest, toke
 	write.part.Number = 1
 	write.command.Token, write.command.Precondition = token, request.Precondition
 	write.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: request.Attributes, Part: &write.part}}
-	outcome, err := write.run(ctx)
+	outcome, err := write.storeAndCommitPart(ctx)
 	if err != nil {
 		return VersionResult{}, err
 	}

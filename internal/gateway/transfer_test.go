@@ -223,9 +223,9 @@ func TestExhaustedBudgetEndsInSlowDownBeforeBodyIsRead(t *testing.T) {
 	cluster, _ := newFakeCluster(t)
 	g := cluster.newGateway(1)
 	g.budget.writes.large.timeout = time.Millisecond
-	held, err := g.budget.writes.reserve(t.Context(), object.ChunkSize)
+	held, err := g.budget.writes.reserveMemory(t.Context(), object.ChunkSize)
 	require.NoError(t, err)
-	defer held.release()
+	defer held.releaseMemory()
 	body := Body{Reader: iotest.ErrReader(errors.New("the body was read")), Size: object.ChunkSize}
 	_, err = g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: body})
 	require.ErrorIs(t, err, object.SlowDown)

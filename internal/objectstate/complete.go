@@ -3,7 +3,6 @@ package objectstate
 import (
 	"bytes"
 	"crypto/md5"
-	"strings"
 
 	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -163,16 +162,12 @@ func (t *transaction) repeatComplete(request *pb.CompleteUpload) (*pb.Outcome, e
 	return &pb.Outcome{Version: v.describeOutcome()}, nil
 }
 
-func getAlgorithmName(algorithm pb.ChecksumAlgorithm) string {
-	return strings.TrimPrefix(algorithm.String(), "CHECKSUM_ALGORITHM_")
-}
-
 // isComposite accounts for the algorithms that have only one checksum type.
 func isComposite(checksumType *pb.Checksum) bool {
 	switch checksumType.GetAlgorithm() {
-	case pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_CRC32, pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_CRC32C:
+	case checksum.CRC32, checksum.CRC32C:
 		return checksumType.IsComposite
-	case pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_CRC64NVME:
+	case checksum.CRC64NVME:
 		return false
 	default:
 		return true
@@ -181,7 +176,7 @@ func isComposite(checksumType *pb.Checksum) bool {
 
 // checksumCombiner derives the checksum of an object from those of its parts.
 type checksumCombiner struct {
-	// algorithm becomes NONE at a part without a checksum of it.
+	// algorithm becomes None at a part without a checksum of it.
 	algorithm   pb.ChecksumAlgorithm
 	isComposite bool
 	// value is the concatenated part checksums, or the CRC of the parts so far.
@@ -191,8 +186,8 @@ type checksumCombiner struct {
 func (c *checksumCombiner) addPart(part *partRecord) {
 	switch {
 	case part.algorithm != c.algorithm:
-		c.algorithm = pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE
-	case c.algorithm == pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE:
+		c.algorithm = checksum.None
+	case c.algorithm == checksum.None:
 	case c.isComposite || c.value == nil:
 		c.value = append(c.value, part.checksum...)
 	default:
@@ -201,7 +196,7 @@ func (c *checksumCombiner) addPart(part *partRecord) {
 }
 
 func (c *checksumCombiner) getChecksum() *pb.Checksum {
-	if c.algorithm == pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE {
+	if c.algorithm == checksum.None {
 		return nil
 	}
 	combined := &pb.Checksum{Algorithm: c.algorithm, IsComposite: c.isComposite, Value: c.value}
@@ -218,9 +213,9 @@ func compareChecksums(expected, actual *pb.Checksum) error {
 	case len(expected.GetValue()) == 0:
 		return nil
 	case expected.Algorithm != actual.GetAlgorithm():
-		return object.NewError(object.InvalidRequest, "the request has a %[1]s checksum, but the upload or one of its parts has no %[1]s checksum", getAlgorithmName(expected.Algorithm))
+		return object.NewError(object.InvalidRequest, "the request has a %[1]s checksum, but the upload or one of its parts has no %[1]s checksum", checksum.GetAlgorithmName(expected.Algorithm))
 	case !bytes.Equal(expected.Value, actual.GetValue()):
-		return object.NewError(object.BadDigest, "the %s checksum of the request differs from that of the parts", getAlgorithmName(expected.Algorithm))
+		return object.NewError(object.BadDigest, "the %s checksum of the request differs from that of the parts", checksum.GetAlgorithmName(expected.Algorithm))
 	}
 	return nil
 }

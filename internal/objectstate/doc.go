@@ -1,5 +1,5 @@
 // Package objectstate applies committed commands to the object records of one range, and answers
-// queries from them. It has no knowledge of Raft or the network.
+// queries from them. It depends on neither Raft nor the network.
 //
 // Invariants:
 //

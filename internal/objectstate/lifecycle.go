@@ -120,7 +120,7 @@ func (s *lifecycleScan) scanUploads(cursor, upper []byte) (nextCursor []byte) {
 	return nil
 }
 
-// findVersionPosition counts the versions of key before cursor, as far as a rule can tell the difference.
+// findVersionPosition counts the versions of key before cursor, up to the largest count that a rule retains.
 func (s *lifecycleScan) findVersionPosition(key keys.RangeKey, cursor []byte) (position versionPosition) {
 	var maxRetainedCount uint32
 	for _, rule := range s.rules {

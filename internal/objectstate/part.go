@@ -39,19 +39,9 @@ func makePartSuffix(contentID identifier, number uint32) (suffix [partSuffixSize
 
 func getChunkCount(size int64) int { return int((size + object.ChunkSize - 1) / object.ChunkSize) }
 
-func getChecksumSize(algorithm pb.ChecksumAlgorithm) (size int, isKnown bool) {
-	switch {
-	case algorithm == pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE:
-		return 0, true
-	case algorithm < 0 || algorithm > pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_SHA256:
-		return 0, false
-	}
-	return checksum.GetSize(algorithm), true
-}
-
 // validatePart checks what the packed encoding relies on.
 func validatePart(part *pb.Part) error {
-	checksumSize, isKnown := getChecksumSize(part.GetChecksum().GetAlgorithm())
+	algorithm := part.GetChecksum().GetAlgorithm()
 	switch {
 	case part.GetNumber() < 1 || part.GetNumber() > object.MaxPartCount:
 		return object.NewError(object.InvalidArgument, "part number %d is not between 1 and %d", part.GetNumber(), object.MaxPartCount)
@@ -59,8 +49,8 @@ func validatePart(part *pb.Part) error {
 		return object.NewError(object.InvalidArgument, "part has a write ID of %d bytes and an MD5 of %d bytes, expected 16 each", len(part.WriteId), len(part.Md5))
 	case part.Size < 0 || part.Size > object.MaxPartSize || len(part.VolumeIds) != getChunkCount(part.Size):
 		return object.NewError(object.InvalidArgument, "part size %d does not fit %d volume IDs", part.Size, len(part.VolumeIds))
-	case !isKnown || len(part.Checksum.GetValue()) != checksumSize:
-		return object.NewError(object.InvalidArgument, "part checksum of %d bytes does not fit algorithm %s", len(part.Checksum.GetValue()), part.Checksum.GetAlgorithm())
+	case !checksum.IsKnown(algorithm) || len(part.Checksum.GetValue()) != checksum.GetSize(algorithm):
+		return object.NewError(object.InvalidArgument, "part checksum of %d bytes does not fit algorithm %s", len(part.Checksum.GetValue()), algorithm)
 	}
 	return nil
 }
@@ -89,8 +79,7 @@ func (r *reader) decodePart(part *partRecord, number uint32, value []byte) {
 	part.size = int64(d.readVarint())
 	part.writeID = object.WriteID(d.readBytes(object.IDSize))
 	part.md5 = d.readBytes(md5.Size)
-	checksumSize, isKnown := getChecksumSize(part.algorithm)
-	part.checksum = d.readBytes(checksumSize)
+	part.checksum = d.readBytes(checksum.GetSize(part.algorithm))
 	volumeIDs := d.data
 	for index := getChunkCount(part.size); index > 0 && !d.isCorrupt; index-- {
 		d.readVarint()
@@ -99,7 +88,7 @@ func (r *reader) decodePart(part *partRecord, number uint32, value []byte) {
 	if len(d.data) > 0 {
 		part.sequence = d.readVarint()
 	}
-	r.checkDecoded(isKnown && !d.isCorrupt, "part", value)
+	r.checkDecoded(checksum.IsKnown(part.algorithm) && !d.isCorrupt, "part", value)
 }
 
 // getPart returns a record whose slices are valid until the next read.
@@ -140,9 +129,9 @@ func (p *partRecord) getVolumeIDs() []uint64 {
 	return volumeIDs
 }
 
-func (p *partRecord) describe() *pb.Part {
+func (p *partRecord) describePart() *pb.Part {
 	described := &pb.Part{Number: p.number, WriteId: bytes.Clone(p.writeID[:]), Size: p.size, Md5: bytes.Clone(p.md5), VolumeIds: p.getVolumeIDs()}
-	if p.algorithm != pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE {
+	if p.algorithm != checksum.None {
 		described.Checksum = &pb.Checksum{Algorithm: p.algorithm, Value: bytes.Clone(p.checksum)}
 	}
 	return described

@@ -77,7 +77,7 @@ func (r *reader) getObject(result *pb.QueryResult, key keys.RangeKey, request *p
 	if err != nil {
 		return err
 	}
-	if result.Version = v.describe(); v.isDeleteMarker {
+	if result.Version = v.describeVersion(); v.isDeleteMarker {
 		return nil
 	}
 	var first partExtent
@@ -100,7 +100,7 @@ func (r *reader) getObject(result *pb.QueryResult, key keys.RangeKey, request *p
 	result.FirstPartOffset = first.offset
 	coveredEnd, end := first.offset, result.Offset+result.Length
 	addPart := func(part *partRecord) bool {
-		result.Parts, coveredEnd = append(result.Parts, part.describe()), coveredEnd+part.size
+		result.Parts, coveredEnd = append(result.Parts, part.describePart()), coveredEnd+part.size
 		return coveredEnd < end && uint32(len(result.Parts)) < request.MaxParts
 	}
 	if first.offset+first.size < end {
@@ -129,7 +129,7 @@ func (r *reader) getParts(result *pb.QueryResult, key keys.RangeKey, request *pb
 		if result.HasMoreParts = uint32(len(result.Parts)) == request.MaxParts; result.HasMoreParts {
 			return false
 		}
-		described := part.describe()
+		described := part.describePart()
 		if upload != nil {
 			// The write ID holds the start time, so the part record needs no timestamp.
 			described.LastModifiedUs = upload.InitiatedAtUs + max(0, part.writeID.GetStartUptime()-upload.InitiatedUptimeUs)

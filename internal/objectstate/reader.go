@@ -15,7 +15,7 @@ import (
 )
 
 // reader reads the records of one range, from an apply batch or from a View. The first storage or
-// decoding failure is kept in err and voids the whole operation, so callers check it once at the end.
+// decoding failure is kept in err and invalidates the whole operation, so callers check it once at the end.
 type reader struct {
 	span  keys.Span
 	state *pb.ObjectRangeState

@@ -186,8 +186,8 @@ func makeVersionSuffix(sequence uint64) (suffix [versionSuffixSize]byte) {
 	return suffix
 }
 
-// describe converts v for a query result.
-func (v *version) describe() *pb.Version {
+// describeVersion converts v for a query result.
+func (v *version) describeVersion() *pb.Version {
 	described := v.describeOutcome()
 	if !v.isDeleteMarker {
 		described.Attributes = v.details.GetAttributes()

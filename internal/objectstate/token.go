@@ -86,7 +86,7 @@ func (t *transaction) recordToken(token *pb.RequestToken, bodyMD5 []byte, outcom
 }
 
 // executeOnce checks the request token and the bucket state, calls execute, and records its outcome.
-// isFinal is false if the bucket state refused the command, which leaves no trace.
+// isFinal is false if the bucket state refused the command, which writes no record.
 func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte, execute func(*pb.BucketConfig) (*pb.Outcome, error)) (outcome *pb.Outcome, isFinal bool) {
 	record, err := t.findOwnToken(token, bodyMD5)
 	if record != nil && record.ExpiryUptimeUs < getCommitDeadline(token) {

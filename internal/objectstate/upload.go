@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// openUpload is the cached knowledge that lets CommitPart run without a read.
+// openUpload is the cached state that lets CommitPart run without a read.
 type openUpload struct {
 	key       string
 	algorithm pb.ChecksumAlgorithm
@@ -70,7 +71,7 @@ func (t *transaction) getOpenUpload(uploadID identifier) *openUpload {
 }
 
 func (t *transaction) createUpload(bucket *pb.BucketConfig, request *pb.CreateUpload) (*pb.Outcome, error) {
-	if _, isKnown := getChecksumSize(request.Checksum.GetAlgorithm()); !isKnown {
+	if !checksum.IsKnown(request.Checksum.GetAlgorithm()) {
 		return nil, object.NewError(object.InvalidArgument, "checksum algorithm %d is unknown", request.Checksum.Algorithm)
 	}
 	details, err := makeDetails(bucket, request.Attributes, request.Checksum, t.now)
@@ -133,12 +134,11 @@ func (t *transaction) commitPart(request *pb.CommitPart) *pb.Outcome {
 
 // checkPartAccepted gives the same rejection for every later duplicate of part.
 func checkPartAccepted(upload *openUpload, part *pb.Part) error {
-	const none = pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE
 	if upload == nil {
 		return makeNoSuchUpload()
 	}
-	if algorithm := part.Checksum.GetAlgorithm(); algorithm != none && upload.algorithm != none && algorithm != upload.algorithm {
-		return object.NewError(object.InvalidRequest, "part %d has a %s checksum, but the upload was created with %s", part.Number, getAlgorithmName(algorithm), getAlgorithmName(upload.algorithm))
+	if algorithm := part.Checksum.GetAlgorithm(); algorithm != checksum.None && upload.algorithm != checksum.None && algorithm != upload.algorithm {
+		return object.NewError(object.InvalidRequest, "part %d has a %s checksum, but the upload was created with %s", part.Number, checksum.GetAlgorithmName(algorithm), checksum.GetAlgorithmName(upload.algorithm))
 	}
 	return nil
 }
