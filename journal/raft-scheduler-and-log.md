@@ -12,7 +12,7 @@ under 0.25 core. An fsync costs 0.5 ms or more, and etcd Raft allocates for ever
   leave before the leader's own fsync, and reads and apply never wait for it.
 - All queued commands of a range share an entry, with at most 2 entries in flight.
 - The log shares Pebble's WAL with the applied state. That orders entries, apply and truncation for free, and makes splits and
-  snapshots atomic. It sits behind the `logStore` interface; a log in its own files has not been built or measured.
+  snapshots atomic. Only the type `logStore` accesses it; a log in its own files has not been built or measured.
 - Truncation uses point deletes, because every range tombstone in the memtable slows every new iterator.
 - A commit index alone is neither written nor sent. An entry costs 4 messages instead of 8, and followers apply with the next
   append or within 300 ms. Splits and membership changes are still announced at once.

@@ -23,7 +23,7 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 
 func startDiskCluster(b *testing.B, rangeCount, keysPerRange int) *testCluster {
 	c := newTestCluster(b, 3, func() vfs.FS { return nil })
-	c.bootstrap(rangeCount, keysPerRange)
+	c.bootstrapRanges(rangeCount, keysPerRange)
 	for index := range rangeCount {
 		c.waitForLeader(makeTestKey(index * keysPerRange))
 	}
@@ -90,12 +90,12 @@ func BenchmarkManyReplicas(b *testing.B) {
 		b.ReportMetric((getProcessCPUTime(b)-cpuStart).Seconds()/3/3, "idle-cores/store")
 
 		start := time.Now()
-		c.nodes[0].stop()
+		c.nodes[0].stopStore()
 		waitForLeaders(c.nodes[1], c.nodes[0].getStore().storeID)
 		b.ReportMetric(time.Since(start).Seconds(), "failover-s")
 
 		start = time.Now()
-		c.nodes[0].start()
+		c.nodes[0].startStore()
 		waitForLeaders(c.nodes[0], 0)
 		b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 	}

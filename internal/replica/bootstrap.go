@@ -76,7 +76,7 @@ func (s *Store) joinCluster(clusterID uint64, plan *pb.BootstrapPlan) error {
 	}
 	s.identity.Store(identity)
 	s.clusterID.Store(clusterID)
-	s.registry.register(nil, replicas...)
+	s.registry.registerReplicas(nil, replicas...)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -21,7 +22,7 @@ type rangeChange struct {
 	request *pb.ChangeRangeRequest
 	// split is the planned split entry, until it is proposed.
 	split *pb.RangeControl
-	// isProposing is set while an entry is on its way, and err is the outcome of the last one.
+	// isProposing is set while an entry is in flight, and err is the outcome of the last one.
 	isProposing bool
 	err         error
 	// hasTriedTransfer is set once the requested leadership transfer has begun.
@@ -48,7 +49,7 @@ func (s *Store) ChangeRange(ctx context.Context, request *pb.ChangeRangeRequest)
 		return nil, err
 	}
 	for isFinished := false; !isFinished && err == nil; {
-		if isFinished, err = r.stepChange(change); !isFinished && err == nil && sleep(ctx, changePollInterval) != nil {
+		if isFinished, err = r.stepChange(change); !isFinished && err == nil && clock.WaitForDuration(ctx, changePollInterval) != nil {
 			err = object.NewError(object.ServiceUnavailable, "the change of range %x was interrupted: %v", r.rangeID, ctx.Err())
 		}
 	}
@@ -98,7 +99,7 @@ func (s *Store) beginChange(ctx context.Context, request *pb.ChangeRangeRequest)
 	}
 	var err error = &RedirectError{}
 	var job measurementJob
-	r.update(func() {
+	r.updateUnderMutex(func() {
 		switch {
 		case !r.isLeader():
 			err = r.makeRedirectError()
@@ -127,7 +128,7 @@ func (s *Store) beginChange(ctx context.Context, request *pb.ChangeRangeRequest)
 
 func (r *replica) endChange(change *rangeChange) {
 	r.store.addVoterReferences(change.request.Voters, -1)
-	r.update(func() { r.isChanging = false })
+	r.updateUnderMutex(func() { r.isChanging = false })
 }
 
 // addVoterReferences starts or stops heartbeats with future voters, which reveal their boot IDs.
@@ -142,7 +143,7 @@ func (s *Store) addVoterReferences(voters []*pb.ReplicaDescriptor, count int32) 
 // stepChange does what is possible now, without waiting.
 func (r *replica) stepChange(change *rangeChange) (isFinished bool, err error) {
 	err = &RedirectError{}
-	r.update(func() {
+	r.updateUnderMutex(func() {
 		if isFinished, err = r.continueChange(change); errors.Is(err, errBusy) {
 			err = nil
 		}
@@ -274,7 +275,7 @@ func (s *Store) HandOverLeadership(ctx context.Context) error {
 		pendingCount := 0
 		for _, entry := range s.registry.listRoutes() {
 			if r := entry.replica; r.getStatus().isLeader {
-				r.update(func() {
+				r.updateUnderMutex(func() {
 					if target := r.chooseSuccessor(0); target != nil && r.isLeader() && r.hasLiveQuorum() {
 						r.beginTransfer(target)
 						pendingCount++
@@ -285,7 +286,7 @@ func (s *Store) HandOverLeadership(ctx context.Context) error {
 		if pendingCount == 0 {
 			return nil
 		}
-		if err := sleep(ctx, 4*changePollInterval); err != nil {
+		if err := clock.WaitForDuration(ctx, 4*changePollInterval); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,7 @@ func TestInterruptedChangeIsFinishedOrReverted(t *testing.T) {
 			requireScriptPasses(t, 3, 4, func(s *simulation, key keys.RangeKey) {
 				s.nodes[1].startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()[1:]...)})
 				s.runUntil(func() bool { return s.nodes[1].findReplica(key).record.Range.Generation == 2+stepCount })
-				s.nodes[1].restart()
+				s.nodes[1].restartStore()
 				voters := makeVoters(s.getStores()[firstVoter : firstVoter+3]...)
 				s.runUntil(func() bool {
 					leader := s.findLeader(key)
@@ -67,7 +67,7 @@ func TestTombstoneRefusesDelayedSnapshot(t *testing.T) {
 			s.nodes[1].startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()[:voterCount]...)})
 			s.runTicks(5, s.listAll()...)
 		}
-		s.nodes[3].restart()
+		s.nodes[3].restartStore()
 		_, err := s.nodes[3].snapshots.handleRequest(header)
 		require.ErrorIs(t, err, object.Conflict)
 	})
@@ -104,7 +104,7 @@ func TestIngestedSnapshotReplacesWiderReplica(t *testing.T) {
 		s.inFlight, s.blockedRangeID = nil, s.nodes[1].findReplica(rightKey).rangeID
 		s.runUntil(func() bool { return s.snapshotChunkCount == 3 })
 
-		s.nodes[2].restart()
+		s.nodes[2].restartStore()
 		require.Nil(t, s.nodes[2].findReplica(rightKey))
 		records, err := dumpRecords(s.nodes[2].Store, keys.SpaceObject.GetSpan())
 		require.NoError(t, err)

@@ -71,12 +71,12 @@ func newTestCluster(t testing.TB, nodeCount int, newFS func() vfs.FS) *testClust
 	}
 	t.Cleanup(func() {
 		for _, node := range c.nodes {
-			node.stop()
+			node.stopStore()
 			node.listener.Close()
 		}
 	})
 	for _, node := range c.nodes {
-		node.start()
+		node.startStore()
 	}
 	return c
 }
@@ -86,11 +86,11 @@ func newMemoryFS() vfs.FS { return vfs.NewCrashableMem() }
 // startTestCluster bootstraps rangeCount ranges of 100 keys on the first three stores.
 func startTestCluster(t testing.TB, nodeCount, rangeCount int) *testCluster {
 	c := newTestCluster(t, nodeCount, newMemoryFS)
-	c.bootstrap(rangeCount, 100)
+	c.bootstrapRanges(rangeCount, 100)
 	return c
 }
 
-func (c *testCluster) bootstrap(rangeCount, keysPerRange int) {
+func (c *testCluster) bootstrapRanges(rangeCount, keysPerRange int) {
 	plan := makeTestPlan(c.getStores()[:min(3, len(c.nodes))], rangeCount, keysPerRange)
 	for _, s := range c.getStores() {
 		require.NoError(c.t, s.Bootstrap(plan))
@@ -106,7 +106,7 @@ func (c *testCluster) getStores() (stores []*Store) {
 
 func (n *testNode) getStore() *Store { return n.store.Load() }
 
-func (n *testNode) start() {
+func (n *testNode) startStore() {
 	t := n.cluster.t
 	credentials, err := rpc.NewCredentials([]byte("the secret of the test cluster"))
 	require.NoError(t, err)
@@ -133,7 +133,7 @@ func (n *testNode) start() {
 	n.server.Start(listener)
 }
 
-func (n *testNode) stop() {
+func (n *testNode) stopStore() {
 	if n.server != nil {
 		n.client.Close()
 		if s := n.getStore(); s != nil {
@@ -144,11 +144,11 @@ func (n *testNode) stop() {
 	}
 }
 
-// crash stops the node as in a power loss, which keeps keptPercent of the unsynced blocks.
-func (n *testNode) crash(keptPercent int, random *rand.Rand) {
+// crashStore stops the node as in a power loss, which keeps keptPercent of the unsynced blocks.
+func (n *testNode) crashStore(keptPercent int, random *rand.Rand) {
 	n.getStore().stopped.Store(true) // Nothing that becomes durable after the clone may be acknowledged.
 	image := n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: random})
-	n.stop()
+	n.stopStore()
 	n.fs = image
 }
 

@@ -65,7 +65,7 @@ func (s *Store) dispatchMessage(m message) {
 			return
 		}
 	}
-	r.post(func(in *inbox) {
+	r.postToInbox(func(in *inbox) {
 		if len(in.messages) < maxInboxCount {
 			in.messages = append(in.messages, m)
 			s.inboxSize.Add(size)
@@ -117,7 +117,7 @@ func (s *Store) dispatchRecoveryRequest(sender *peer, request *pb.RecoveryReques
 		g.termFloors[request.RangeId] = request.FenceTerm
 		write = &logWrite{rangeID: request.RangeId, state: logState{term: request.FenceTerm}, isTermFloor: true}
 	}
-	s.logWriter.enqueue(write, logCompletion{reportPeer: sender, report: &pb.RecoveryReport{
+	s.logWriter.enqueueWrite(write, logCompletion{reportPeer: sender, report: &pb.RecoveryReport{
 		RangeId: request.RangeId, ReplicaId: request.ReplicaId, Nonce: request.Nonce, Term: g.termFloors[request.RangeId],
 	}})
 }

@@ -13,11 +13,11 @@
 //     recovered, because its disk may have been restored from an old image.
 //  6. There are no uninitialized replicas. A replica is created with its data, by bootstrap, split
 //     or snapshot. Until then the store persists only a term floor for it, and never votes.
-//  7. Timers affect only liveness. They count the store's ticks, so a paused process sees no time pass.
+//  7. Timers affect only liveness. They count the store's ticks, so they do not advance while the process is paused.
 //
 // Lock order: Store.installMutex, replica.mutex, logWriter.flushMutex, registry.mutex, then the
 // leaf locks (inbox, status, peer, queue).
 //
-// All work runs in functions that do one step and return (tick, process, flush, ...). Store.start
-// calls them from goroutines; the model check calls them in a seeded order.
+// All work runs in functions that do one step and return (runTick, processInbox, flushWrites, ...).
+// Store.startWorkers calls them from goroutines; the model check calls them in a seeded order.
 package replica

@@ -74,17 +74,17 @@ func (r *replica) getJitter(limit uint64) uint64 {
 
 func (r *replica) forgetLeader() { _ = r.node.ForgetLeader() }
 
-// follow takes the decisions of a replica that does not lead, and reports whether it stepped Raft.
-func (r *replica) follow() (hasStepped bool) {
+// runFollowerStep takes the decisions of a replica that does not lead, and reports whether it stepped Raft.
+func (r *replica) runFollowerStep() (hasStepped bool) {
 	tick := r.store.getTick()
 	if leader := r.findMember(r.leaderID); r.owesAppliedReport && leader != nil && r.applied.Index == r.log.commit {
 		r.owesAppliedReport = false
-		r.send(leader, newRaftMessage(raftpb.MsgHeartbeatResp, r.replicaID, r.leaderID, r.log.term), 0)
+		r.sendMessage(leader, newRaftMessage(raftpb.MsgHeartbeatResp, r.replicaID, r.leaderID, r.log.term), 0)
 	}
 	if m := r.election.transferMessage; m != nil && r.applied.Index == r.log.commit {
 		r.election.transferMessage = nil
 		if r.canLead() {
-			r.step(m)
+			r.stepRaft(m)
 			r.postponeCampaign()
 			return true
 		}
@@ -124,7 +124,7 @@ func (r *replica) campaignIfDue(tick uint64) bool {
 		}
 	}
 	isUrgent := e.shouldCampaign || hasLeader && r.requests.hasQueued() && e.attemptCount == 0
-	// A candidate's vote may still be on its way to the disk, and Raft refuses to campaign with an
+	// A candidate's vote may not be durable yet, and Raft refuses to campaign with an
 	// unapplied membership change.
 	if !isUrgent && tick < e.campaignTick || r.role == raft.StateCandidate && r.pendingWriteCount > 0 || r.applied.Index < r.log.commit {
 		return false
@@ -175,7 +175,7 @@ func (r *replica) handleVoteRequest(m *raftpb.Message) {
 		e.shouldCampaign = false
 		e.campaignTick = max(e.campaignTick, r.store.getTick()+campaignRetryTicks+r.getJitter(campaignRetryTicks))
 	}
-	r.step(m)
+	r.stepRaft(m)
 }
 
 // handleLivenessChange reacts to peers that restarted or became reachable. It wakes only the ranges

@@ -34,11 +34,11 @@ func TestRestartWithAppliedIndexAboveStoredCommitIndex(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 		require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess())
 		r := s.nodes[1].findReplica(key)
-		states, _, err := s.nodes[1].logs.loadAll()
+		states, _, err := s.nodes[1].logs.loadStates()
 		require.NoError(t, err)
 		require.Less(t, states[r.rangeID].commit, r.applied.Index)
 		require.NoError(t, s.nodes[1].db.Flush())
-		s.nodes[1].restart()
+		s.nodes[1].restartStore()
 		require.Equal(t, r.applied.Index, s.nodes[1].findReplica(key).log.commit)
 	})
 }
@@ -62,8 +62,8 @@ func TestLeadershipGoesOnlyToReplicaThatAppliedLog(t *testing.T) {
 // runManyRanges runs script on 30 quiescent ranges.
 func runManyRanges(t *testing.T, script func(*simulation)) {
 	s := newSimulation(1, 3)
-	require.Nil(t, s.run(func() {
-		s.bootstrap(3, 30)
+	require.Nil(t, s.runScript(func() {
+		s.bootstrapRanges(3, 30)
 		s.runTicks(2*quiesceTicks, 0, 1, 2)
 		s.messageCount = 0
 		script(s)
@@ -239,7 +239,7 @@ func TestReplicaWithBacklogYieldsItsWorker(t *testing.T) {
 		var maxEntryCount uint64
 		s.nodes[2].scheduler.handle = func(r *replica) {
 			previousIndex := r.applied.Index
-			r.process()
+			r.processInbox()
 			maxEntryCount = max(maxEntryCount, r.applied.Index-previousIndex)
 		}
 		s.runUntil(func() bool {

@@ -125,8 +125,8 @@ func (e *engine) getPath(elements ...string) string {
 	return e.fs.PathJoin(append([]string{e.directory}, elements...)...)
 }
 
-// open opens or creates the Pebble instance. Damage is reported as errCorrupt.
-func (e *engine) open() error {
+// openDatabase opens or creates the Pebble instance. Damage is reported as errCorrupt.
+func (e *engine) openDatabase() error {
 	if err := e.fs.RemoveAll(e.getPath(snapshotDirectory)); err != nil {
 		return err
 	}
@@ -178,8 +178,8 @@ func (e *engine) markCorrupt() error {
 	return errors.Join(file.Close(), e.syncDirectory(e.getPath(pebbleDirectory)))
 }
 
-// setAside renames the Pebble directory, so that open creates an empty one, and returns the new path.
-func (e *engine) setAside(now time.Time) (string, error) {
+// quarantineDirectory renames the Pebble directory, so that openDatabase creates an empty one, and returns the new path.
+func (e *engine) quarantineDirectory(now time.Time) (string, error) {
 	if e.db != nil {
 		_ = e.db.Close() // A damaged instance may fail to close; its files are abandoned.
 		e.db = nil
@@ -213,7 +213,7 @@ func (e *engine) loadStoreRecord() (*pb.StoreRecord, error) {
 	})
 }
 
-func (e *engine) close() (err error) {
+func (e *engine) closeEngine() (err error) {
 	if e.db != nil {
 		err = e.db.Close()
 	}

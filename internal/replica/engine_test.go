@@ -14,8 +14,8 @@ import (
 func TestTableHoldsOneColumn(t *testing.T) {
 	e, err := lockEngine(Options{FS: vfs.NewMem(), Directory: "/store", Logger: slog.New(slog.DiscardHandler)}, func(err error) { t.Error(err) })
 	require.NoError(t, err)
-	require.NoError(t, e.open())
-	defer func() { require.NoError(t, e.close()) }()
+	require.NoError(t, e.openDatabase())
+	defer func() { require.NoError(t, e.closeEngine()) }()
 	prefixes := []byte{prefixEntry, byte(keys.ColumnLive), byte(keys.ColumnVersion)}
 	for _, prefix := range prefixes {
 		for suffix := range byte(3) {

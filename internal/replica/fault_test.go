@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -92,7 +93,7 @@ func runClient(ctx context.Context, c *testCluster, clientID uint64, origin time
 // runRandomChanges ignores errors: under faults any change may be refused or interrupted.
 func runRandomChanges(ctx context.Context, c *testCluster) {
 	random := rand.New(rand.NewPCG(*firstSeed, 100))
-	for sleep(ctx, 20*time.Millisecond) == nil {
+	for clock.WaitForDuration(ctx, 20*time.Millisecond) == nil {
 		stores := c.getStores()
 		random.Shuffle(len(stores), func(left, right int) { stores[left], stores[right] = stores[right], stores[left] })
 		if location, isLeader := stores[0].Locate(makeTestKey(random.IntN(faultKeyCount))); isLeader {
@@ -144,20 +145,20 @@ func injectFaults(c *testCluster, successCount *atomic.Int64) {
 		node, duration := c.nodes[random.IntN(len(c.nodes))], time.Duration(random.IntN(1200))*time.Millisecond
 		switch random.IntN(5) {
 		case 0:
-			node.crash(random.IntN(100), random)
+			node.crashStore(random.IntN(100), random)
 			time.Sleep(duration)
-			node.start()
+			node.startStore()
 		case 1:
 			for _, node := range c.nodes {
-				node.crash(random.IntN(100), random)
+				node.crashStore(random.IntN(100), random)
 			}
 			for _, node := range c.nodes {
-				node.start()
+				node.startStore()
 			}
 		case 2:
-			c.nodes[0].stop()
+			c.nodes[0].stopStore()
 			c.nodes[0].fs = images[random.IntN(len(images))].CrashClone(vfs.CrashCloneCfg{})
-			c.nodes[0].start()
+			c.nodes[0].startStore()
 		default:
 			outgoing, incoming := uint64(0xff)<<(8*node.index), uint64(0x0101010101010101)<<node.index
 			cutLinks.Store([]uint64{outgoing, incoming, outgoing | incoming}[random.IntN(3)])

@@ -85,7 +85,7 @@ func (r *replica) refreshFollowers() {
 
 func (r *replica) handleResponse(sender *member, m message) {
 	if m.GetTerm() != r.log.term || !r.isLeader() {
-		r.step(m.Message)
+		r.stepRaft(m.Message)
 		return
 	}
 	sender.applied = max(sender.applied, m.progress)
@@ -97,7 +97,7 @@ func (r *replica) handleResponse(sender *member, m message) {
 		r.releaseHeartbeatResponse(sender)
 		return
 	}
-	if r.step(m.Message); m.GetReject() {
+	if r.stepRaft(m.Message); m.GetReject() {
 		r.refreshFollowers()
 	}
 }
@@ -110,7 +110,7 @@ func (r *replica) releaseHeartbeatResponse(sender *member) (hasStepped bool) {
 		return false
 	}
 	sender.heldResponse, sender.probeTick = nil, tick
-	r.step(response)
+	r.stepRaft(response)
 	return true
 }
 
@@ -138,8 +138,8 @@ func (r *replica) listLaggingStores() (storeIDs []uint64) {
 	return storeIDs
 }
 
-// lead takes the decisions of a leader, and reports whether it stepped Raft.
-func (r *replica) lead() (hasStepped bool) {
+// runLeaderStep takes the decisions of a leader, and reports whether it stepped Raft.
+func (r *replica) runLeaderStep() (hasStepped bool) {
 	r.refreshFollowers() // An acknowledgment that commits nothing produces no Ready.
 	r.election.transferMessage = nil
 	if r.requests.hasQueued() && !r.hasLiveQuorum() {
@@ -212,7 +212,7 @@ func (r *replica) wakeLeader() {
 func (r *replica) sendHeartbeat(recipient *member, flags messageFlags) {
 	heartbeat := newRaftMessage(raftpb.MsgHeartbeat, r.replicaID, recipient.replicaID, r.log.term)
 	heartbeat.Commit = new(min(recipient.match, r.log.commit))
-	r.send(recipient, heartbeat, flags)
+	r.sendMessage(recipient, heartbeat, flags)
 }
 
 // chooseSuccessor returns the voter that is best prepared to lead, or nil. It prefers preferredStoreID.

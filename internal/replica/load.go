@@ -11,7 +11,7 @@ const (
 	// loadSplitRate is the commands per second above which a range splits. It is high, because
 	// one range handles several times as much and fewer ranges batch better.
 	loadSplitRate = 5000
-	// readsPerCommand is how many reads weigh as much as a command: they run in parallel, and apply does not.
+	// readsPerCommand is the number of reads that count as one command: they run in parallel, and apply does not.
 	readsPerCommand  = 8
 	loadWindowTicks  = 2
 	loadSampleCount  = 64

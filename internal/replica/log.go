@@ -66,7 +66,7 @@ func (l *raftLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	case low < cacheStart:
 		entries, err := l.replica.store.logs.readEntries(l.replica.rangeID, low, high, maxSize)
 		if err != nil {
-			l.replica.store.fail(err) // Raft panics on the error; this records corruption first.
+			l.replica.store.failStore(err) // Raft panics on the error; this records corruption first.
 		}
 		return entries, err
 	default:

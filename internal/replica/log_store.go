@@ -36,28 +36,13 @@ func (p position) isBehind(other position) bool {
 	return p.term < other.term || p.term == other.term && p.index < other.index
 }
 
-// logStore keeps the Raft logs of all ranges. The methods with a batch take effect when the caller
-// commits it, atomically with the applied state.
-type logStore interface {
-	// loadAll returns the state of every log, and the term floors, by range ID.
-	loadAll() (states map[uint64]logState, termFloors map[uint64]uint64, err error)
-	// write returns once all writes are durable.
-	write(writes []logWrite) error
-	// readEntries returns a nonempty prefix of [low, high) that exceeds maxSize by at most one entry.
-	readEntries(rangeID, low, high, maxSize uint64) ([]*raftpb.Entry, error)
-	// deleteEntries deletes [low, high).
-	deleteEntries(batch *pebble.Batch, rangeID, low, high uint64) error
-	// putState replaces the state of a log.
-	putState(batch *pebble.Batch, rangeID uint64, state logState) error
-	// deleteState deletes the state and the term floor of a log.
-	deleteState(batch *pebble.Batch, rangeID uint64) error
-}
+// logStore keeps the Raft logs of all ranges in the Pebble instance of the applied state. They share
+// one WAL, so applied state never becomes durable before its entries, nor a truncation before the
+// applied state. The methods with a batch take effect when the caller commits it.
+type logStore struct{ db *pebble.DB }
 
-// pebbleLog keeps the logs in the Pebble instance of the applied state. They share one WAL, so
-// applied state never becomes durable before its entries, nor a truncation before the applied state.
-type pebbleLog struct{ db *pebble.DB }
-
-func (l pebbleLog) loadAll() (map[uint64]logState, map[uint64]uint64, error) {
+// loadStates returns the state of every log, and the term floors, by range ID.
+func (l logStore) loadStates() (map[uint64]logState, map[uint64]uint64, error) {
 	records, recordErr := loadLocalRecords[pb.LogRecord](l.db, prefixLog)
 	floors, floorErr := loadLocalRecords[pb.LogRecord](l.db, prefixTermFloor)
 	states, termFloors := map[uint64]logState{}, map[uint64]uint64{}
@@ -70,7 +55,8 @@ func (l pebbleLog) loadAll() (map[uint64]logState, map[uint64]uint64, error) {
 	return states, termFloors, errors.Join(recordErr, floorErr)
 }
 
-func (l pebbleLog) write(writes []logWrite) error {
+// commitWrites returns once all writes are durable.
+func (l logStore) commitWrites(writes []logWrite) error {
 	batch := l.db.NewBatch()
 	defer batch.Close()
 	for index := range writes {
@@ -81,7 +67,7 @@ func (l pebbleLog) write(writes []logWrite) error {
 	return batch.Commit(pebble.Sync)
 }
 
-func (l pebbleLog) addWrite(batch *pebble.Batch, write *logWrite) error {
+func (l logStore) addWrite(batch *pebble.Batch, write *logWrite) error {
 	if write.isTermFloor {
 		return putRecord(batch, makeLocalKey(prefixTermFloor, write.rangeID), &pb.LogRecord{Term: write.state.term})
 	}
@@ -102,7 +88,8 @@ func (l pebbleLog) addWrite(batch *pebble.Batch, write *logWrite) error {
 	return l.putState(batch, write.rangeID, write.state)
 }
 
-func (l pebbleLog) readEntries(rangeID, low, high, maxSize uint64) (entries []*raftpb.Entry, err error) {
+// readEntries returns a nonempty prefix of [low, high) that exceeds maxSize by at most one entry.
+func (l logStore) readEntries(rangeID, low, high, maxSize uint64) (entries []*raftpb.Entry, err error) {
 	size := uint64(0)
 	err = scanRecords(l.db, makeEntryKey(rangeID, low), makeEntryKey(rangeID, high), func(key, value []byte) error {
 		input := decoder{data: value}
@@ -122,7 +109,8 @@ func (l pebbleLog) readEntries(rangeID, low, high, maxSize uint64) (entries []*r
 	return entries, err
 }
 
-func (pebbleLog) deleteEntries(batch *pebble.Batch, rangeID, low, high uint64) error {
+// deleteEntries deletes [low, high).
+func (logStore) deleteEntries(batch *pebble.Batch, rangeID, low, high uint64) error {
 	if high > low+maxPointDeletes {
 		return batch.DeleteRange(makeEntryKey(rangeID, low), makeEntryKey(rangeID, high), nil)
 	}
@@ -134,11 +122,12 @@ func (pebbleLog) deleteEntries(batch *pebble.Batch, rangeID, low, high uint64) e
 	return nil
 }
 
-func (pebbleLog) putState(batch *pebble.Batch, rangeID uint64, state logState) error {
+func (logStore) putState(batch *pebble.Batch, rangeID uint64, state logState) error {
 	return putRecord(batch, makeLocalKey(prefixLog, rangeID),
 		&pb.LogRecord{Term: state.term, Vote: state.vote, Commit: state.commit, LastIndex: state.last.index, LastTerm: state.last.term})
 }
 
-func (pebbleLog) deleteState(batch *pebble.Batch, rangeID uint64) error {
+// deleteState deletes the state and the term floor of a log.
+func (logStore) deleteState(batch *pebble.Batch, rangeID uint64) error {
 	return errors.Join(batch.Delete(makeLocalKey(prefixLog, rangeID), nil), batch.Delete(makeLocalKey(prefixTermFloor, rangeID), nil))
 }

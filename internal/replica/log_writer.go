@@ -42,8 +42,8 @@ type logGroup struct {
 	size        int64
 }
 
-// enqueue queues write, which may be nil, and completion behind it.
-func (w *logWriter) enqueue(write *logWrite, completion logCompletion) {
+// enqueueWrite queues write, which may be nil, and completion behind it.
+func (w *logWriter) enqueueWrite(write *logWrite, completion logCompletion) {
 	w.mutex.Lock()
 	if write != nil {
 		size := getDataSize(write.entries)
@@ -53,11 +53,11 @@ func (w *logWriter) enqueue(write *logWrite, completion logCompletion) {
 	}
 	w.queued.completions = append(w.queued.completions, completion)
 	w.mutex.Unlock()
-	w.wakeup.notify()
+	w.wakeup.notifyWaiter()
 }
 
-// flush completes everything that was queued before the call, and reports whether it did any work.
-func (w *logWriter) flush() bool {
+// flushWrites completes everything that was queued before the call, and reports whether it did any work.
+func (w *logWriter) flushWrites() bool {
 	w.flushMutex.Lock()
 	defer w.flushMutex.Unlock()
 	w.mutex.Lock()
@@ -67,15 +67,15 @@ func (w *logWriter) flush() bool {
 
 	if len(group.writes) > 0 && !w.store.isStopped() {
 		w.startTick.Store(w.store.getTick())
-		if err := w.store.logs.write(group.writes); err != nil {
-			w.store.fail(fmt.Errorf("write Raft logs: %w", err))
+		if err := w.store.logs.commitWrites(group.writes); err != nil {
+			w.store.failStore(fmt.Errorf("write Raft logs: %w", err))
 		}
 		w.startTick.Store(0)
 	}
 	w.queuedSize.Add(-group.size)
 	if !w.store.isStopped() {
 		for index := range group.completions {
-			group.completions[index].run()
+			group.completions[index].sendResponses()
 		}
 	}
 	clear(group.writes)
@@ -84,7 +84,7 @@ func (w *logWriter) flush() bool {
 	return len(group.completions) > 0
 }
 
-func (c *logCompletion) run() {
+func (c *logCompletion) sendResponses() {
 	for _, response := range c.responses {
 		response.peer.sendMessage(response)
 	}
@@ -92,7 +92,7 @@ func (c *logCompletion) run() {
 		c.reportPeer.sendReport(c.report)
 	}
 	if c.replica != nil {
-		c.replica.post(func(in *inbox) {
+		c.replica.postToInbox(func(in *inbox) {
 			in.localResponses = append(in.localResponses, c.localResponses...)
 			in.finishedWriteCount++
 		})

@@ -46,12 +46,12 @@ func runSchedule(seed uint64, skipsRecovery bool, coverage *modelCoverage) any {
 	for index := range modelKeyCount {
 		m.keys = append(m.keys, makeTestKey(index))
 	}
-	return m.run(func() {
-		m.bootstrap(voterCount, 1)
+	return m.runScript(func() {
+		m.bootstrapRanges(voterCount, 1)
 		m.images = append(m.images, m.nodes[0].takeImage())
 		events := []func(*simulatedNode, keys.RangeKey){
-			m.write, m.write, m.read, m.campaign, m.campaign, m.restoreImage, m.crashNodes, m.passTime,
-			m.disturbNetwork, m.split, m.changeVoters, m.transferLeadership, (*simulatedNode).forceTruncation,
+			m.writeKey, m.writeKey, m.readKey, m.startRandomCampaign, m.startRandomCampaign, m.restoreImage, m.crashNodes, m.advanceTicks,
+			m.dropOrDuplicateBatches, m.splitRange, m.changeVoters, m.transferLeadership, (*simulatedNode).forceTruncation,
 		}
 		for index := range events {
 			for range []int{0, 1, 1, 3}[m.random.IntN(4)] + 1 - min(1, index/6) {
@@ -110,11 +110,11 @@ func (m *modelRun) chooseGroup(first int) []int {
 	return group
 }
 
-func (*modelRun) write(node *simulatedNode, key keys.RangeKey) { node.startWrite(key) }
+func (*modelRun) writeKey(node *simulatedNode, key keys.RangeKey) { node.startWrite(key) }
 
-func (*modelRun) read(node *simulatedNode, key keys.RangeKey) { node.startRead(key) }
+func (*modelRun) readKey(node *simulatedNode, key keys.RangeKey) { node.startRead(key) }
 
-func (m *modelRun) campaign(_ *simulatedNode, key keys.RangeKey) {
+func (m *modelRun) startRandomCampaign(_ *simulatedNode, key keys.RangeKey) {
 	m.connected = m.chooseGroup(m.random.IntN(len(m.nodes)))
 	m.startCampaign(key, m.connected[0], m.connected[1:]...)
 }
@@ -126,16 +126,16 @@ func (m *modelRun) restoreImage(*simulatedNode, keys.RangeKey) {
 
 func (m *modelRun) crashNodes(*simulatedNode, keys.RangeKey) {
 	for _, index := range m.random.Perm(len(m.nodes))[:[]int{1, 1, 2, len(m.nodes)}[m.random.IntN(4)]] {
-		m.nodes[index].restart()
+		m.nodes[index].restartStore()
 	}
 	m.connected = m.listAll()
 }
 
-func (m *modelRun) passTime(*simulatedNode, keys.RangeKey) {
+func (m *modelRun) advanceTicks(*simulatedNode, keys.RangeKey) {
 	m.runTicks(1+m.random.IntN(2*silenceTicks), m.connected...)
 }
 
-func (m *modelRun) disturbNetwork(*simulatedNode, keys.RangeKey) {
+func (m *modelRun) dropOrDuplicateBatches(*simulatedNode, keys.RangeKey) {
 	if m.random.IntN(3) == 0 {
 		m.inFlight = append(m.inFlight, m.inFlight[len(m.inFlight)-min(len(m.inFlight), 30):]...)
 	} else {
@@ -143,7 +143,7 @@ func (m *modelRun) disturbNetwork(*simulatedNode, keys.RangeKey) {
 	}
 }
 
-func (*modelRun) split(node *simulatedNode, key keys.RangeKey) {
+func (*modelRun) splitRange(node *simulatedNode, key keys.RangeKey) {
 	node.startChange(key, &pb.ChangeRangeRequest{SplitKey: key})
 }
 

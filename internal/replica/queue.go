@@ -18,7 +18,7 @@ func newWorkQueue[Item any](handle func(Item)) *workQueue[Item] {
 	return queue
 }
 
-func (q *workQueue[Item]) push(item Item) {
+func (q *workQueue[Item]) pushItem(item Item) {
 	q.mutex.Lock()
 	if len(q.items) == cap(q.items) && q.head > len(q.items)/2 {
 		length := copy(q.items, q.items[q.head:])
@@ -30,9 +30,9 @@ func (q *workQueue[Item]) push(item Item) {
 	q.nonEmpty.Signal()
 }
 
-// handleNext handles the oldest item and reports whether there was one. If shouldWait is set, it
+// handleNextItem handles the oldest item and reports whether there was one. If shouldWait is set, it
 // waits for an item until the queue is closed.
-func (q *workQueue[Item]) handleNext(shouldWait bool) bool {
+func (q *workQueue[Item]) handleNextItem(shouldWait bool) bool {
 	q.mutex.Lock()
 	for q.head == len(q.items) {
 		if !shouldWait || q.isClosed {
@@ -49,9 +49,9 @@ func (q *workQueue[Item]) handleNext(shouldWait bool) bool {
 	return true
 }
 
-// drain handles items until the queue is empty, and returns their number.
-func (q *workQueue[Item]) drain() (count int) {
-	for q.handleNext(false) {
+// drainItems handles items until the queue is empty, and returns their number.
+func (q *workQueue[Item]) drainItems() (count int) {
+	for q.handleNextItem(false) {
 		count++
 	}
 	return count
@@ -61,14 +61,14 @@ func (q *workQueue[Item]) startWorkers(group *sync.WaitGroup, count int) {
 	for range count {
 		group.Go(func() {
 			for isOpen := true; isOpen; {
-				isOpen = q.handleNext(true)
+				isOpen = q.handleNextItem(true)
 			}
 		})
 	}
 }
 
-// close makes the workers exit once the queue is empty.
-func (q *workQueue[Item]) close() {
+// closeQueue makes the workers exit once the queue is empty.
+func (q *workQueue[Item]) closeQueue() {
 	q.mutex.Lock()
 	q.isClosed = true
 	q.mutex.Unlock()
@@ -80,7 +80,7 @@ type signal chan struct{}
 
 func newSignal() signal { return make(signal, 1) }
 
-func (s signal) notify() {
+func (s signal) notifyWaiter() {
 	select {
 	case s <- struct{}{}:
 	default:

@@ -51,7 +51,7 @@ func (r *replica) handleReady() error {
 		if err := r.applyEntries(applyMessage.Entries); err != nil {
 			return err
 		}
-		r.step(applyMessage.Responses[0])
+		r.stepRaft(applyMessage.Responses[0])
 	}
 	return nil
 }
@@ -79,7 +79,7 @@ func (r *replica) queueLogWrite(m *raftpb.Message, previous logState) {
 			response.peer.sendMessage(response)
 		}
 		for _, response := range completion.localResponses {
-			r.step(response)
+			r.stepRaft(response)
 		}
 		return
 	}
@@ -87,7 +87,7 @@ func (r *replica) queueLogWrite(m *raftpb.Message, previous logState) {
 		return // A leader's entries are never replaced, so the pending write's response is enough.
 	}
 	r.pendingWriteCount++
-	r.store.logWriter.enqueue(write, completion)
+	r.store.logWriter.enqueueWrite(write, completion)
 }
 
 func isStorageResponse(responses []*raftpb.Message) bool {
@@ -121,9 +121,9 @@ func (r *replica) sendRaftMessage(m *raftpb.Message) {
 	if isFromLeader(m) {
 		r.isQuiescent = false
 	}
-	r.send(recipient, m, 0)
+	r.sendMessage(recipient, m, 0)
 }
 
-func (r *replica) send(recipient *member, m *raftpb.Message, flags messageFlags) {
+func (r *replica) sendMessage(recipient *member, m *raftpb.Message, flags messageFlags) {
 	recipient.peer.sendMessage(r.wrapMessage(recipient, m, flags))
 }

@@ -73,7 +73,7 @@ func (r *replica) continueRecovery() bool {
 		c.retryTick = tick + recoveryRetryTicks
 		r.sendRecoveryRequests()
 		if r.hasRecoveryQuorum() {
-			r.schedule() // A sole voter has nobody to wait for.
+			r.scheduleWakeup() // A sole voter needs no report.
 		}
 	}
 	return false
@@ -116,7 +116,7 @@ func (r *replica) finishRecoveryRound() bool {
 		c.isBlocking, c.abstentionTerm = false, max(c.fenceTerm, r.log.term)
 		r.raiseTerm(c.fenceTerm)
 	}
-	r.schedule() // The replica may be able to campaign now.
+	r.scheduleWakeup() // The replica may be able to campaign now.
 	return true
 }
 
@@ -128,7 +128,7 @@ func (r *replica) sendRecoveryRequests() {
 	for _, listed := range r.newest.Replicas {
 		if p := r.store.getPeer(listed); p != nil && !p.isSilent() && listed.Role != roleLearner && !c.hasReportFrom(listed.ReplicaId) {
 			request := &pb.RecoveryRequest{RangeId: r.rangeID, ReplicaId: listed.ReplicaId, Nonce: c.nonce, FenceTerm: c.fenceTerm}
-			p.queue(func(outbox *pb.RaftBatch) { outbox.RecoveryRequests = append(outbox.RecoveryRequests, request) })
+			p.addToOutbox(func(outbox *pb.RaftBatch) { outbox.RecoveryRequests = append(outbox.RecoveryRequests, request) })
 		}
 	}
 	if c.contact != nil {
@@ -173,7 +173,7 @@ func (r *replica) sendRecoveryReports() {
 		return
 	}
 	for _, request := range r.recovery.requests {
-		r.store.logWriter.enqueue(nil, logCompletion{reportPeer: request.sender, report: &pb.RecoveryReport{
+		r.store.logWriter.enqueueWrite(nil, logCompletion{reportPeer: request.sender, report: &pb.RecoveryReport{
 			RangeId: r.rangeID, ReplicaId: r.replicaID, Nonce: request.nonce,
 			Term: r.log.term, LastIndex: r.log.last.index, LastTerm: r.log.last.term, Range: r.record.Range,
 		}})

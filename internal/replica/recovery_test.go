@@ -14,8 +14,8 @@ import (
 func runScript(voterCount, nodeCount int, skipsRecovery bool, script func(*simulation, keys.RangeKey)) any {
 	s, key := newSimulation(1, nodeCount), makeTestKey(0)
 	s.skipsRecovery = skipsRecovery
-	return s.run(func() {
-		s.bootstrap(voterCount, 1)
+	return s.runScript(func() {
+		s.bootstrapRanges(voterCount, 1)
 		s.moveLeader(key, 1)
 		script(s, key)
 		s.checkLiveness(key)
@@ -131,7 +131,7 @@ func TestLeaderCannotUseForgottenAcknowledgment(t *testing.T) {
 // At 5 replicas a candidate has counted node 0's vote. Node 0 forgets it and votes for another in that term.
 func TestCandidateCannotUseForgottenVote(t *testing.T) {
 	requireRecoveryPrevents(t, 5, 5, func(s *simulation, key keys.RangeKey) {
-		s.nodes[1].restart() // No replica leads, so all grant votes.
+		s.nodes[1].restartStore() // No replica leads, so all grant votes.
 		s.deliverAll(s.listAll()...)
 		image := s.nodes[0].takeImage()
 		s.startCampaign(key, 2, 0, 1, 3, 4)
@@ -170,7 +170,7 @@ func TestRecoveryEndsWhenBestReportedLogIsLost(t *testing.T) {
 		s.writeAmong(key, 0)
 		s.inFlight = nil
 		for _, node := range s.nodes {
-			node.restart()
+			node.restartStore()
 		}
 		s.deliverAll(0, 1, 2)
 		require.True(t, s.nodes[1].findReplica(key).isBehindRecoveredPosition())
@@ -202,7 +202,7 @@ func TestRightSideOfReplayedSplitRecovers(t *testing.T) {
 func TestReplicaRecreatedBySnapshotRecovers(t *testing.T) {
 	requireScriptPasses(t, 3, 4, func(s *simulation, key keys.RangeKey) {
 		image, term := s.nodes[3].takeImage(), s.nodes[1].findReplica(key).log.term
-		s.nodes[3].restart()
+		s.nodes[3].restartStore()
 		outcome := s.nodes[1].startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()[1:]...)})
 		s.runTicks(5, s.listAll()...)
 		require.Equal(t, changeOutcome{isFinished: true}, *outcome)
@@ -216,7 +216,7 @@ func TestReplicaRecreatedBySnapshotRecovers(t *testing.T) {
 
 func TestRestartWithDeadPeerBlocksUntilDiskIsConfirmed(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
-		s.nodes[0].restart()
+		s.nodes[0].restartStore()
 		s.runTicks(50, 0, 1)
 		require.True(t, s.nodes[0].ListReplicas()[0].IsRecovering)
 		require.False(t, s.writeAmong(key, 1, 0).isSuccess())
@@ -235,7 +235,7 @@ func TestRecoveryAsksBothHalvesOfJointConfiguration(t *testing.T) {
 		s.runUntil(func() bool { return isJoint(s.nodes[1].findReplica(key).record.Range) })
 		s.nodes[1].abandonChanges()
 		s.runTicks(heartbeatTicks, s.listAll()...)
-		s.nodes[0].restart()
+		s.nodes[0].restartStore()
 		s.runTicks(4, 0, 1, 2, 3)
 		require.True(t, s.nodes[0].findReplica(key).recovery.isBlocking)
 		s.runTicks(4, 0, 1, 2, 3, 4)

@@ -72,9 +72,9 @@ func (g *registry) isTombstoned(rangeID, replicaID uint64) bool {
 	return replicaID <= g.tombstones[rangeID].GetReplicaId()
 }
 
-// register atomically narrows the route of resized, which may be nil and whose mutex the caller
+// registerReplicas atomically narrows the route of resized, which may be nil and whose mutex the caller
 // holds, and adds replicas that no other goroutine knows yet.
-func (g *registry) register(resized *replica, added ...*replica) {
+func (g *registry) registerReplicas(resized *replica, added ...*replica) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	routes := slices.Clone(g.listRoutes())
@@ -93,11 +93,11 @@ func (g *registry) register(resized *replica, added ...*replica) {
 	slices.SortFunc(routes, func(left, right route) int { return bytes.Compare(left.span.Start, right.span.Start) })
 	g.routes.Store(&routes)
 	for _, r := range added {
-		r.schedule()
+		r.scheduleWakeup()
 	}
 }
 
-func (g *registry) unregister(r *replica, tombstone *pb.TombstoneRecord) {
+func (g *registry) unregisterReplica(r *replica, tombstone *pb.TombstoneRecord) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	routes := slices.DeleteFunc(slices.Clone(g.listRoutes()), func(entry route) bool { return entry.replica == r })

@@ -17,7 +17,7 @@ func (r *replica) checkRecipient(replicaID uint64) bool {
 	return replicaID == r.replicaID
 }
 
-// learnDescriptor takes note of a descriptor that some replica has applied.
+// learnDescriptor records a descriptor that some replica has applied.
 func (r *replica) learnDescriptor(descriptor *pb.RangeDescriptor) {
 	if descriptor.Generation > r.newest.Generation {
 		r.setNewestDescriptor(descriptor)
@@ -46,13 +46,13 @@ func (r *replica) queryDescriptor() {
 
 func (r *replica) sendDescriptorQuery(recipient *peer) {
 	query := &pb.DescriptorQuery{RangeId: r.rangeID, Generation: r.newest.Generation}
-	recipient.queue(func(outbox *pb.RaftBatch) { outbox.DescriptorQueries = append(outbox.DescriptorQueries, query) })
+	recipient.addToOutbox(func(outbox *pb.RaftBatch) { outbox.DescriptorQueries = append(outbox.DescriptorQueries, query) })
 }
 
-// destroy atomically replaces the replica and its records by the tombstone r.removal.
-func (r *replica) destroy() error {
+// destroyReplica atomically replaces the replica and its records by the tombstone r.removal.
+func (r *replica) destroyReplica() error {
 	s := r.store
-	r.stop()
+	r.stopReplica()
 	r.finishLogWrites()
 	batch := s.db.NewBatch()
 	defer batch.Close()
@@ -69,7 +69,7 @@ func (r *replica) destroy() error {
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
-	s.registry.unregister(r, r.removal)
+	s.registry.unregisterReplica(r, r.removal)
 	s.logger.Debug("removed replica", "range", r.rangeID, "replica", r.replicaID)
 	return nil
 }
@@ -78,6 +78,6 @@ func (r *replica) destroy() error {
 // stay in the inbox.
 func (r *replica) finishLogWrites() {
 	if r.pendingWriteCount > 0 {
-		r.store.logWriter.flush()
+		r.store.logWriter.flushWrites()
 	}
 }

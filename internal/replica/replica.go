@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -27,47 +26,6 @@ const (
 	maxReadiesPerWakeup     = 8
 	maxAppliedSizePerWakeup = maxApplyBatchSize / 2
 )
-
-// inbox is the work that other goroutines have queued for a replica.
-type inbox struct {
-	messages           []message
-	localResponses     []*raftpb.Message
-	finishedWriteCount int
-	proposals          []proposal
-	reads              []read
-	// calls run under the replica's mutex.
-	calls                                   []func()
-	hasTick, isQueryDue, hasLivenessChanged bool
-}
-
-// member is a replica of the range as this replica sees it.
-type member struct {
-	replicaID uint64
-	// peer is nil for the local replica.
-	peer *peer
-	// isListed is false for a sender that the local descriptor does not contain yet.
-	isListed bool
-	// The peer's state at the last liveness change.
-	bootID    uint64
-	wasSilent bool
-
-	// snapshotIndex, if not 0, keeps the log from being truncated past a snapshot in progress.
-	snapshotIndex    uint64
-	isSnapshotQueued bool
-	follower
-}
-
-// follower is what a leader knows about a member, in the current term.
-type follower struct {
-	match, matchAtTick, applied uint64
-	state                       tracker.StateType
-	// needsProbe lets one empty append through, which detects lost ones.
-	needsProbe  bool
-	missingTick uint64
-	// probeTick is when a heartbeat response last triggered a probe or a snapshot. heldResponse is a later one.
-	probeTick    uint64
-	heldResponse *raftpb.Message
-}
 
 // replica is one range on one store. One scheduler worker at a time processes it.
 type replica struct {
@@ -129,7 +87,7 @@ type replica struct {
 func newReplica(s *Store, record *pb.RangeRecord, applied *pb.AppliedRecord, state logState) (*replica, error) {
 	local := findStoreReplica(record.Range, s.storeID)
 	r := &replica{store: s, rangeID: record.Range.RangeId, replicaID: local.ReplicaId}
-	if err := r.reset(record, applied, state); err != nil {
+	if err := r.resetRaftNode(record, applied, state); err != nil {
 		return nil, err
 	}
 	r.recovery.isBlocking = !s.isDiskTrusted.Load() && record.CreationBootIds[findReplicaIndex(record.Range, r.replicaID)] != s.bootID
@@ -137,9 +95,9 @@ func newReplica(s *Store, record *pb.RangeRecord, applied *pb.AppliedRecord, sta
 	return r, nil
 }
 
-// reset builds the Raft node and the state machine from stored state. The log writer must have no
+// resetRaftNode builds the Raft node and the state machine from stored state. The log writer must have no
 // write of this replica.
-func (r *replica) reset(record *pb.RangeRecord, applied *pb.AppliedRecord, state logState) (err error) {
+func (r *replica) resetRaftNode(record *pb.RangeRecord, applied *pb.AppliedRecord, state logState) (err error) {
 	// A new range has no log record, and a commit index alone is never written.
 	state.term, state.commit = max(state.term, applied.Term), max(state.commit, applied.Index)
 	if state.last.index <= applied.TruncatedIndex {
@@ -190,151 +148,21 @@ func (r *replica) setRecord(record *pb.RangeRecord) {
 	}
 }
 
-func (r *replica) releaseMembers() {
-	for _, m := range r.members {
-		if m.isListed && m.peer != nil {
-			m.peer.referenceCount.Add(-1)
-		}
-		m.isListed = false
-	}
-}
-
-func (r *replica) addMember(replicaID uint64, p *peer) *member {
-	m := &member{replicaID: replicaID, peer: p, wasSilent: p.isSilent()}
-	if p != nil {
-		m.bootID = p.bootID.Load()
-	}
-	r.members = append(r.members, m)
-	return m
-}
-
-func (r *replica) findMember(replicaID uint64) *member {
-	for _, m := range r.members {
-		if m.replicaID == replicaID {
-			return m
-		}
-	}
-	return nil
-}
-
-// getPeer returns the store of a replica, or nil for the local store.
-func (s *Store) getPeer(listed *pb.ReplicaDescriptor) *peer {
-	if listed.StoreId == s.storeID {
-		return nil
-	}
-	return s.transport.getPeer(listed.StoreId, listed.Address)
-}
-
-// getBootID returns the last known boot of a replica's store, or 0.
-func (s *Store) getBootID(listed *pb.ReplicaDescriptor) uint64 {
-	if p := s.getPeer(listed); p != nil {
-		return p.bootID.Load()
-	}
-	return s.bootID
-}
-
 func (r *replica) isLeader() bool { return r.role == raft.StateLeader }
 
-// post changes the inbox and schedules the replica.
-func (r *replica) post(change func(*inbox)) {
-	r.inboxMutex.Lock()
-	change(&r.inbox)
-	wasScheduled := r.isScheduled
-	r.isScheduled, r.hasNewWork = true, true
-	r.inboxMutex.Unlock()
-	if !wasScheduled {
-		r.store.scheduler.push(r)
-	}
-}
-
-func (r *replica) schedule() { r.post(func(*inbox) {}) }
-
-// postCall runs call under the replica's mutex, unless the inbox is full or the replica has stopped.
-func (r *replica) postCall(call func()) {
-	r.post(func(in *inbox) {
-		if len(in.calls) < maxInboxCount {
-			in.calls = append(in.calls, call)
-		}
-	})
-}
-
-// process handles the inbox. Only the scheduler calls it.
-func (r *replica) process() {
-	r.mutex.Lock()
-	r.inboxMutex.Lock()
-	in := r.inbox
-	r.inbox, r.hasNewWork = r.spareInbox, false
-	r.inboxMutex.Unlock()
-
-	if size := getMessageDataSize(in.messages); size > 0 {
-		r.store.inboxSize.Add(-size)
-	}
-	r.queueRequests(in.proposals, in.reads)
-	if r.store.isStopped() || r.isStopped {
-		r.stop()
-	} else {
-		r.handleInbox(&in)
-		r.advance()
-	}
-	r.spareInbox = inbox{
-		messages: recycleSlice(in.messages), localResponses: recycleSlice(in.localResponses),
-		proposals: recycleSlice(in.proposals), reads: recycleSlice(in.reads),
-	}
-	r.mutex.Unlock()
-
-	r.inboxMutex.Lock()
-	hasNewWork := r.hasNewWork
-	r.isScheduled = hasNewWork
-	r.inboxMutex.Unlock()
-	if hasNewWork {
-		r.store.scheduler.push(r)
-	}
-}
-
-// recycleSlice empties a slice for reuse, unless it is too large for thousands of replicas to keep.
-func recycleSlice[Item any](items []Item) []Item {
-	if cap(items) > 128 {
-		return nil
-	}
-	clear(items)
-	return items[:0]
-}
-
-// update runs change on the caller's goroutine, under the mutex, unless the replica has stopped.
+// updateUnderMutex runs change on the caller's goroutine, under the mutex, unless the replica has stopped.
 // The caller keeps the engine open.
-func (r *replica) update(change func()) {
+func (r *replica) updateUnderMutex(change func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.isStopped && !r.store.isStopped() {
 		change()
-		r.advance()
+		r.advanceRaft()
 	}
 }
 
-func (r *replica) handleInbox(in *inbox) {
-	r.pendingWriteCount -= in.finishedWriteCount
-	for _, response := range in.localResponses {
-		r.step(response)
-	}
-	for _, m := range in.messages {
-		r.handleMessage(m)
-	}
-	for _, call := range in.calls {
-		call()
-	}
-	if in.hasLivenessChanged {
-		r.handleLivenessChange()
-	}
-	if in.isQueryDue {
-		r.queryDescriptor()
-	}
-	if in.hasTick && r.isLeader() {
-		r.tickLeader()
-	}
-}
-
-// step passes m to Raft, which returns an error only for messages that it ignores.
-func (r *replica) step(m *raftpb.Message) { _ = r.node.Step(m) }
+// stepRaft passes m to Raft, which returns an error only for messages that it ignores.
+func (r *replica) stepRaft(m *raftpb.Message) { _ = r.node.Step(m) }
 
 func (r *replica) handleMessage(m message) {
 	if !r.checkRecipient(m.GetTo()) {
@@ -380,21 +208,21 @@ func (r *replica) handleLeaderMessage(m message) {
 		r.truncationIndex = m.progress
 		r.owesAppliedReport = r.owesAppliedReport || m.flags&flagReportApplied != 0
 	}
-	r.step(m.Message)
+	r.stepRaft(m.Message)
 }
 
 // raiseTerm makes the replica a follower in term, if that is above its own.
 func (r *replica) raiseTerm(term uint64) {
 	if term > r.log.term && term > r.node.BasicStatus().GetTerm() {
-		r.step(newRaftMessage(raftpb.MsgAppResp, r.replicaID, r.replicaID, term))
+		r.stepRaft(newRaftMessage(raftpb.MsgAppResp, r.replicaID, r.replicaID, term))
 	}
 }
 
-// advance runs the replica until it has to wait for the disk, the network or a tick.
-func (r *replica) advance() {
+// advanceRaft runs the replica until it has to wait for the disk, the network or a tick.
+func (r *replica) advanceRaft() {
 	if err := r.runReadyLoop(); err != nil {
-		r.store.fail(fmt.Errorf("range %x: %w", r.rangeID, err))
-		r.stop()
+		r.store.failStore(fmt.Errorf("range %x: %w", r.rangeID, err))
+		r.stopReplica()
 	}
 }
 
@@ -406,7 +234,7 @@ func (r *replica) runReadyLoop() error {
 			break
 		}
 		if readyCount == maxReadiesPerWakeup || r.applying.wakeupSize >= maxAppliedSizePerWakeup {
-			r.schedule()
+			r.scheduleWakeup()
 			break
 		}
 		if err := r.handleReady(); err != nil {
@@ -414,7 +242,7 @@ func (r *replica) runReadyLoop() error {
 		}
 	}
 	if r.removal != nil {
-		return r.destroy()
+		return r.destroyReplica()
 	}
 	r.isAwake.Store(r.needsTicks())
 	r.publishStatus()
@@ -428,9 +256,9 @@ func (r *replica) takeDecisions() bool {
 	case r.continueRecovery():
 		return r.node.HasReady()
 	case r.isLeader():
-		return r.lead() && r.node.HasReady()
+		return r.runLeaderStep() && r.node.HasReady()
 	default:
-		return r.follow() && r.node.HasReady()
+		return r.runFollowerStep() && r.node.HasReady()
 	}
 }
 
@@ -445,8 +273,8 @@ func (r *replica) needsTicks() bool {
 	}
 }
 
-// stop makes the replica refuse everything. It is idempotent.
-func (r *replica) stop() {
+// stopReplica makes the replica refuse everything. It is idempotent.
+func (r *replica) stopReplica() {
 	if !r.isStopped {
 		r.isStopped = true
 		r.isAwake.Store(false)

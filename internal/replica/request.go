@@ -107,7 +107,7 @@ func (s *Store) admitRequest(key keys.RangeKey, size int, add func(*inbox)) erro
 	if count > maxRangeRequestCount || totalSize > maxStoreRequestSize {
 		err = object.NewError(object.SlowDown, "range %x has %d waiting requests, and its store %d waiting bytes", r.rangeID, count, totalSize)
 	} else {
-		r.post(func(in *inbox) {
+		r.postToInbox(func(in *inbox) {
 			// Checked under the inbox's mutex, so that Close sees every request that passes.
 			if s.isStopped() {
 				err = &RedirectError{}
@@ -195,7 +195,7 @@ func (r *replica) serveReads() bool {
 	q := &r.requests
 	for len(q.rounds) > 0 && q.rounds[0].index != 0 && q.rounds[0].index <= r.applied.Index {
 		for _, request := range q.rounds[0].reads {
-			r.store.readQueue.push(confirmedRead{read: request, replica: r})
+			r.store.readQueue.pushItem(confirmedRead{read: request, replica: r})
 		}
 		q.rounds = slices.Delete(q.rounds, 0, 1)
 	}
@@ -278,7 +278,7 @@ func (r *replica) redirectQueuedRequests(lastTick uint64) {
 	})
 	q.queuedReads = slices.DeleteFunc(q.queuedReads, func(request read) bool {
 		if request.tick <= lastTick {
-			r.store.readQueue.push(confirmedRead{request, r, err})
+			r.store.readQueue.pushItem(confirmedRead{request, r, err})
 		}
 		return request.tick <= lastTick
 	})

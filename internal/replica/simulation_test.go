@@ -95,13 +95,13 @@ func newSimulation(seed uint64, nodeCount int) *simulation {
 	for index := range nodeCount {
 		node := &simulatedNode{simulation: s, index: index, fs: vfs.NewCrashableMem()}
 		s.nodes = append(s.nodes, node)
-		node.open()
+		node.openStore()
 	}
 	return s
 }
 
-// bootstrap creates rangeCount ranges of 100 keys on the first voterCount nodes.
-func (s *simulation) bootstrap(voterCount, rangeCount int) {
+// bootstrapRanges creates rangeCount ranges of 100 keys on the first voterCount nodes.
+func (s *simulation) bootstrapRanges(voterCount, rangeCount int) {
 	plan := makeTestPlan(s.getStores()[:voterCount], rangeCount, 100)
 	for _, node := range s.nodes {
 		requireNoError(node.Bootstrap(plan))
@@ -115,15 +115,15 @@ func requireNoError(err error) {
 	}
 }
 
-// run returns the violation, error or Raft panic that ended script, and closes the stores.
-func (s *simulation) run(script func()) (failure any) {
+// runScript returns the violation, error or Raft panic that ended script, and closes the stores.
+func (s *simulation) runScript(script func()) (failure any) {
 	defer func() {
 		failure = recover()
 		for _, node := range s.nodes {
 			if failure == nil {
 				requireNoError(node.Close())
 			} else {
-				_ = node.engine.close() // The panic may have left a replica locked.
+				_ = node.engine.closeEngine() // The panic may have left a replica locked.
 			}
 		}
 	}()
@@ -149,7 +149,7 @@ func (s *simulation) findNode(address string) *simulatedNode {
 	return s.nodes[slices.IndexFunc(s.nodes, func(node *simulatedNode) bool { return node.options.Address == address })]
 }
 
-func (n *simulatedNode) open() {
+func (n *simulatedNode) openStore() {
 	s, address := n.simulation, fmt.Sprint("node-", n.index)
 	newMachine := func(span keys.Span, state []byte) (statemachine.Machine, error) {
 		machine, err := newAppendMachine(span, state)
@@ -179,13 +179,13 @@ func (n *simulatedNode) takeImage() *vfs.MemFS { return n.fs.CrashClone(vfs.Cras
 func (n *simulatedNode) restartFrom(image *vfs.MemFS) {
 	n.fs = image.CrashClone(vfs.CrashCloneCfg{})
 	requireNoError(n.Close())
-	n.open()
+	n.openStore()
 	if n.simulation.skipsRecovery {
 		n.ConfirmDisk()
 	}
 }
 
-func (n *simulatedNode) restart() { n.restartFrom(n.fs) }
+func (n *simulatedNode) restartStore() { n.restartFrom(n.fs) }
 
 func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) {
 	s, sent := n.simulation, batch.CloneVT()
@@ -232,12 +232,12 @@ func (n *simulatedNode) runUntilIdle() {
 			}
 			return c.outcome.isFinished
 		})
-		hasWorked = n.scheduler.drain()+n.measurementQueue.drain() > 0
+		hasWorked = n.scheduler.drainItems()+n.measurementQueue.drainItems() > 0
 		n.checkReplicas()
-		hasWorked = !n.areReadersBusy && n.readQueue.drain() > 0 || hasWorked
-		n.transport.flush()
-		hasWorked = !n.isDiskSlow && n.logWriter.flush() || hasWorked
-		hasWorked = n.snapshotQueue.handleNext(false) || hasWorked
+		hasWorked = !n.areReadersBusy && n.readQueue.drainItems() > 0 || hasWorked
+		n.transport.flushOutboxes()
+		hasWorked = !n.isDiskSlow && n.logWriter.flushWrites() || hasWorked
+		hasWorked = n.snapshotQueue.handleNextItem(false) || hasWorked
 	}
 }
 
@@ -302,7 +302,7 @@ func (s *simulation) deliverOneWay(from, to int) {
 func (s *simulation) runTicks(count int, indexes ...int) {
 	for range count {
 		for _, index := range indexes {
-			s.nodes[index].tick()
+			s.nodes[index].runTick()
 		}
 		s.deliverAll(indexes...)
 	}
@@ -316,7 +316,7 @@ func (s *simulation) runUntil(isDone func() bool) {
 		}
 		if len(s.inFlight) == 0 {
 			for _, node := range s.nodes {
-				node.tick()
+				node.runTick()
 			}
 		}
 	}
@@ -343,7 +343,7 @@ func (s *simulation) findLeader(key keys.RangeKey) *simulatedNode {
 func (s *simulation) startCampaign(key keys.RangeKey, candidate int, voters ...int) {
 	for _, index := range append([]int{candidate}, voters...) {
 		if r := s.nodes[index].findReplica(key); r != nil {
-			r.update(func() {
+			r.updateUnderMutex(func() {
 				r.forgetLeader()
 				if index == candidate && !r.recovery.isBlocking && r.canLead() {
 					requireNoError(r.node.Campaign())
@@ -417,7 +417,7 @@ func (n *simulatedNode) abandonChanges() {
 // forceTruncation makes the log look so large that it is truncated without regard to followers.
 func (n *simulatedNode) forceTruncation(key keys.RangeKey) {
 	if r := n.findReplica(key); r != nil {
-		r.update(func() { r.log.size, r.truncationIndex = 1<<40, r.applied.Index })
+		r.updateUnderMutex(func() { r.log.size, r.truncationIndex = 1<<40, r.applied.Index })
 		r.log.size = 0
 	}
 }

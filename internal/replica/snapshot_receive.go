@@ -71,7 +71,7 @@ func (v *snapshotReceiver) handleRequest(request *pb.SnapshotRequest) (*pb.Snaps
 	err := v.receiveChunk(transfer, request)
 	transfer.activityTick.Store(s.getTick())
 	if err != nil || request.IsLast {
-		v.discard(transfer)
+		v.discardTransfer(transfer)
 	}
 	return &pb.SnapshotResponse{IsComplete: request.IsLast}, err
 }
@@ -87,7 +87,7 @@ func (v *snapshotReceiver) beginTransfer(request *pb.SnapshotRequest) (isComplet
 	transfer := &incomingSnapshot{id: request.TransferId, header: header, span: getSpan(descriptor)}
 	transfer.activityTick.Store(s.getTick())
 	if r := s.registry.findByID(descriptor.RangeId); r != nil {
-		r.update(func() {
+		r.updateUnderMutex(func() {
 			if r.checkRecipient(header.ReplicaId) {
 				transfer.replica, transfer.span = r, r.span
 				isComplete, err = r.hasDurableEntry(header)
@@ -122,7 +122,7 @@ func (v *snapshotReceiver) beginTransfer(request *pb.SnapshotRequest) (isComplet
 func (s *Store) checkCreation(header *pb.SnapshotHeader) error {
 	descriptor := header.Record.Range
 	if overlapping := s.registry.findOverlap(getSpan(descriptor)); overlapping != nil {
-		overlapping.post(func(in *inbox) { in.isQueryDue = true })
+		overlapping.postToInbox(func(in *inbox) { in.isQueryDue = true })
 		return object.NewError(object.Conflict, "range %x overlaps the local replica of range %x", descriptor.RangeId, overlapping.rangeID)
 	}
 	if s.registry.isTombstoned(descriptor.RangeId, header.ReplicaId) {
@@ -157,7 +157,7 @@ func (v *snapshotReceiver) receiveChunk(transfer *incomingSnapshot, request *pb.
 		transfer.tables = newTableWriter(s.engine, fmt.Sprintf("%016x", transfer.id), getColumnBounds(transfer.span))
 	}
 	if transfer.tables != nil {
-		put = transfer.tables.put
+		put = transfer.tables.putRecord
 	} else if transfer.replica != nil {
 		put = nil // The deletions must precede the records, and are known only under the replica's mutex.
 	}
@@ -181,7 +181,7 @@ func (v *snapshotReceiver) receiveChunk(transfer *incomingSnapshot, request *pb.
 		return s.createFromSnapshot(transfer, batch)
 	}
 	var err error = object.NewError(object.Conflict, "the replica was removed during the snapshot")
-	transfer.replica.update(func() { err = transfer.replica.replaceFromSnapshot(transfer, batch, request.Records) })
+	transfer.replica.updateUnderMutex(func() { err = transfer.replica.replaceFromSnapshot(transfer, batch, request.Records) })
 	return err
 }
 
@@ -211,11 +211,11 @@ func (s *Store) createFromSnapshot(transfer *incomingSnapshot, batch *pebble.Bat
 	if err == nil {
 		var r *replica
 		if r, err = newReplica(s, transfer.header.Record, applied, state); err == nil {
-			s.registry.register(nil, r)
+			s.registry.registerReplicas(nil, r)
 			return nil
 		}
 	}
-	s.fail(fmt.Errorf("create range %x from a snapshot: %w", transfer.header.Record.Range.RangeId, err))
+	s.failStore(fmt.Errorf("create range %x from a snapshot: %w", transfer.header.Record.Range.RangeId, err))
 	return err
 }
 
@@ -238,20 +238,20 @@ func (r *replica) replaceFromSnapshot(transfer *incomingSnapshot, batch *pebble.
 	applied, state := makeSnapshotState(transfer.header, logState{term: hardState.GetTerm(), vote: hardState.GetVote()})
 	r.abandonLeadership()
 	// The responses to finished log writes belong to the old Raft node.
-	r.post(func(in *inbox) { in.localResponses, in.finishedWriteCount = nil, 0 })
+	r.postToInbox(func(in *inbox) { in.localResponses, in.finishedWriteCount = nil, 0 })
 	r.pendingWriteCount = 0
 
 	oldLow, oldHigh := r.applied.TruncatedIndex+1, r.log.last.index+1
 	err := s.commitSnapshot(transfer, batch, applied, state)
 	if err == nil {
-		err = errors.Join(r.reset(transfer.header.Record, applied, state), s.deleteObsoleteEntries(r.rangeID, oldLow, oldHigh))
+		err = errors.Join(r.resetRaftNode(transfer.header.Record, applied, state), s.deleteObsoleteEntries(r.rangeID, oldLow, oldHigh))
 	}
 	if err != nil {
-		s.fail(fmt.Errorf("replace range %x by a snapshot: %w", r.rangeID, err))
+		s.failStore(fmt.Errorf("replace range %x by a snapshot: %w", r.rangeID, err))
 		return err
 	}
 	r.publishStatus()
-	s.registry.register(r)
+	s.registry.registerReplicas(r)
 	return nil
 }
 
@@ -291,11 +291,11 @@ func (s *Store) commitSnapshot(transfer *incomingSnapshot, batch *pebble.Batch, 
 	if err := errors.Join(transfer.tables.putBatch(batch), s.db.LogData(nil, pebble.Sync)); err != nil {
 		return err
 	}
-	return transfer.tables.ingest()
+	return transfer.tables.ingestTables()
 }
 
-// discard requires the transfer's mutex.
-func (v *snapshotReceiver) discard(transfer *incomingSnapshot) {
+// discardTransfer requires the transfer's mutex.
+func (v *snapshotReceiver) discardTransfer(transfer *incomingSnapshot) {
 	if transfer.tables != nil && !transfer.isDiscarded {
 		transfer.tables.removeFiles()
 	}
@@ -317,10 +317,10 @@ func (v *snapshotReceiver) expireTransfers(tick uint64) {
 	v.mutex.Unlock()
 	for _, transfer := range expired {
 		if transfer.mutex.TryLock() {
-			v.discard(transfer)
+			v.discardTransfer(transfer)
 			transfer.mutex.Unlock()
 		}
 	}
 }
 
-func (v *snapshotReceiver) discardAll() { v.expireTransfers(^uint64(0)) }
+func (v *snapshotReceiver) discardAllTransfers() { v.expireTransfers(^uint64(0)) }

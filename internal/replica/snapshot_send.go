@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -28,7 +29,7 @@ type snapshotJob struct {
 	onlyIfMissing bool
 }
 
-// pacer spaces out transfers of bytes.
+// pacer limits the rate of transfers to snapshotRate.
 type pacer struct {
 	mutex sync.Mutex
 	next  time.Time
@@ -40,23 +41,13 @@ func (p *pacer) waitForTurn(ctx context.Context, size int) error {
 	delay := max(0, time.Until(p.next))
 	p.next = time.Now().Add(delay + time.Duration(size)*time.Second/snapshotRate)
 	p.mutex.Unlock()
-	return sleep(ctx, delay)
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
+	return clock.WaitForDuration(ctx, delay)
 }
 
 func (r *replica) requestSnapshot(recipient *member, onlyIfMissing bool) {
 	if !recipient.isSnapshotQueued {
 		recipient.isSnapshotQueued = true
-		r.store.snapshotQueue.push(snapshotJob{r, recipient, onlyIfMissing})
+		r.store.snapshotQueue.pushItem(snapshotJob{r, recipient, onlyIfMissing})
 	}
 }
 
@@ -65,7 +56,7 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 	var header *pb.SnapshotHeader
 	var view *pebble.EventuallyFileOnlySnapshot
 	var wasLeader bool
-	r.update(func() {
+	r.updateUnderMutex(func() {
 		if !recipient.isListed || recipient.peer.isSilent() || job.onlyIfMissing && recipient.match != 0 {
 			return
 		}
@@ -83,16 +74,16 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 			s.logger.Debug("snapshot failed", "range", r.rangeID, "peer", recipient.peer.address, "error", err)
 		}
 		if err := view.Close(); err != nil {
-			s.fail(err)
+			s.failStore(err)
 		}
 	}
-	r.update(func() {
+	r.updateUnderMutex(func() {
 		recipient.snapshotIndex, recipient.isSnapshotQueued = 0, false
 		if isComplete && wasLeader {
 			// Raft ignores the acknowledgment if the term has changed since the snapshot began.
 			acknowledgment := newRaftMessage(raftpb.MsgAppResp, recipient.replicaID, r.replicaID, header.SenderTerm)
 			acknowledgment.Index = new(header.Applied.Index)
-			r.step(acknowledgment)
+			r.stepRaft(acknowledgment)
 			r.truncationIndex = min(r.truncationIndex, header.Applied.Index)
 			if r.isLeader() && r.log.term == header.SenderTerm {
 				r.sendHeartbeat(recipient, 0) // Its response lets a learner be promoted without waiting for a tick.

@@ -59,7 +59,7 @@ func (r *replica) splitIfNeeded() {
 	canPropose := r.applied.Term == r.log.term && r.store.getTick() >= r.splitting.retryTick
 	if canPropose && (r.needsMeasurement() || splitKey != nil && r.canSplit()) {
 		r.splitting.isMeasuring = true
-		r.store.measurementQueue.push(r.newMeasurementJob(splitKey))
+		r.store.measurementQueue.pushItem(r.newMeasurementJob(splitKey))
 	}
 }
 
@@ -75,7 +75,7 @@ func (s *Store) runMeasurement(job measurementJob) {
 		}
 	}
 	control, err := s.planSplit(s.ctx, job)
-	r.update(func() {
+	r.updateUnderMutex(func() {
 		if err == nil && r.isChanging {
 			err = errBusy
 		}
@@ -213,7 +213,7 @@ func (r *replica) applySplit(control *pb.RangeControl) error {
 	r.load = loadState{}
 	r.publishStatus()
 	if isRightRemoved {
-		s.registry.register(r)
+		s.registry.registerReplicas(r)
 		return r.resetMachine()
 	}
 	right, err := newReplica(s, rightRecord, rightApplied, logState{})
@@ -221,7 +221,7 @@ func (r *replica) applySplit(control *pb.RangeControl) error {
 		return err
 	}
 	right.election.shouldCampaign = r.isLeader()
-	s.registry.register(r, right)
+	s.registry.registerReplicas(r, right)
 	s.logger.Debug("split range", "range", r.rangeID, "right_range", right.rangeID, "key", keys.RangeKey(rightRecord.Range.StartKey))
 	return r.resetMachine()
 }

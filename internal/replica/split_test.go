@@ -25,12 +25,12 @@ func TestSplitKeepsTermPromisedForRightSide(t *testing.T) {
 		s.deliverAll(0, 1)
 		s.inFlight, s.blockedRangeID = nil, leftID
 		rightID := s.nodes[1].findReplica(key).rangeID
-		s.nodes[0].restart()
+		s.nodes[0].restartStore()
 		s.deliverAll(0, 1, 2)
 		require.False(t, s.nodes[0].findReplica(key).recovery.isBlocking, "node 2 answers for the replica that it lacks")
 		promisedTerm := s.nodes[0].findReplica(key).recovery.fenceTerm
 
-		s.nodes[2].restart()
+		s.nodes[2].restartStore()
 		s.inFlight, s.blockedRangeID = nil, rightID
 		s.runUntil(func() bool { return s.nodes[2].findReplica(key).rangeID == rightID })
 		require.GreaterOrEqual(t, s.nodes[2].findReplica(key).log.term, promisedTerm)
@@ -47,7 +47,7 @@ func TestBothSidesOfSplitKeepRangeState(t *testing.T) {
 		}
 		s.nodes[1].startSplit(key)
 		s.runTicks(heartbeatTicks, 0, 1, 2)
-		s.nodes[2].restart()
+		s.nodes[2].restartStore()
 		for _, node := range s.nodes {
 			routes := node.registry.listRoutes()
 			require.Len(t, routes, 2)
@@ -112,7 +112,7 @@ func TestRightSideElectsLeaderWhenSplitRacesLeaderChange(t *testing.T) {
 		s.nodes[1].startSplit(key)
 		s.deliverOneWay(1, 0)
 		s.inFlight = nil
-		s.nodes[1].restart()
+		s.nodes[1].restartStore()
 		s.runTicks(8*campaignStaggerTicks, 0, 1, 2)
 		require.Len(t, s.nodes[0].ListReplicas(), 2)
 		require.NotNil(t, s.findLeader(key))

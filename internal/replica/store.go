@@ -95,7 +95,7 @@ type Store struct {
 	clusterID    atomic.Uint64
 	tickCount    atomic.Uint64
 	rangeMaxSize atomic.Int64
-	// isDiskTrusted is set if the store was formatted in this boot, or the operator vouches for it.
+	// isDiskTrusted is set if the store was formatted in this boot, or the operator has confirmed the disk.
 	isDiskTrusted atomic.Bool
 	// isHandingOver keeps the replicas from seeking leadership.
 	isHandingOver atomic.Bool
@@ -125,7 +125,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open metadata store in %s: %w", options.Directory, err)
 	}
-	s.start()
+	s.startWorkers()
 	return s, nil
 }
 
@@ -142,7 +142,7 @@ func openStore(options Options, network network, newID func() uint64) (*Store, e
 	s.transport.store, s.transport.wakeup, s.transport.peersByID = s, newSignal(), map[uint64]*peer{}
 	s.snapshots.store, s.snapshots.transfers = s, map[uint64]*incomingSnapshot{}
 	s.registry.replicas, s.registry.earlyMessages = map[uint64]*replica{}, map[uint64][]message{}
-	s.scheduler = newWorkQueue((*replica).process)
+	s.scheduler = newWorkQueue((*replica).processInbox)
 	s.readQueue = newWorkQueue(s.serveRead)
 	s.snapshotQueue = newWorkQueue(s.sendSnapshot)
 	s.measurementQueue = newWorkQueue(s.runMeasurement)
@@ -151,26 +151,26 @@ func openStore(options Options, network network, newID func() uint64) (*Store, e
 	if s.engine, err = lockEngine(options, s.handleEngineFailure); err != nil {
 		return nil, err
 	}
-	if err = s.load(); errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) {
+	if err = s.loadRecords(); errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) {
 		cause := err
 		var path string
-		if path, err = s.engine.setAside(options.Clock.GetWall()); err == nil {
+		if path, err = s.engine.quarantineDirectory(options.Clock.GetWall()); err == nil {
 			s.logger.Error("set a corrupt store aside; the node rejoins empty", "path", path, "error", cause)
-			err = s.load()
+			err = s.loadRecords()
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(err, s.engine.close())
+		return nil, errors.Join(err, s.engine.closeEngine())
 	}
 	return s, nil
 }
 
-// load opens the engine and reads or creates the local records.
-func (s *Store) load() error {
-	if err := s.engine.open(); err != nil {
+// loadRecords opens the engine and reads or creates the local records.
+func (s *Store) loadRecords() error {
+	if err := s.engine.openDatabase(); err != nil {
 		return err
 	}
-	s.db, s.logs = s.engine.db, pebbleLog{s.engine.db}
+	s.db, s.logs = s.engine.db, logStore{s.engine.db}
 	record, err := s.engine.loadStoreRecord()
 	if err != nil {
 		return err
@@ -193,7 +193,7 @@ func (s *Store) load() error {
 	records, recordErr := loadLocalRecords[pb.RangeRecord](s.db, prefixRange)
 	appliedRecords, appliedErr := loadLocalRecords[pb.AppliedRecord](s.db, prefixApplied)
 	tombstones, tombstoneErr := loadLocalRecords[pb.TombstoneRecord](s.db, prefixTombstone)
-	states, termFloors, logErr := s.logs.loadAll()
+	states, termFloors, logErr := s.logs.loadStates()
 	if err := errors.Join(recordErr, appliedErr, tombstoneErr, logErr); err != nil {
 		return err
 	}
@@ -211,11 +211,11 @@ func (s *Store) load() error {
 		}
 		replicas = append(replicas, r)
 	}
-	s.registry.register(nil, replicas...)
+	s.registry.registerReplicas(nil, replicas...)
 	return nil
 }
 
-func (s *Store) start() {
+func (s *Store) startWorkers() {
 	s.isStarted.Store(true)
 	processorCount := runtime.GOMAXPROCS(0)
 	// Both pools exceed the processor count on small machines, because they wait for disk reads.
@@ -223,12 +223,12 @@ func (s *Store) start() {
 	s.readQueue.startWorkers(&s.workers, min(32, max(16, 2*processorCount)))
 	s.snapshotQueue.startWorkers(&s.workers, maxOutgoingSnapshots)
 	s.measurementQueue.startWorkers(&s.workers, 2)
-	s.workers.Go(func() { runOnEvent(s.ctx, s.logWriter.wakeup, func() { s.logWriter.flush() }) })
-	s.workers.Go(func() { runOnEvent(s.ctx, s.transport.wakeup, s.transport.flush) })
+	s.workers.Go(func() { runOnEvent(s.ctx, s.logWriter.wakeup, func() { s.logWriter.flushWrites() }) })
+	s.workers.Go(func() { runOnEvent(s.ctx, s.transport.wakeup, s.transport.flushOutboxes) })
 	s.workers.Go(func() {
 		ticker := time.NewTicker(tickInterval)
 		defer ticker.Stop()
-		runOnEvent(s.ctx, ticker.C, s.tick)
+		runOnEvent(s.ctx, ticker.C, s.runTick)
 	})
 
 	server := s.options.Server
@@ -250,15 +250,15 @@ func runOnEvent[Event any](ctx context.Context, events <-chan Event, run func())
 	}
 }
 
-// tick advances the store's time. Quiescent replicas are visited only when a peer's liveness changes.
-func (s *Store) tick() {
+// runTick advances the store's time. Quiescent replicas are visited only when a peer's liveness changes.
+func (s *Store) runTick() {
 	tick := s.tickCount.Add(1)
-	hasLivenessChanged := s.transport.tick()
+	hasLivenessChanged := s.transport.runTick()
 	for _, entry := range s.registry.listRoutes() {
 		r := entry.replica
 		isAwake, isQueryDue := r.isAwake.Load(), (tick+r.rangeID)%descriptorQueryTicks == 0
 		if isAwake || isQueryDue || hasLivenessChanged {
-			r.post(func(in *inbox) {
+			r.postToInbox(func(in *inbox) {
 				in.hasTick = in.hasTick || isAwake
 				in.isQueryDue = in.isQueryDue || isQueryDue
 				in.hasLivenessChanged = in.hasLivenessChanged || hasLivenessChanged
@@ -273,9 +273,9 @@ func (s *Store) tick() {
 
 func (s *Store) getTick() uint64 { return s.tickCount.Load() }
 
-func (s *Store) scheduleAll() {
+func (s *Store) scheduleAllReplicas() {
 	for _, entry := range s.registry.listRoutes() {
-		entry.replica.schedule()
+		entry.replica.scheduleWakeup()
 	}
 }
 
@@ -284,12 +284,12 @@ func (s *Store) isStopped() bool { return s.stopped.Load() }
 // handleEngineFailure ignores failures during Open, which returns them or sets the store aside.
 func (s *Store) handleEngineFailure(err error) {
 	if s.isStarted.Load() {
-		s.fail(err)
+		s.failStore(err)
 	}
 }
 
-// fail stops the store after a storage failure. From then on it sends nothing and redirects requests.
-func (s *Store) fail(err error) {
+// failStore stops the store after a storage failure. From then on it sends nothing and redirects requests.
+func (s *Store) failStore(err error) {
 	if s.stopped.Swap(true) {
 		return
 	}
@@ -298,7 +298,7 @@ func (s *Store) fail(err error) {
 	}
 	s.logger.Error("metadata store failed", "error", err)
 	s.cancel()
-	s.scheduleAll()
+	s.scheduleAllReplicas()
 	if s.options.OnFatal != nil {
 		s.options.OnFatal(err)
 	}
@@ -324,18 +324,18 @@ func (s *Store) Close() (err error) {
 		s.cancel()
 		s.usageMutex.Lock()
 		defer s.usageMutex.Unlock()
-		s.scheduler.close()
-		s.readQueue.close()
-		s.snapshotQueue.close()
-		s.measurementQueue.close()
+		s.scheduler.closeQueue()
+		s.readQueue.closeQueue()
+		s.snapshotQueue.closeQueue()
+		s.measurementQueue.closeQueue()
 		s.workers.Wait()
 		for _, entry := range s.registry.listRoutes() {
-			entry.replica.process()
+			entry.replica.processInbox()
 		}
-		s.scheduler.drain()
-		s.readQueue.drain()
-		s.snapshots.discardAll()
-		err = s.engine.close()
+		s.scheduler.drainItems()
+		s.readQueue.drainItems()
+		s.snapshots.discardAllTransfers()
+		err = s.engine.closeEngine()
 	})
 	return err
 }
@@ -343,7 +343,7 @@ func (s *Store) Close() (err error) {
 // SetRangeMaxSize sets the logical size above which a range splits.
 func (s *Store) SetRangeMaxSize(size int64) {
 	if size > 0 && s.rangeMaxSize.Swap(size) != size {
-		s.scheduleAll()
+		s.scheduleAllReplicas()
 	}
 }
 
@@ -352,7 +352,7 @@ func (s *Store) SetRangeMaxSize(size int64) {
 func (s *Store) ConfirmDisk() {
 	s.logger.Warn("the operator confirmed the disk; restart recovery is skipped")
 	s.isDiskTrusted.Store(true)
-	s.scheduleAll()
+	s.scheduleAllReplicas()
 }
 
 // GetDiskUsage returns the bytes of the store's files.

@@ -21,17 +21,17 @@ func TestCommandsSurviveFailoverAndRestart(t *testing.T) {
 	c, key := startTestCluster(t, 3, 4), makeTestKey(1)
 	leader := c.waitForLeader(key)
 	length := c.appendToKey(key, []byte("first"))
-	leader.crash(0, nil)
+	leader.crashStore(0, nil)
 	require.Greater(t, c.appendToKey(key, []byte("second")), length)
-	leader.start()
+	leader.startStore()
 	c.waitForConvergence()
 
 	length = c.appendToKey(key, []byte("third"))
 	for _, node := range c.nodes {
-		node.crash(0, nil)
+		node.crashStore(0, nil)
 	}
 	for _, node := range c.nodes {
-		node.start()
+		node.startStore()
 	}
 	require.Greater(t, c.appendToKey(key, []byte("fourth")), length)
 	c.waitForConvergence()
@@ -46,7 +46,7 @@ func TestRangesSplitBySizeWhileStoreIsDown(t *testing.T) {
 		s.SetRangeMaxSize(maxSize)
 	}
 	c.waitForConvergence()
-	c.nodes[2].stop()
+	c.nodes[2].stopStore()
 	var group sync.WaitGroup
 	for worker := range 16 {
 		group.Go(func() {
@@ -56,7 +56,7 @@ func TestRangesSplitBySizeWhileStoreIsDown(t *testing.T) {
 		})
 	}
 	group.Wait()
-	c.nodes[2].start()
+	c.nodes[2].startStore()
 	waitUntil(t, func() error {
 		for _, report := range c.nodes[2].getStore().ListReplicas() {
 			records, err := dumpRecords(c.nodes[2].getStore(), getSpan(report.Location.Range))
@@ -89,8 +89,8 @@ func TestChangeRangeMovesReplicasAndLeadership(t *testing.T) {
 	c.changeRange(key, &pb.ChangeRangeRequest{Voters: makeVoters(oldLeader.getStore())})
 	c.appendToKey(key, []byte("sole voter"))
 	c.waitForConvergence()
-	oldLeader.crash(0, nil)
-	oldLeader.start()
+	oldLeader.crashStore(0, nil)
+	oldLeader.startStore()
 	c.appendToKey(key, []byte("after restart"))
 }
 
@@ -148,9 +148,9 @@ func TestEmptyOrCorruptDiskRejoinsAsNewStore(t *testing.T) {
 			node := c.nodes[0]
 			oldID := node.getStore().storeID
 			require.NoError(t, node.getStore().db.Flush())
-			node.stop()
+			node.stopStore()
 			damage(t, node)
-			node.start()
+			node.startStore()
 			identity := node.getStore().GetIdentity()
 			require.NotEqual(t, oldID, identity.StoreId)
 			require.Zero(t, identity.ClusterId)

@@ -62,8 +62,8 @@ func (w *tableWriter) closeTable(end []byte) error {
 	return err
 }
 
-// put adds a record. Keys must ascend.
-func (w *tableWriter) put(key, value []byte) error {
+// putRecord adds a record. Keys must ascend.
+func (w *tableWriter) putRecord(key, value []byte) error {
 	for len(w.bounds) > 0 && bytes.Compare(key, w.bounds[0].End) >= 0 {
 		if err := w.closeTable(w.bounds[0].End); err != nil {
 			return err
@@ -110,7 +110,7 @@ func (w *tableWriter) putBatch(batch *pebble.Batch) error {
 	}
 }
 
-func (w *tableWriter) ingest() error { return w.engine.db.Ingest(context.Background(), w.paths) }
+func (w *tableWriter) ingestTables() error { return w.engine.db.Ingest(context.Background(), w.paths) }
 
 // removeFiles ignores errors: ingested files are gone, and the next Open empties the directory.
 func (w *tableWriter) removeFiles() {

@@ -68,7 +68,7 @@ type peer struct {
 	// demandTicks is the number of heartbeats still owed to a peer that lists this store.
 	demandTicks int
 
-	// spare belongs to transport.flush.
+	// spare belongs to flushOutboxes.
 	spare *pb.RaftBatch
 }
 
@@ -76,7 +76,7 @@ type peer struct {
 type transport struct {
 	store  *Store
 	wakeup signal
-	// wasDiskStalled belongs to tick.
+	// wasDiskStalled belongs to runTick.
 	wasDiskStalled bool
 
 	mutex      sync.Mutex
@@ -105,8 +105,8 @@ func (p *peer) isFailed() bool { return p != nil && (p.isSilent() || p.isDiskSta
 // isSuspect reports whether the peer is silent enough for a range with waiting requests to fail over.
 func (p *peer) isSuspect() bool { return p != nil && p.silentTicks.Load() >= suspicionTicks }
 
-// queue changes the outbox, unless it is full, and schedules a batch.
-func (p *peer) queue(add func(*pb.RaftBatch)) {
+// addToOutbox changes the outbox, unless it is full, and schedules a batch.
+func (p *peer) addToOutbox(add func(*pb.RaftBatch)) {
 	p.mutex.Lock()
 	outbox := p.outbox
 	count := len(outbox.RecoveryRequests) + len(outbox.RecoveryReports) + len(outbox.DescriptorQueries) + len(outbox.Descriptors)
@@ -121,24 +121,24 @@ func (p *peer) queue(add func(*pb.RaftBatch)) {
 		t.mutex.Lock()
 		t.dirtyPeers = append(t.dirtyPeers, p)
 		t.mutex.Unlock()
-		t.wakeup.notify()
+		t.wakeup.notifyWaiter()
 	}
 }
 
 func (p *peer) sendMessage(m message) {
-	p.queue(func(outbox *pb.RaftBatch) { outbox.Messages = appendMessage(outbox.Messages, m) })
+	p.addToOutbox(func(outbox *pb.RaftBatch) { outbox.Messages = appendMessage(outbox.Messages, m) })
 }
 
 func (p *peer) sendReport(report *pb.RecoveryReport) {
-	p.queue(func(outbox *pb.RaftBatch) { outbox.RecoveryReports = append(outbox.RecoveryReports, report) })
+	p.addToOutbox(func(outbox *pb.RaftBatch) { outbox.RecoveryReports = append(outbox.RecoveryReports, report) })
 }
 
 func (p *peer) sendDescriptor(descriptor *pb.RangeDescriptor) {
-	p.queue(func(outbox *pb.RaftBatch) { outbox.Descriptors = append(outbox.Descriptors, descriptor) })
+	p.addToOutbox(func(outbox *pb.RaftBatch) { outbox.Descriptors = append(outbox.Descriptors, descriptor) })
 }
 
-// flush sends one batch to each peer that has something queued.
-func (t *transport) flush() {
+// flushOutboxes sends one batch to each peer that has something queued.
+func (t *transport) flushOutboxes() {
 	s := t.store
 	if s.isStopped() {
 		return
@@ -176,7 +176,7 @@ func (p *peer) recordBatch(batch *pb.RaftBatch) bool {
 	defer p.mutex.Unlock()
 	if bootID := p.bootID.Load(); bootID != batch.FromBootId {
 		if batch.FromBootId == p.previousBootID {
-			// Forget it, so that a wrong order of boots cannot shut out the current one.
+			// Forget it, so that a wrong order of boots cannot exclude the current one.
 			p.previousBootID = 0
 			return false
 		}
@@ -201,7 +201,7 @@ func (p *peer) recordBatch(batch *pb.RaftBatch) bool {
 func (t *transport) sendHeartbeats() {
 	for _, p := range t.listPeers() {
 		if p.referenceCount.Load() > 0 {
-			p.queue(func(*pb.RaftBatch) {})
+			p.addToOutbox(func(*pb.RaftBatch) {})
 		}
 	}
 }
@@ -212,8 +212,8 @@ func (t *transport) listPeers() []*peer {
 	return t.peers
 }
 
-// tick queues the heartbeats, and reports whether the health of a peer or of the local disk changed.
-func (t *transport) tick() (hasChanged bool) {
+// runTick queues the heartbeats, and reports whether the health of a peer or of the local disk changed.
+func (t *transport) runTick() (hasChanged bool) {
 	if isStalled := t.store.logWriter.isStalled(); isStalled != t.wasDiskStalled {
 		t.wasDiskStalled, hasChanged = isStalled, true
 		t.store.logger.Info("disk health changed", "is_stalled", isStalled)
@@ -231,7 +231,7 @@ func (t *transport) tick() (hasChanged bool) {
 		p.hasNewEcho, p.hasChanged, p.demandTicks = false, false, max(0, p.demandTicks-1)
 		p.mutex.Unlock()
 		if needsHeartbeat {
-			p.queue(func(*pb.RaftBatch) {})
+			p.addToOutbox(func(*pb.RaftBatch) {})
 		}
 		if wasSilent != p.isSilent() {
 			hasChanged = true

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// member is a replica of the range as this replica sees it.
+type member struct {
+	replicaID uint64
+	// peer is nil for the local replica.
+	peer *peer
+	// isListed is false for a sender that the local descriptor does not contain yet.
+	isListed bool
+	// The peer's state at the last liveness change.
+	bootID    uint64
+	wasSilent bool
+
+	// snapshotIndex, if not 0, keeps the log from being truncated past a snapshot in progress.
+	snapshotIndex    uint64
+	isSnapshotQueued bool
+	follower
+}
+
+// follower is what a leader knows about a member, in the current term.
+type follower struct {
+	match, matchAtTick, applied uint64
+	state                       tracker.StateType
+	// needsProbe lets one empty append through, which detects lost ones.
+	needsProbe  bool
+	missingTick uint64
+	// probeTick is when a heartbeat response last triggered a probe or a snapshot. heldResponse is a later one.
+	probeTick    uint64
+	heldResponse *raftpb.Message
+}
+
+func (r *replica) releaseMembers() {
+	for _, m := range r.members {
+		if m.isListed && m.peer != nil {
+			m.peer.referenceCount.Add(-1)
+		}
+		m.isListed = false
+	}
+}
+
+func (r *replica) addMember(replicaID uint64, p *peer) *member {
+	m := &member{replicaID: replicaID, peer: p, wasSilent: p.isSilent()}
+	if p != nil {
+		m.bootID = p.bootID.Load()
+	}
+	r.members = append(r.members, m)
+	return m
+}
+
+func (r *replica) findMember(replicaID uint64) *member {
+	for _, m := range r.members {
+		if m.replicaID == replicaID {
+			return m
+		}
+	}
+	return nil
+}
+
+// getPeer returns the store of a replica, or nil for the local store.
+func (s *Store) getPeer(listed *pb.ReplicaDescriptor) *peer {
+	if listed.StoreId == s.storeID {
+		return nil
+	}
+	return s.transport.getPeer(listed.StoreId, listed.Address)
+}
+
+// getBootID returns the last known boot of a replica's store, or 0.
+func (s *Store) getBootID(listed *pb.ReplicaDescriptor) uint64 {
+	if p := s.getPeer(listed); p != nil {
+		return p.bootID.Load()
+	}
+	return s.bootID
+}
