@@ -6,11 +6,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/rangestore/rangestore/internal/buffer"
 )
 
 const (
 	socketReadSize  = 128 << 10
 	socketWriteSize = 256 << 10
+	// Output beyond maxSmallOutputSize is in a pooled buffer, which all connections keep in the CPU cache.
+	maxSmallOutputSize = 32 << 10
 )
 
 // socket buffers beneath TLS, which would otherwise make a system call for each 16 KiB record.
@@ -23,7 +27,9 @@ type socket struct {
 
 	mutex      sync.Mutex
 	isBatching bool
-	output     []byte
+	// output is in borrowed if that is set, and otherwise in small.
+	output, small []byte
+	borrowed      *buffer.Buffer
 }
 
 func newSocket(connection net.Conn, hasReceived *atomic.Bool) *socket {
@@ -41,6 +47,10 @@ func (s *socket) Read(destination []byte) (int, error) {
 func (s *socket) Write(source []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.borrowed == nil && len(s.output)+len(source) > maxSmallOutputSize {
+		s.borrowed, s.small = buffer.Get(2*socketWriteSize), s.output
+		s.output = append(s.borrowed.Bytes[:0], s.small...)
+	}
 	s.output = append(s.output, source...)
 	if s.isBatching && len(s.output) < socketWriteSize {
 		return len(source), nil
@@ -74,8 +84,16 @@ func (s *socket) flushLocked() error {
 		return nil
 	}
 	_, err := s.Conn.Write(s.output)
-	s.output = s.output[:0]
+	s.discardOutput(len(s.output))
 	return err
+}
+
+// discardOutput removes the first count bytes of the output.
+func (s *socket) discardOutput(count int) {
+	if s.output = s.output[:copy(s.output, s.output[count:])]; len(s.output) == 0 && s.borrowed != nil {
+		s.borrowed.Release()
+		s.borrowed, s.output = nil, s.small[:0]
+	}
 }
 
 // flushWithoutBlocking ends a batch, and reports whether the kernel took all of it.
@@ -86,7 +104,7 @@ func (s *socket) flushWithoutBlocking() bool {
 	// After an error the bytes remain, and the next blocking flush reports it.
 	_ = s.descriptor.Write(func(descriptor uintptr) bool {
 		if count, err := syscall.Write(int(descriptor), s.output); err == nil {
-			s.output = s.output[:copy(s.output, s.output[count:])]
+			s.discardOutput(count)
 		}
 		return true
 	})
