@@ -54,3 +54,38 @@ one copy more than the code has parity shards, and `TestErasureCoding` includes 
   Either cause fits; the history cannot tell them apart.
 - On a saturated disk, `status` can show `data_under_replicated` with no repair running for 15 to 45 s. It always recovered. The probable cause is that gateways avoid
   a slow node for 12 s, and volumes opened meanwhile have a vacant slot. Writes in that interval have fewer copies, as `docs/guarantees.md` states.
+
+## Results
+
+One long run on a 32-core virtual machine that other work kept at a load average above 100. No history had a violation.
+
+| Test | Result |
+|---|---|
+| `TestManifest` | 571,000 operations, 37 leader faults, 14,537 dropped responses; longest write gap 1.11 s |
+| `TestUploads` | 201,204 uploads in 604 s under 65 faults. Completions won 33,875 races against aborts and lost 26,526; against lifecycle aborts, 14,846 and 14,829. Files then occupied 1.033 times the 5.8 GB that the live data needs. |
+| `TestListings` | 18,864 pages under 50 faults, while the range count grew from 14 to 214 |
+| `TestLocks` | 26,291 operations under 7 clock settings; 5-second locks could be deleted 6.8 to 8.0 s after their PUT |
+| `TestErasureCoding` | Full redundancy 3 to 8 s after each restart on 3 empty disks; 54 flips in known bytes repaired within 10 s |
+| `TestMixedFaults` | 343,000 operations under 58 faults |
+| `TestOverload` | 1,503 `SlowDown` responses; the gateway peaked at 369 MiB |
+
+Confined to 2 busy cores, the short run passes in under 6 minutes.
+
+## Independent check of the four replacements
+
+A model that had written neither the suite nor the system compared each replacement with its predecessor. None had changed the seed, the 2 s write gap or
+the 3-minute progress timeout.
+
+| Replacement | Verdict | Action |
+|---|---|---|
+| No barrier after the manifest's creation | As strict. All writers still send `If-None-Match` at once, their random streams are the same, and the gap still counts from the first acknowledgment. Late creators now also race with updates. Probes wait for the first write, as they did behind the barrier. | None |
+| Readiness probes in place of the wait for an unhealthy status | Weaker. Only the demand for an unhealthy status was wrong, and only where enough nodes remain for repair. The change also dropped the check that a stopped node is reported as dead, the absence that starts repair before the node returns, and the hold after restoring an old disk. | Every second disk loss, starting with the first, waits for `nodes_dead`, and for an unhealthy status if too few nodes remain. The others keep the immediate restart, which is a different case. The hold is back, and the probes stay. |
+| An unreadable version counts as lost | As strict for the system: every history that failed before still fails, and a `5xx` no longer counts as reading a version back. The label is less specific, since any read that stalls for 3 minutes gets it. | None |
+| Admin commands must succeed | Stricter, with three gaps: the timeout of a command had grown from 30 s to 1 minute, any error of a decommission passed, and a `verify` that reported damage was retried. | The timeout is 30 s. A decommission may only be refused as infeasible or outlast it. A report of damage fails at once. |
+
+The commit of the second replacement had also stopped flipping bits in objects over 8 MiB. Their first chunk is sampled again.
+
+With these changes `TestUploads`, `TestLocks`, `TestErasureCoding` and `TestMixedFaults` passed their first short run. The long run above predates them.
+
+No scenario starts more than one gateway, which hid a bug: gateways have no internal address, and the controller refused every one after the first as a
+duplicate of the empty address. `TestGatewaysDoNotConflictOverTheEmptyAddress` covers it.

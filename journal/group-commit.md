@@ -53,3 +53,18 @@ other gateways' writes hears nothing, and cached reads succeed on a disk that ca
 counts reads and writes apart, and after 100 ms of silence asks the node for the age of its running batch,
 which excludes time in the queue. Stalled attempts keep running, and only volumes without a stalled node are
 tried, so a stall of all disks causes few extra writes.
+
+## Throughput of the write path
+
+Measured on a virtual AMD EPYC machine with one virtual disk (1.5 to 1.7 GB/s) that other jobs shared. The
+benchmarks run clients and nodes in one process, with TLS and syncs, and CPU time covers both sides.
+
+```sh
+GOMAXPROCS=16 GOGC=400 go test ./internal/volume -run '^$' -bench 'WriteChunk/4KiB' -benchtime 200000x
+GOMAXPROCS=16 GOGC=400 go test ./internal/volume -run '^$' -bench 'WriteChunk/8MiB-4' -benchtime 300x
+```
+
+| Write | Throughput | CPU |
+|---|---|---|
+| 4 KiB chunks, 3 copies, 4 nodes, 3,000 writers | 77,000 to 86,000 chunks/s (1.0 to 1.1 GB/s to the disk) | 80 to 83 µs per chunk |
+| 8 MiB chunks, 4+2, 8 nodes | 830 to 990 MB/s (1.25 to 1.5 GB/s to the disk) | 4.6 to 4.9 s per GiB |

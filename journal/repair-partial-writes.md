@@ -49,7 +49,7 @@ once.
 
 ## Measured
 
-`rangestore dev` with `s3bench nightly`, single runs on one 32-core AMD EPYC virtual machine that other work had overloaded (load
+`rangestore dev` under a nightly backup load, single runs on one 32-core AMD EPYC virtual machine that other work had overloaded (load
 average 100 to 280), so the times are upper bounds. `rangestore verify` passed on every bucket after each run.
 
 | Fault | Nodes | Result |
