@@ -219,7 +219,7 @@ func (q *sendQueue) runWriter(secured *tls.Conn, raw *socket) (err error) {
 		runtime.Gosched()
 		q.writeMutex.Lock()
 		if _, err = q.takeBatch(math.MaxInt); err == nil {
-			err = errors.Join(q.encryptBatch(), raw.flush())
+			err = errors.Join(q.encryptBatch(), raw.flushBatch())
 		}
 		q.writeMutex.Unlock()
 	}

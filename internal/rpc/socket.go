@@ -71,8 +71,8 @@ func (s *socket) hasOutput() bool {
 	return len(s.output) > 0
 }
 
-// flush ends a batch.
-func (s *socket) flush() error {
+// flushBatch ends a batch.
+func (s *socket) flushBatch() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isBatching = false

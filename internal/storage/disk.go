@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volumefile"
@@ -105,7 +106,7 @@ func (d *disk) loadIdentity() error {
 	}
 	for _, name := range names {
 		if strings.HasPrefix(name, memberDirectoryPrefix) {
-			d.options.Logger.Warn("Formatting a disk without a readable identity; remove its former members once the cluster is healthy",
+			d.options.Logger.Warn("formatting a disk without a readable identity; remove its former members once the cluster is healthy",
 				"former_members", filepath.Join(d.directory, name), "error", err)
 		}
 	}
@@ -153,7 +154,7 @@ func (d *disk) getReport() *pb.DiskReport {
 
 // runPeriodically calls work after each interval, until ctx ends or the disk fails.
 func (d *disk) runPeriodically(ctx context.Context, interval time.Duration, work func()) {
-	for waitFor(ctx, interval) == nil && d.store.GetFailure() == nil {
+	for clock.WaitForDuration(ctx, interval) == nil && d.store.GetFailure() == nil {
 		work()
 	}
 }

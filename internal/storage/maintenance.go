@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
@@ -38,7 +39,7 @@ func (d *disk) reportError(ctx context.Context, action string, member *volumefil
 	if isDeviceError(err) {
 		_ = d.store.Fail(err)
 	} else if err != nil && ctx.Err() == nil && !errors.Is(err, object.NoSuchMember) {
-		d.options.Logger.Warn("Member maintenance failed", "action", action, "directory", d.directory, "volume", member.GetVolumeID(), "error", err)
+		d.options.Logger.Warn("member maintenance failed", "action", action, "directory", d.directory, "volume", member.GetVolumeID(), "error", err)
 	}
 }
 
@@ -65,7 +66,7 @@ func (d *disk) runScrubber(ctx context.Context) {
 	saveState := func() {
 		savedAt = time.Now()
 		if err := writeStateFile(d.options.FS, path, state); err != nil {
-			d.options.Logger.Warn("Saving the scrub position failed", "error", err)
+			d.options.Logger.Warn("saving the scrub position failed", "error", err)
 		}
 	}
 	if err := readStateFile(d.options.FS, path, &state); err != nil {
@@ -87,7 +88,7 @@ func (d *disk) runScrubber(ctx context.Context) {
 		// The rate lets a pass finish in half of the interval.
 		rate := max(minScrubRate, 2*float64(d.store.GetSummary().StoredBytes)/interval.Seconds())
 		throttle := func(ctx context.Context, size int64) error {
-			return cmp.Or(waitFor(ctx, time.Duration(float64(size)/rate*float64(time.Second))), d.throttleMaintenance(ctx, size))
+			return cmp.Or(clock.WaitForDuration(ctx, time.Duration(float64(size)/rate*float64(time.Second))), d.throttleMaintenance(ctx, size))
 		}
 		for _, member := range d.store.ListMembers() {
 			if member.GetVolumeID() < state.NextVolumeID {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 )
 
@@ -23,7 +24,7 @@ const (
 	activityWindow = 200 * time.Millisecond
 	// minRequestCost is charged for a request of any size.
 	minRequestCost = 4096
-	// maxBurst is how much unused time a paced priority may save up.
+	// maxBurst is how much unused time a paced priority may accumulate.
 	maxBurst = 10 * time.Millisecond
 )
 
@@ -100,7 +101,7 @@ func (s *scheduler) waitForTurn(ctx context.Context, level priority, size int64)
 	start := max(class.nextStart, now-maxBurst)
 	class.nextStart = start + time.Duration(max(size, minRequestCost)*int64(time.Second)/class.contendedRate)
 	class.mutex.Unlock()
-	return waitFor(ctx, start-now)
+	return clock.WaitForDuration(ctx, start-now)
 }
 
 // runRead runs read in one of the priority's read slots, after waitForTurn.
@@ -111,14 +112,4 @@ func (s *scheduler) runRead(ctx context.Context, level priority, size int64, rea
 	s.classes[level].readSlots <- struct{}{}
 	defer func() { <-s.classes[level].readSlots }()
 	return read()
-}
-
-func waitFor(ctx context.Context, delay time.Duration) error {
-	if delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
 }

@@ -59,7 +59,7 @@ type Service struct {
 }
 
 // Open locks the directories, formats the empty ones and registers the RPC handlers. A directory with
-// I/O errors is reported as a failed disk, unless it is the only kind.
+// I/O errors is reported as a failed disk, unless every directory has them.
 func Open(options Options) (_ *Service, err error) {
 	if options.FS == nil {
 		options.FS = volumefile.OSFS{}
@@ -75,7 +75,7 @@ func Open(options Options) (_ *Service, err error) {
 	for _, directory := range options.Directories {
 		opened, err := openDisk(options, directory)
 		if isDeviceError(err) {
-			options.Logger.Error("A disk has failed", "directory", directory, "error", err)
+			options.Logger.Error("a disk has failed", "directory", directory, "error", err)
 			s.unusableDisks = append(s.unusableDisks, &pb.DiskReport{DiskId: object.NewRandomID(), Path: directory, IsFailed: true})
 			openErr = err
 			continue

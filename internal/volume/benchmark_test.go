@@ -60,8 +60,8 @@ func getProcessTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// measure calls operation b.N times, and reports the CPU time of clients and nodes together.
-func (w workload) measure(b *testing.B, clients []*volume.Client, operation func(*volume.Client) error) {
+// measureOperation calls operation b.N times, and reports the CPU time of clients and nodes together.
+func (w workload) measureOperation(b *testing.B, clients []*volume.Client, operation func(*volume.Client) error) {
 	b.SetBytes(int64(w.chunkSize))
 	b.ReportAllocs()
 	b.ResetTimer()
@@ -86,7 +86,7 @@ func BenchmarkWriteChunk(b *testing.B) {
 		b.Run(w.name, func(b *testing.B) {
 			data := buffer.Get(w.chunkSize)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(data.Bytes)
-			w.measure(b, w.startClients(b), func(client *volume.Client) error {
+			w.measureOperation(b, w.startClients(b), func(client *volume.Client) error {
 				chunk := testChunk{address: volume.ChunkAddress{WriteID: object.NewWriteID(time.Now().UnixMicro() % 1e12)}}
 				_, err := client.WriteChunk(context.Background(), chunk.getReference(), data)
 				return err
@@ -105,7 +105,7 @@ func BenchmarkReadChunk(b *testing.B) {
 				addresses[index] = writeChunk(b, clients[index%len(clients)], w.chunkSize).address
 			}
 			w.concurrency = min(w.concurrency, 256)
-			w.measure(b, clients, func(client *volume.Client) error {
+			w.measureOperation(b, clients, func(client *volume.Client) error {
 				pieces, err := client.ReadChunk(context.Background(), addresses[rand.IntN(len(addresses))], 0, w.chunkSize)
 				for _, piece := range pieces {
 					piece.Release()

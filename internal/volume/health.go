@@ -15,7 +15,7 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
-// Durations are counted in ticks of the monitor, so a pause of this process blames no other node.
+// Durations are counted in ticks of the monitor, so a pause of this process marks no node as stalled.
 const (
 	tickInterval = 50 * time.Millisecond
 	// A disk is stalled after a delay of twice the typical one, within these limits.
@@ -36,7 +36,7 @@ const (
 var errNoProgress = errors.New("no progress within the timeout")
 
 // healthMonitor detects stalled nodes. A disk with unanswered calls is probed: if the node answers
-// and its running batch is recent, the disk is merely busy, and moving writes would only add load.
+// and its running batch is recent, the disk is only busy, and moving writes would only add load.
 // The same holds if most disks are slow, so the timeout follows their median delay.
 type healthMonitor struct {
 	client *rpc.Client
@@ -74,7 +74,7 @@ type nodeHealth struct {
 type diskHealth struct {
 	diskKey
 	node *nodeHealth
-	// Reads are counted apart because cached reads succeed on a disk that cannot write.
+	// Reads are counted separately because cached reads succeed on a disk that cannot write.
 	writes, reads callCounter
 	isStalled     atomic.Bool
 	isProbing     atomic.Bool
@@ -159,7 +159,7 @@ func (h *healthMonitor) markStalled(disk *diskHealth, cause error) {
 		h.stalledDiskCount.Add(1)
 		h.stallCount.Add(1)
 		h.broadcastChange()
-		go h.logger.Warn("Avoiding a storage node", "address", disk.address, "cause", cause)
+		go h.logger.Warn("avoiding a storage node", "address", disk.address, "cause", cause)
 	}
 }
 

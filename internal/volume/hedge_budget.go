@@ -3,7 +3,7 @@ package volume
 import "sync"
 
 const (
-	// maxWriteHedgeDebt allows for two failures that each catch every large chunk in flight.
+	// maxWriteHedgeDebt allows for two failures that each affect every large chunk in flight.
 	maxWriteHedgeDebt = 2 * maxLargeWriteBytes
 	maxReadHedgeDebt  = 32 << 20
 	// hedgeRatio is the number of transferred bytes that pay for one hedged byte.

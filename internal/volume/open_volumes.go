@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -23,7 +24,7 @@ const (
 type openVolume struct {
 	*volumeRecord
 	isLocal bool
-	// isClosed means that a member refused a write for good.
+	// isClosed means that a member refused a write permanently.
 	isClosed     atomic.Bool
 	pendingBytes atomic.Int64
 }
@@ -46,7 +47,7 @@ func (c *Client) runRefresher() {
 	for lastWrittenBytes := int64(0); c.ctx.Err() == nil; {
 		err := c.refreshOpenVolumes()
 		if err != nil {
-			c.options.Logger.Debug("Requesting open volumes failed", "error", err)
+			c.options.Logger.Debug("requesting open volumes failed", "error", err)
 		}
 		time.Sleep(minRefreshInterval)
 		for waited, isDue := time.Duration(0), false; !isDue; {
@@ -100,14 +101,9 @@ func (c *Client) refreshOpenVolumes() error {
 }
 
 // cancelOnStall restarts a slow refresh after a further stall, because the controller may be waiting
-// for a volume to open on that very node.
+// for a volume to open on that node.
 func (c *Client) cancelOnStall(ctx context.Context, cancel context.CancelFunc, stallCount int64) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(retryInterval):
-		}
+	for clock.WaitForDuration(ctx, retryInterval) == nil {
 		if c.health.stallCount.Load() != stallCount {
 			c.requestRefresh()
 			cancel()
@@ -132,7 +128,7 @@ func (c *Client) adoptVolumes(offered []*pb.Volume, known map[uint64]*openVolume
 		}
 		record, err := c.newRecord(volume)
 		if err != nil || !record.hasRedundancy() {
-			c.options.Logger.Error("Ignoring an open volume without redundancy", "volume", volume.Id, "error", err)
+			c.options.Logger.Error("ignoring an open volume without redundancy", "volume", volume.Id, "error", err)
 			continue
 		}
 		c.records.putValue(volume.Id, record)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -84,14 +85,12 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 		switch {
 		case !slices.Equal(record.disks, previous.disks):
 		case errors.Is(readErr, object.ShardDamaged):
-			c.options.Logger.Error("A chunk is unreadable", "error", readErr)
+			c.options.Logger.Error("a chunk is unreadable", "error", readErr)
 			return nil, object.NewError(object.InternalError, "%v", readErr)
 		case time.Since(startedAt) > readRetryTimeout:
 			return nil, readErr
 		default:
-			select {
-			case <-time.After(2 * retryInterval):
-			case <-ctx.Done():
+			if clock.WaitForDuration(ctx, 2*retryInterval) != nil {
 				return nil, context.Cause(ctx)
 			}
 		}

@@ -146,7 +146,7 @@ func (m *Member) useLockedFile(use func(*memberFile) error) error {
 	if !errors.Is(err, errFooterDamaged) {
 		return err
 	}
-	m.store.options.Logger.Warn("Rebuilding a member's index", "path", m.getPath(), "error", err)
+	m.store.options.Logger.Warn("rebuilding a member's index", "path", m.getPath(), "error", err)
 	m.replaceFile(nil)
 	if err := m.loadFile(false); err != nil {
 		return err
@@ -186,7 +186,7 @@ func (m *Member) loadFile(useFooter bool) error {
 	if err == nil && lostDigest != 0 {
 		m.hasLostRecords, m.expectedDigest = true, loaded.totals.PresentDigest^lostDigest
 		m.hasFullHistory = false
-		m.store.options.Logger.Error("A member has unreadable records", "path", m.getPath())
+		m.store.options.Logger.Error("a member has unreadable records", "path", m.getPath())
 	}
 	m.mutex.Unlock()
 	if err != nil {
@@ -223,7 +223,7 @@ func (m *Member) writeFooterIfDue() {
 	}
 	next, err := m.file.appendFooter()
 	if err != nil {
-		m.store.options.Logger.Warn("Writing a member's footer failed", "path", m.getPath(), "error", m.discardTail(err))
+		m.store.options.Logger.Warn("writing a member's footer failed", "path", m.getPath(), "error", m.discardTail(err))
 		return
 	}
 	m.fileMutex.Lock()

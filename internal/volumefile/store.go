@@ -299,7 +299,7 @@ func (s *Store) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
 // After a failed write or sync the content of a file is unknown, so nothing is retried.
 func (s *Store) Fail(cause error) error {
 	if s.failure.CompareAndSwap(nil, object.NewError(object.NoSuchDisk, "disk of %q has failed: %v", s.options.Directory, cause)) {
-		s.options.Logger.Error("A disk has failed", "directory", s.options.Directory, "error", cause)
+		s.options.Logger.Error("a disk has failed", "directory", s.options.Directory, "error", cause)
 	}
 	return s.GetFailure()
 }

@@ -20,7 +20,7 @@ const (
 	toleratedDiskLossCount = 2
 )
 
-// fault disturbs the cluster for a while. The next one starts without waiting for recovery.
+// fault lasts for a random duration. The next one starts without waiting for recovery.
 type fault struct {
 	name   string
 	inject func(*simulation)
