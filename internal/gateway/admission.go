@@ -7,7 +7,7 @@ import (
 
 const (
 	// admittedPartsPerCore is enough for large batches at every hop.
-	admittedPartsPerCore = 80
+	admittedPartsPerCore = 44
 	// maxAdmissionWait keeps parts that wait for one unavailable range from blocking all others.
 	maxAdmissionWait = 250 * time.Millisecond
 )
