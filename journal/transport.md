@@ -16,7 +16,8 @@ We chose 2 without building 1: the shard protocol had to be written anyway, and 
 
 ## Decisions
 
-- One writer goroutine per connection sends whatever is queued. No timer.
+- One writer goroutine per connection sends whatever is queued. We began with no timer at all; `main-job.md` has the
+  measurements that added a short wait on busy connections and inline writes on quiet ones.
 - `crypto/tls` makes one system call per 16 KiB record in each direction, so there is a buffer beneath it. That is
   one more copy, in exchange for up to 16 times fewer system calls.
 - Lanes are separate TCP connections, so a heartbeat never waits behind an 8 MiB shard or a snapshot.
