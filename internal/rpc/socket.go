@@ -49,7 +49,7 @@ func (s *socket) Write(source []byte) (int, error) {
 	defer s.mutex.Unlock()
 	if s.borrowed == nil && len(s.output)+len(source) > maxSmallOutputSize {
 		s.borrowed, s.small = buffer.Get(2*socketWriteSize), s.output
-		s.output = append(s.borrowed.Bytes[:0], s.small...)
+		s.output = s.borrowed.Bytes[:copy(s.borrowed.Bytes, s.small)]
 	}
 	s.output = append(s.output, source...)
 	if s.isBatching && len(s.output) < socketWriteSize {
