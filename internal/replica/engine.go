@@ -90,7 +90,7 @@ func lockEngine(options Options, fail func(error)) (*engine, error) {
 		MaxOpenFiles:                16384,
 		// Every new iterator pays for the range tombstones in the memtable.
 		FlushDelayDeleteRange:      10 * time.Second,
-		CompactionConcurrencyRange: func() (int, int) { return 1, min(6, max(2, runtime.GOMAXPROCS(0)/2)) },
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(6, max(2, runtime.GOMAXPROCS(0))) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { options.Logger.Error("pebble background error", "error", err) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {

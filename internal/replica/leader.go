@@ -18,6 +18,8 @@ const (
 	liveLogFactor = 4
 	// maxFollowerLag is the number of entries by which a follower that keeps up may be behind.
 	maxFollowerLag = 256
+	// maxApplyLag is how many entries a quorum may have left to apply before a burst has to wait.
+	maxApplyLag = 16
 )
 
 // errBusy means that a control entry cannot be proposed yet.
@@ -129,6 +131,16 @@ func (r *replica) isKeepingUp(m *member) bool {
 	return m.peer == nil || !m.peer.isFailed() && m.state == tracker.StateReplicate && m.match+maxFollowerLag >= r.log.commit
 }
 
+// isBurstHeld reports whether a burst of commands must wait for the followers' apply. Appending costs
+// far less than applying, so without this a slow quorum builds an unbounded backlog, which a new
+// leader has to apply before it can serve. A slow minority holds nothing.
+func (r *replica) isBurstHeld() bool {
+	return len(r.requests.queuedProposals) >= maxEntryCommandCount && !hasQuorum(r.record.Range, func(replicaID uint64) bool {
+		m := r.findMember(replicaID)
+		return m.peer == nil || m.applied+maxApplyLag >= r.applied.Index
+	})
+}
+
 func (r *replica) listLaggingStores() (storeIDs []uint64) {
 	for _, m := range r.members {
 		if m.isListed && !r.isKeepingUp(m) {
@@ -152,7 +164,7 @@ func (r *replica) runLeaderStep() (hasStepped bool) {
 	if transfer := r.leadership.transfer; transfer != nil {
 		hasStepped = r.continueTransfer(transfer) || hasStepped
 	}
-	if transfer := r.leadership.transfer; transfer == nil || !transfer.isHolding {
+	if transfer := r.leadership.transfer; (transfer == nil || !transfer.isHolding) && !r.isBurstHeld() {
 		hasStepped = r.proposeCommands() || hasStepped
 	}
 	r.splitIfNeeded()
@@ -170,7 +182,11 @@ func (r *replica) tickLeader() {
 	} else if transfer != nil && !transfer.isHolding {
 		r.sendHeartbeat(transfer.target, flagReportApplied)
 	}
+	isBurstHeld := r.isBurstHeld()
 	for _, m := range r.members {
+		if isBurstHeld && m.isListed && m.peer != nil {
+			r.sendHeartbeat(m, flagReportApplied)
+		}
 		m.needsProbe = m.match == m.matchAtTick && m.match < r.log.last.index
 		m.matchAtTick = m.match
 	}

@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
 )
 
 // A read waits for the entries in flight, so a burst of small commands must not become one entry.
@@ -35,4 +38,27 @@ func TestBurstIsDividedIntoBoundedEntries(t *testing.T) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	require.GreaterOrEqual(t, r.applied.Index-firstIndex, uint64(commandCount/maxEntryCommandCount))
+}
+
+func TestBurstWaitsOnlyWhileQuorumLagsInApply(t *testing.T) {
+	for laggingCount, expectedEntryCount := range map[int]uint64{1: 1, 2: 0} {
+		requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+			for range 2 * maxApplyLag {
+				require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess())
+			}
+			r := s.nodes[1].findReplica(key)
+			followers := slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return m.peer == nil })
+			for _, m := range followers[:laggingCount] {
+				m.applied = 1
+			}
+			lastIndex := r.log.last.index
+			for range maxEntryCommandCount - 1 {
+				s.nodes[1].startWrite(key)
+			}
+			outcome := s.writeAmong(key, 1, 0, 2)
+			require.Equal(t, lastIndex+expectedEntryCount, r.log.last.index)
+			s.checkLiveness(key)
+			require.True(t, outcome.isSuccess())
+		})
+	}
 }

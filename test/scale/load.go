@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"sort"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -90,9 +91,9 @@ func (s *stream) visitVersions(ctx context.Context, lister *gateway.Gateway, fir
 	// A listing within one directory does not run on through the empty ranges that follow.
 	for ; first < end; first += keysPerDirectory - first%keysPerDirectory {
 		request := &gateway.ListRequest{Bucket: s.dataset.Bucket, Prefix: string(appendDirectory(nil, first)), KeyMarker: formatMarker(first), MaxEntries: gateway.MaxPageSize}
-		for lastKey := FormatKey(end - 1); ; {
+		for lastKey, start := FormatKey(end-1), time.Now(); ; {
 			page, err := lister.ListVersions(ctx, request)
-			if errors.Is(err, object.SlowDown) {
+			if (errors.Is(err, object.SlowDown) || errors.Is(err, object.ServiceUnavailable)) && ctx.Err() == nil && time.Since(start) < batchTimeout {
 				continue
 			} else if err != nil {
 				return fmt.Errorf("list the versions after %s: %w", request.KeyMarker, err)
