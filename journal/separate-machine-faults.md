@@ -1,0 +1,50 @@
+# Faults on separate machines
+
+## Problem
+
+The fault suite runs on one machine. `SIGKILL` keeps the page cache, so it cannot detect a missing `fsync`; its partitions are
+proxies, so TCP never retransmits; and its clock offsets are a flag of the product itself.
+
+## Method
+
+Each node had its own virtual machine with 2 cores, and `promisecheck` ran all six workloads from another. Round trips took 3 ms.
+A power loss kills the processes without closing their connections, and discards all unsynced writes. Partitions drop packets.
+Clocks were set with `date -s`. Settings: `--reclaim-delay 0s --commit-floor 60s --repair-delay 20s --range-max-size 4MiB
+--lifecycle-day 2s`, so that ranges split and volumes are repaired, reclaimed and swept during the faults.
+
+## Runs
+
+Every run is listed. None found a violation.
+
+| Commit | Metadata + storage nodes | Seconds | Faults | Operations | Longest manifest write gap |
+|---|---|---|---|---|---|
+| 286ebcf | 5 (5 replicas) + 8 (4+3) | 205 | Power loss of 2 + 3 nodes, 3 times; of all nodes, 6 times, once 2 s after a restart | 491,567 | 4.9 s, with all nodes down for 3 s |
+| 286ebcf | 3 + 4 | 205 | 9 partitions of 8 s: each metadata node, both ways and one way; one link; three sides; a storage node one way. Power loss of one node, and twice of all. | 507,782 | **8.9 s**, see below |
+| 286ebcf | 3 + 4 | 205 | One, most and all clocks 100 years ahead; power loss of all nodes meanwhile | 600,654 | 4.3 s, with all nodes down for 3 s |
+| dd03807 | 3 + 4 | 125 | One, most and all clocks 10 years ahead, then 10 years back; power loss of all nodes meanwhile | 363,465 | 3.1 s, with all nodes down for 2 s |
+| dd03807 | 3 + 4 | 125 | 7 one-way partitions of 8 s: each metadata node, in each direction | 359,498 | 0.92 s |
+| df5c589 | 3 + 4 | 100 | 6 partitions of 8 s, 6 s apart, 5 of them one way | 269,745 | 0.78 s |
+| df5c589 | 3 + 4 | 70 | Power loss of one node, and 3 times of all; all clocks 10 years ahead, then back | 172,113 | 3.5 s, with all nodes down for 2 s |
+
+## Findings
+
+- **One write gap of 8.9 s.** A metadata node could not receive, 6 s after another had returned from a partition. The controller
+  failed over in 0.7 s, but the manifest's range accepted no write until the partition ended. The two remaining nodes then lost each
+  other's heartbeats twice, and used two to three times the memory of the other metadata nodes. That fits the storm of snapshot offers
+  that 623607b removed, but the logs do not prove it. The same sequence did not stall in the 13 partitions after that commit.
+- **False reports of damage.** A clock jump makes a scrub pass due. The scrubber read shards that had just been deleted and
+  deallocated, and logged `Shards fail verification` 324 times. A damage mark is compared with the index before it is stored, so no
+  shard was marked, but an operator would have suspected the disks. 4bb1d56 fixed the message.
+- **A deposed controller restarts its term 4 times a second** until its range notices the lost quorum, for about 2 s. This only costs log lines.
+
+## Mistakes
+
+- The first clock run multiplied 10 years by 10. A century back is before 1970, which the kernel refuses, so that run tested only
+  100 years ahead. The run at dd03807 has the intended offsets.
+- One more attempt sent no request: the script restarted the nodes before the killed processes had released their ports.
+
+## Not covered
+
+A power loss here never tears a 4 KiB block, keeps writes made with `O_DIRECT`, and saves all pending creates and renames with any
+`fsync`. A missing directory sync, or a missing `fsync` after a direct write, can therefore pass. The tests with crashable in-memory
+file systems cover those.
