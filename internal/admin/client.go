@@ -78,6 +78,10 @@ func (c *Client) UpdateSettings(ctx context.Context, change func(*pb.Settings)) 
 		return stored, nil
 	}
 	response, err := c.sendChange(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_UpdateSettings{UpdateSettings: settings}})
+	if errors.Is(err, object.Conflict) {
+		// Another update came first.
+		return c.UpdateSettings(ctx, change)
+	}
 	return response.GetSettings(), err
 }
 

@@ -110,7 +110,12 @@ func (n *Node) startTransport() (err error) {
 		if n.adminListener, err = n.openListener("the admin pages", options.AdminAddress); err != nil {
 			return err
 		}
-		n.adminURL = "http://" + n.adminListener.Addr().String()
+		host, port, _ := net.SplitHostPort(n.adminListener.Addr().String())
+		if net.ParseIP(host).IsUnspecified() {
+			advertisedHost, _, _ := net.SplitHostPort(n.address)
+			host = cmp.Or(advertisedHost, host)
+		}
+		n.adminURL = "http://" + net.JoinHostPort(host, port)
 	}
 	n.client = rpc.NewClient(rpc.ClientOptions{Credentials: n.credentials, LocalServer: n.server, AddressMap: options.AddressMap, ChooseFault: options.ChooseFault})
 	n.closeOnStop(n.client.Close)

@@ -304,8 +304,10 @@ type Settings struct {
 	ReplicaCount uint32 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// Time between two scrubs of one volume member.
 	ScrubIntervalUs int64 `protobuf:"varint,10,opt,name=scrub_interval_us,json=scrubIntervalUs,proto3" json:"scrub_interval_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Increases with every update. An update that does not carry the stored revision fails with Conflict.
+	Revision      uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -408,6 +410,13 @@ func (x *Settings) GetScrubIntervalUs() int64 {
 	return 0
 }
 
+func (x *Settings) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -432,7 +441,7 @@ const file_common_proto_rawDesc = "" +
 	"\x0eRedundancyCode\x12\x1d\n" +
 	"\n" +
 	"data_count\x18\x01 \x01(\rR\tdataCount\x12!\n" +
-	"\fparity_count\x18\x02 \x01(\rR\vparityCount\"\xa0\x03\n" +
+	"\fparity_count\x18\x02 \x01(\rR\vparityCount\"\xbc\x03\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12=\n" +
 	"\ferasure_code\x18\x02 \x01(\v2\x1a.rangestore.RedundancyCodeR\verasureCode\x12\"\n" +
@@ -444,7 +453,8 @@ const file_common_proto_rawDesc = "" +
 	"\x0frepair_delay_us\x18\b \x01(\x03R\rrepairDelayUs\x12#\n" +
 	"\rreplica_count\x18\t \x01(\rR\freplicaCount\x12*\n" +
 	"\x11scrub_interval_us\x18\n" +
-	" \x01(\x03R\x0fscrubIntervalUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	" \x01(\x03R\x0fscrubIntervalUs\x12\x1a\n" +
+	"\brevision\x18\v \x01(\x04R\brevisionB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_common_proto_rawDescOnce sync.Once

@@ -143,6 +143,19 @@ func TestInitializeTakesEffectOnce(t *testing.T) {
 	require.True(t, first.EqualVT(second))
 }
 
+func TestSettingsUpdateBasedOnAnOldRevisionIsRefused(t *testing.T) {
+	r := newTestRange(t)
+	putSettings := func(revision uint64) error {
+		settings := GetDefaultSettings()
+		settings.Revision = revision
+		_, err := r.applyCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_PutSettings{PutSettings: settings}})
+		return err
+	}
+	require.NoError(t, putSettings(0))
+	require.ErrorIs(t, putSettings(0), object.Conflict)
+	require.NoError(t, putSettings(1))
+}
+
 func TestGrantsAreAddedAndRevoked(t *testing.T) {
 	r, key := newTestRange(t), NewAccessKey("agent")
 	create := &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: key}}

@@ -86,6 +86,10 @@ func (t *transaction) putSettings(settings *pb.Settings) (*pb.SystemResult, erro
 	if err := ValidateSettings(settings); err != nil {
 		return nil, err
 	}
+	if stored := t.state.Settings.GetRevision(); settings.Revision != stored {
+		return nil, object.NewError(object.Conflict, "the settings have revision %d, but the update is based on revision %d", stored, settings.Revision)
+	}
+	settings.Revision++
 	t.state.Settings = settings
 	t.state.ConfigVersion++
 	return t.putState(), nil
