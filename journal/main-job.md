@@ -21,6 +21,8 @@ Tag `baseline` is commit efdecb3, the first on which the whole job ran. It alrea
 
 ## Unit costs on this machine
 
+System calls are from `perf trace` and the disk from `dd`. The last three rows are from benchmarks and from shares of profiles.
+
 | Operation | Cost |
 |---|---|
 | Socket write that wakes its reader; socket read | 25-45 µs; 10-25 µs (traced, so upper bounds) |
