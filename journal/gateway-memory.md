@@ -17,7 +17,7 @@ The first three were rejected by reasoning, not built.
 | **Four pools; wait once, grow only opportunistically** | Chosen. |
 
 The pools are small writes (1/16), large writes (9/16), small reads (1/16) and large reads (5/16); small is up to 128 KiB. A
-request waits at most 30 s for its first reservation and keeps it, so it can always make progress. It takes more, for
+request waits at most 24 s for its first reservation and keeps it, so it can always make progress. It takes more, for
 pipelining, only without waiting. A copy reserves its read before its write, so waits form no cycle. The cost is that an idle
 pool lends nothing to a busy one.
 
@@ -38,11 +38,11 @@ read got SlowDown. Reads now fetch 1 MiB at a time, hold 1 MiB, and grow (to 16 
 | 4 KiB | 11.6 to 12.4 µs | 7.2 µs | 10, 1 KiB |
 | 8 MiB | 15.0 to 15.3 ms | 13.8 ms | 12 |
 
-MD5 is the only large term. `digester.addChunk` is its one call on object bytes and receives whole chunks, which is where
-multi-lane MD5 would go. Above 128 KiB, hashing runs beside the chunk write, so a body with a wrong digest has stored
+MD5 is the only large term; see [large objects](large-objects.md). Above 128 KiB, hashing runs beside the chunk write, so a body with a wrong digest has stored
 chunks, which the sweeper reclaims.
 
 ## Not covered by the budget
 
 Parity shards, and shards of write attempts that the volume client has abandoned. With 600 agents and 8 MiB parts on eight
-storage nodes that shared one saturated disk, each node reached 1.3 to 1.4 GB with a 256 MiB budget.
+storage nodes that shared one saturated disk, each node reached 1.3 to 1.4 GB with a 256 MiB budget. The cause and its fix are in
+[group commit](group-commit.md#overload).

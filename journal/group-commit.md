@@ -68,3 +68,34 @@ GOMAXPROCS=16 GOGC=400 go test ./internal/volume -run '^$' -bench 'WriteChunk/8M
 |---|---|---|
 | 4 KiB chunks, 3 copies, 4 nodes, 3,000 writers | 77,000 to 86,000 chunks/s (1.0 to 1.1 GB/s to the disk) | 80 to 83 µs per chunk |
 | 8 MiB chunks, 4+2, 8 nodes | 830 to 990 MB/s (1.25 to 1.5 GB/s to the disk) | 4.6 to 4.9 s per GiB |
+
+## Overload
+
+With 600 agents, 8 MiB parts, 4+2 and 8 nodes on 2 busy cores, the cluster acknowledged 1.2 GB and had written 15 GB when I
+stopped it. An earlier run had written 47 GB. I found four feedback loops by reading the code, and did not time them apart:
+
+| Cause | Fix |
+|---|---|
+| `SlowDown` from one member moved the chunk, so five accepted shards were written again | Only the refused shard is sent again, to the same member |
+| A batch over 500 ms counted as a stall even if all disks were that slow | The timeout follows the median disk. A second attempt waits for the live members of the first, and draws on a budget. |
+| Spurious stalls left no coded volume, so chunks were stored as copies, at twice the bytes | That fallback waits longer in a slow cluster |
+| A canceled write left the in-flight limit while its shards were still queued | It counts until the live nodes answer |
+
+The first version had no longer wait for copies and a fixed price for hedges. It wrote 1.35 times the necessary bytes in one run, and
+1.35 to 1.75 times in another, where nodes were starved for over 5 s. The final version, on a machine with a load average near 100:
+
+| Run | Acknowledged | Written (1.5 times is the minimum) | Peak memory of a storage node |
+|---|---|---|---|
+| 32 agents, 16 cores | 6,144 MiB | 9,531 MiB | 277 MiB |
+| 3,000 agents, 4 cores, ended by `--max-bytes` after 1,008 parts | 8,064 MiB | 15,641 MiB | 606 MiB |
+| The same, stopped at a disk limit with 613 parts pending | 10,216 MiB | 17,304 MiB | 477 MiB |
+
+No request failed before the end, and the third run logged no stall. In it one volume had a seventh member file, which suggests
+a move by the rebalancer. I did not examine the second run's excess. A run with a part from all 3,000 agents needs 36 GB of disk, and was not made.
+
+## Several failures at once
+
+A fault run with three storage faults had a write gap of 3.9 s. I did not reproduce that run, but the code had three serial waits: each
+failed node took its own 500 ms to detect; a write stopped at three attempts until a connection timed out; and a request for open volumes
+could wait 2 s for a volume that was opening on a node which the gateway had since found stalled. Now a stall probes all open
+disks, the limit is six attempts, and a further stall restarts the request.

@@ -17,8 +17,8 @@ const DefaultBufferSize = 256 << 20
 const (
 	// maxSmallSize is the largest transfer that uses a small pool and is hashed inline.
 	maxSmallSize = 128 << 10
-	// reservationTimeout stays under the 60-second socket timeout of the AWS clients.
-	reservationTimeout = 30 * time.Second
+	// reservationTimeout lets a client with a 30-second timeout see SlowDown, or store its part.
+	reservationTimeout = 24 * time.Second
 	maxWaiterCount     = 16384
 )
 
