@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"sync/atomic"
 	"time"
 
@@ -107,12 +108,26 @@ func (w *chunkWrite) sendShards(attempt *writeAttempt, slots uint64) error {
 		if shards != nil {
 			shard = shards[slot]
 		}
-		w.member.DiskId = disk.diskID
+		w.member.DiskId, w.request.IsCached = disk.diskID, w.shouldCacheShard(volume, slot)
 		disk.writes.started.Add(1)
 		rpc.WriteShard.WithLane(selectLane(int(w.header.ChunkSize))).Start(w.client.options.Client, disk.address, &w.request, shard,
 			func(_ *pb.Empty, _ buffer.Slice, err error) { w.finishShard(attempt, slot, err) })
 	}
 	return nil
+}
+
+// shouldCacheShard selects the shards that a read of a large chunk asks for. It excludes the parts
+// of multipart uploads, which are mostly backups that nobody reads soon.
+func (w *chunkWrite) shouldCacheShard(volume *openVolume, slot int) bool {
+	chunk := w.header.Chunk
+	switch {
+	case w.header.ChunkSize < smallChunkLimit || !bytes.Equal(chunk.GetOwner().GetContentId(), chunk.GetWriteId()):
+		return false
+	case volume.Code.DataCount > 1:
+		return slot < int(volume.Code.DataCount)
+	default:
+		return slot == volume.getPreferredSlot(chunk.GetWriteId(), chunk.GetChunkIndex())
+	}
 }
 
 func (w *chunkWrite) finishShard(attempt *writeAttempt, slot int, err error) {

@@ -16,6 +16,9 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
+// Tests that move many bytes or count requests are not parallel: under the race detector the former
+// stall the whole process, which causes hedging in the latter.
+
 // replaceWriteHandler makes a node discard shards and answer with the result of handle, which may block.
 func (c *testCluster) replaceWriteHandler(nodeIndex int, handle func() error) {
 	rpc.WriteShard.HandleAsync(c.nodes[nodeIndex].Server, func(_ *pb.WriteShardRequest, payload buffer.Slice, reply rpc.Reply[*pb.Empty]) {
@@ -27,7 +30,6 @@ func (c *testCluster) replaceWriteHandler(nodeIndex int, handle func() error) {
 // If a refusal moved the chunk, the other members would write their shards again on every retry,
 // and that load would keep the queues full.
 func TestFullQueueCausesAResendOfOnlyTheRefusedShard(t *testing.T) {
-	t.Parallel()
 	for _, size := range []int{10, 1 << 20} {
 		cluster := startCluster(t, 3)
 		var records []*pb.Volume
@@ -49,7 +51,6 @@ func TestFullQueueCausesAResendOfOnlyTheRefusedShard(t *testing.T) {
 }
 
 func TestStalledDiskWithAFullQueueIsAvoided(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t, 4)
 	other, _ := cluster.openVolume(1, 1, 2, 3), cluster.openVolume(1, 0, 1, 2)
 	stallSyncs(t, cluster.fileSystems[0])
@@ -64,7 +65,6 @@ func TestStalledDiskWithAFullQueueIsAvoided(t *testing.T) {
 
 // Clients that time out and retry must not lengthen the disks' queues.
 func TestCanceledWritesCountAsInFlightUntilAnswered(t *testing.T) {
-	t.Parallel()
 	const windowChunkCount = 12
 	cluster := startCluster(t, 2)
 	cluster.openVolume(1, 0, 1)
@@ -112,7 +112,6 @@ func TestWriteGetsPastThreeStalledDisks(t *testing.T) {
 
 // Every read takes several hedge delays, as on a busy disk. Unlimited hedging would read each copy.
 func TestSlowLargeReadsCauseBoundedHedging(t *testing.T) {
-	t.Parallel()
 	const readCount, readSize, budgetSize = 64, 2 << 20, 32 << 20
 	cluster := startCluster(t, 3)
 	cluster.openVolume(1, 0, 1, 2)

@@ -3,6 +3,7 @@ package volume_test
 import (
 	"context"
 	"math/bits"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -10,9 +11,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/storage/storagetest"
 	"github.com/rangestore/rangestore/internal/volume"
 )
 
@@ -78,7 +81,10 @@ func TestReadSurvivesAStoppedAPausedAndACorruptMember(t *testing.T) {
 	})
 	requireReadable(t, client, small)
 	requireReadable(t, client, large)
-	require.Equal(t, []uint64{coded.Id, replicated.Id}, cluster.nodes[0].Service.ListDisks()[0].DamagedVolumeIds)
+	// A hedge can end the read before node 0 has recorded the damage.
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		assert.Equal(collect, []uint64{coded.Id, replicated.Id}, cluster.nodes[0].Service.ListDisks()[0].DamagedVolumeIds)
+	}, time.Minute, 10*time.Millisecond)
 }
 
 // Repair must not take an unreachable member for one that lacks the chunk (H6).
@@ -96,7 +102,6 @@ func TestRebuildTellsUnreachableFromMissing(t *testing.T) {
 }
 
 func TestHealthyReadAsksOnlyTheMembersThatHoldTheRange(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t, 6)
 	cluster.openVolume(4, 0, 1, 2, 3, 4, 5)
 	cluster.openVolume(1, 2, 1, 0)
@@ -237,4 +242,49 @@ func TestConcurrentReadsShareRequestsAndSurviveACanceledLeader(t *testing.T) {
 	time.AfterFunc(100*time.Millisecond, cancel)
 	readers.Wait()
 	require.Less(t, cluster.requestCounts[rpc.ReadShard.ID].Load(), int64(10))
+}
+
+// Reads from any gateway must find the one copy that the write has left in the page cache.
+func TestLargeObjectIsCachedOnTheMembersThatServeIt(t *testing.T) {
+	for _, dataCount := range []int{1, 2} {
+		cluster := startCluster(t, 3)
+		cluster.openVolume(dataCount, 0, 1, 2)
+		var mutex sync.Mutex
+		var cachedSlots, readSlots []int
+		for slot, node := range cluster.nodes {
+			rpc.WriteShard.HandleAsync(node.Server, func(request *pb.WriteShardRequest, _ buffer.Slice, reply rpc.Reply[*pb.Empty]) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if request.IsCached {
+					cachedSlots = append(cachedSlots, slot)
+				}
+				reply.Send(&pb.Empty{}, nil)
+			})
+			rpc.ReadShard.HandleAsync(node.Server, func(request *pb.ReadShardRequest, _ buffer.Slice, reply rpc.Reply[*pb.Empty]) {
+				reply.SendWithPayload(nil, buffer.Slice{Bytes: make([]byte, request.Length)})
+			})
+		}
+		cluster.chooseFault = func(address string, method rpc.MethodID) rpc.Fault {
+			if method == rpc.ReadShard.ID {
+				readSlots = append(readSlots, slices.IndexFunc(cluster.nodes, func(node *storagetest.Node) bool { return node.Address == address }))
+			}
+			return rpc.Fault{}
+		}
+		client := cluster.newClient(0)
+		for range 10 {
+			cachedSlots, readSlots = nil, nil
+			chunk := writeChunk(t, client, 256<<10)
+			_, err := client.ReadChunk(t.Context(), chunk.address, 0, chunk.address.Size)
+			require.NoError(t, err)
+			// Any later request is a hedge.
+			require.ElementsMatch(t, cachedSlots, readSlots[:dataCount])
+		}
+
+		cachedSlots = nil
+		part := testChunk{}.getReference()
+		part.Owner.ContentId = []byte("upload")
+		_, err := client.WriteChunk(t.Context(), part, buffer.Get(256<<10))
+		require.NoError(t, err)
+		require.Empty(t, cachedSlots, "the part of a multipart upload")
+	}
 }

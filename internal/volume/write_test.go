@@ -122,7 +122,6 @@ func TestNodeIsUsedAgainAfterItRecovers(t *testing.T) {
 
 // The write waits far longer than the stall timeout, but its node answers probes.
 func TestBusyNodeCausesNoHedging(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t, 4)
 	cluster.openVolume(1, 1, 2, 3)
 	local := cluster.openVolume(1, 0, 1, 2)
@@ -203,7 +202,6 @@ func TestWriteWithoutVolumesFails(t *testing.T) {
 }
 
 func TestSmallChunksRotateOverLocalVolumesInRuns(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t, 4)
 	cluster.openVolume(1, 0, 1, 2)
 	cluster.openVolume(1, 0, 2, 3)

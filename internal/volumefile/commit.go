@@ -55,11 +55,21 @@ type headerScratch struct {
 
 var headerScratchPool = sync.Pool{New: func() any { return new(headerScratch) }}
 
+// WriteMode is the kind of a shard write.
+type WriteMode uint8
+
+// The modes. WriteCached is a client write that leaves its batch in the page cache.
+const (
+	WriteClient WriteMode = iota
+	WriteCached
+	WriteRepair
+)
+
 // WriteShard queues a shard without waiting for the disk. It takes over the caller's reference to
 // payload, and does not retain header. done is called once, after the sync or with an error, and must
 // not block. A sealed member accepts only repair writes. A second write of a chunk replaces the first.
-func (m *Member) WriteShard(header *pb.ShardHeader, payload buffer.Slice, isRepair bool, done func(error)) {
-	err := m.stageShard(header, payload, isRepair, done)
+func (m *Member) WriteShard(header *pb.ShardHeader, payload buffer.Slice, mode WriteMode, done func(error)) {
+	err := m.stageShard(header, payload, mode, done)
 	payload.Release()
 	if err != nil {
 		done(err)
@@ -68,7 +78,7 @@ func (m *Member) WriteShard(header *pb.ShardHeader, payload buffer.Slice, isRepa
 
 // stageShard checksums and copies a payload on the caller's goroutine, while it is in the CPU cache;
 // see journal/group-commit.md.
-func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, isRepair bool, done func(error)) error {
+func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, mode WriteMode, done func(error)) error {
 	id, err := getChunkID(header)
 	if err != nil {
 		return err
@@ -87,7 +97,7 @@ func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, isRepa
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !isRepair && m.isSealed && m.closeErr == nil {
+	if mode != WriteRepair && m.isSealed && m.closeErr == nil {
 		return object.NewError(object.MemberSealed, "member of volume %d is sealed", m.volumeID)
 	}
 	size := int64(operationOverhead + len(payload.Bytes))
@@ -96,7 +106,8 @@ func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, isRepa
 		return err
 	}
 	group.shards.addRecord(kindShard, id, descriptor, checksums, payload)
-	if !isRepair {
+	if mode != WriteRepair {
+		group.shards.isCached = group.shards.isCached || mode == WriteCached
 		group.hasClientWrites = true
 		m.acceptedBytes += size
 		m.acceptedCount++
