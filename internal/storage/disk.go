@@ -167,9 +167,9 @@ func (d *disk) runMonitor(ctx context.Context) {
 			stalledChecks = 0
 		}
 		if stalledChecks > maxStalledChecks {
-			_ = d.store.Fail(fmt.Errorf("a write has not finished for %v", d.store.GetCommitAge()))
+			_ = d.store.FailDisk(fmt.Errorf("a write has not finished for %v", d.store.GetCommitAge()))
 		} else if err := d.sampleSpace(); isDeviceError(err) || errors.Is(err, fs.ErrNotExist) {
-			_ = d.store.Fail(err)
+			_ = d.store.FailDisk(err)
 		}
 	})
 }

@@ -36,7 +36,7 @@ func (s *Service) registerHandlers() {
 }
 
 func (s *Service) writeShard(request *pooledWriteRequest, payload buffer.Slice, reply rpc.Reply[*pb.Empty]) {
-	defer request.release()
+	defer request.releaseRequest()
 	size := len(payload.Bytes)
 	d, member, err := s.getMember(request.Member)
 	if err == nil {
@@ -91,7 +91,7 @@ func (s *Service) readShard(request *pb.ReadShardRequest, payload buffer.Slice, 
 		defer d.scheduler.finishRequest(level, 0)
 		var content buffer.Slice
 		// A member under recovery must not occupy the read slots.
-		err := member.Load()
+		err := member.LoadIndex()
 		if err == nil {
 			err = d.scheduler.runRead(s.ctx, level, int64(request.Length), func() (err error) {
 				content, err = member.ReadShard(id, int(request.Offset), int(request.Length))
@@ -146,7 +146,7 @@ func (s *Service) sealMember(_ context.Context, request *pb.MemberID) (*pb.Membe
 	if err != nil {
 		return nil, err
 	}
-	if err := member.Seal(); err != nil {
+	if err := member.SealWrites(); err != nil {
 		return nil, err
 	}
 	return member.GetInfo()
@@ -229,7 +229,7 @@ func (s *Service) listShards(ctx context.Context, request *pb.ListShardsRequest)
 		}
 		after = &id
 	}
-	if err := member.Load(); err != nil {
+	if err := member.LoadIndex(); err != nil {
 		return nil, err
 	}
 	limit := clampPageSize(request.Limit)

@@ -37,7 +37,7 @@ func (d *disk) throttleMaintenance(ctx context.Context, size int64) error {
 // reportError fails the disk after a device error, and logs other unexpected errors.
 func (d *disk) reportError(ctx context.Context, action string, member *volumefile.Member, err error) {
 	if isDeviceError(err) {
-		_ = d.store.Fail(err)
+		_ = d.store.FailDisk(err)
 	} else if err != nil && ctx.Err() == nil && !errors.Is(err, object.NoSuchMember) {
 		d.options.Logger.Warn("member maintenance failed", "action", action, "directory", d.directory, "volume", member.GetVolumeID(), "error", err)
 	}
@@ -47,12 +47,12 @@ func (d *disk) reportError(ctx context.Context, action string, member *volumefil
 func (d *disk) runReclaimer(ctx context.Context) {
 	members := d.store.ListMembers()
 	for index := len(members) - 1; index >= 0 && ctx.Err() == nil && d.store.GetFailure() == nil; index-- {
-		d.reportError(ctx, "recover", members[index], members[index].Load())
+		d.reportError(ctx, "recover", members[index], members[index].LoadIndex())
 	}
 	d.runPeriodically(ctx, reclaimInterval, func() {
 		for _, member := range d.store.ListMembers() {
 			if ctx.Err() == nil {
-				d.reportError(ctx, "reclaim", member, member.Reclaim(ctx, d.throttleMaintenance))
+				d.reportError(ctx, "reclaim", member, member.ReclaimSpace(ctx, d.throttleMaintenance))
 			}
 		}
 	})
@@ -94,7 +94,7 @@ func (d *disk) runScrubber(ctx context.Context) {
 			if member.GetVolumeID() < state.NextVolumeID {
 				continue
 			}
-			d.reportError(ctx, "scrub", member, member.Scrub(ctx, throttle))
+			d.reportError(ctx, "scrub", member, member.ScrubShards(ctx, throttle))
 			if ctx.Err() != nil || d.store.GetFailure() != nil {
 				return
 			}

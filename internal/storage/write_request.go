@@ -37,5 +37,5 @@ func (p *pooledWriteRequest) UnmarshalVT(encoded []byte) error {
 	return r.UnmarshalVT(encoded)
 }
 
-// release ends the use of the request.
-func (p *pooledWriteRequest) release() { writeRequestPool.Put(p.decodedWriteRequest) }
+// releaseRequest ends the use of the request.
+func (p *pooledWriteRequest) releaseRequest() { writeRequestPool.Put(p.decodedWriteRequest) }

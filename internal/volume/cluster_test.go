@@ -47,7 +47,7 @@ func startCluster(t testing.TB, nodeCount int) *testCluster {
 	return c
 }
 
-func (c *testCluster) update(change func()) {
+func (c *testCluster) updateUnderMutex(change func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	change()
@@ -96,7 +96,7 @@ func (c *testCluster) GetVolume(_ context.Context, volumeID uint64) (*pb.Volume,
 func (c *testCluster) newClient(cacheSize int64) *volume.Client {
 	transport := rpc.NewClient(rpc.ClientOptions{Credentials: c.nodes[0].Credentials, ChooseFault: func(address string, method rpc.MethodID) (fault rpc.Fault) {
 		c.requestCounts[method].Add(1)
-		c.update(func() {
+		c.updateUnderMutex(func() {
 			if c.chooseFault != nil {
 				fault = c.chooseFault(address, method)
 			}

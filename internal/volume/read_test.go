@@ -71,7 +71,7 @@ func TestReadSurvivesAStoppedAPausedAndACorruptMember(t *testing.T) {
 	cluster.fileSystems[0].FlipBit(cluster.getMemberPath(coded, 0), 10_000, 0)
 	cluster.fileSystems[0].FlipBit(cluster.getMemberPath(replicated, 0), 10_000, 0)
 	cluster.nodes[1].Stop(t)
-	cluster.update(func() {
+	cluster.updateUnderMutex(func() {
 		cluster.chooseFault = func(address string, _ rpc.MethodID) (fault rpc.Fault) {
 			if address == cluster.nodes[2].Address {
 				fault.Delay = time.Hour
@@ -108,7 +108,7 @@ func TestHealthyReadAsksOnlyTheMembersThatHoldTheRange(t *testing.T) {
 	client := cluster.newClient(0)
 	large, small := writeChunk(t, client, 400_000), writeChunk(t, client, 100)
 	var addresses []string
-	cluster.update(func() {
+	cluster.updateUnderMutex(func() {
 		cluster.chooseFault = func(address string, method rpc.MethodID) rpc.Fault {
 			if method == rpc.ReadShard.ID {
 				addresses = append(addresses, address)
@@ -119,7 +119,7 @@ func TestHealthyReadAsksOnlyTheMembersThatHoldTheRange(t *testing.T) {
 	// A busy machine may cause hedged requests, which come after the first ones.
 	checkFirstRequests := func(chunk testChunk, offset, length int, expected ...string) {
 		require.NoError(t, readRange(t, client, chunk, offset, length))
-		cluster.update(func() {
+		cluster.updateUnderMutex(func() {
 			require.Equal(t, expected, addresses[:len(expected)])
 			addresses = nil
 		})
@@ -142,7 +142,7 @@ func TestStaleRecordIsRefreshedAfterMembersMove(t *testing.T) {
 		cluster.repairShard(reader, record, moved, slot, kept)
 		cluster.repairShard(reader, record, moved, slot, deleted)
 	}
-	cluster.update(func() { cluster.records[record.Id], cluster.isAway = moved, true })
+	cluster.updateUnderMutex(func() { cluster.records[record.Id], cluster.isAway = moved, true })
 
 	// The former members still acknowledge, which is not enough.
 	require.NoError(t, deleter.DeleteChunks(t.Context(), record.Id, []*pb.ChunkID{deleted.getID()}))
@@ -224,7 +224,7 @@ func TestConcurrentReadsShareRequestsAndSurviveACanceledLeader(t *testing.T) {
 	cluster.openVolume(1, 0, 1)
 	client := cluster.newClient(0)
 	chunk := writeChunk(t, client, 200_000)
-	cluster.update(func() {
+	cluster.updateUnderMutex(func() {
 		cluster.chooseFault = func(_ string, method rpc.MethodID) (fault rpc.Fault) {
 			if method == rpc.ReadShard.ID {
 				fault.Delay = time.Second

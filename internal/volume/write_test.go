@@ -94,7 +94,7 @@ func TestWriteMovesToAnotherVolume(t *testing.T) {
 			client := cluster.newClient(0)
 			earlier := writeChunk(t, client, 4096)
 			require.Equal(t, local.Id, earlier.address.VolumeID)
-			cluster.update(func() { cluster.isAway = true; injectFault(t, cluster) })
+			cluster.updateUnderMutex(func() { cluster.isAway = true; injectFault(t, cluster) })
 			for range 20 {
 				require.Equal(t, other.Id, writeChunk(t, client, 4096).address.VolumeID)
 			}
@@ -169,7 +169,7 @@ func TestSealedVolumeIsReportedAndReplaced(t *testing.T) {
 		written <- chunk
 	}()
 	require.Eventually(t, func() (isReported bool) {
-		cluster.update(func() { isReported = slices.Contains(cluster.closedIDs, sealed.Id) })
+		cluster.updateUnderMutex(func() { isReported = slices.Contains(cluster.closedIDs, sealed.Id) })
 		return isReported
 	}, time.Minute, 10*time.Millisecond)
 	cluster.openVolume(1, 0, -1, -1) // One copy is never enough.
@@ -196,7 +196,7 @@ func TestWriteWithoutVolumesFails(t *testing.T) {
 	defer cancel()
 	_, err := tryWriteChunk(ctx, client, 10)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
-	cluster.update(func() { cluster.offered.IsFull = true })
+	cluster.updateUnderMutex(func() { cluster.offered.IsFull = true })
 	_, err = tryWriteChunk(t.Context(), client, 10)
 	require.ErrorIs(t, err, object.StorageFull)
 }

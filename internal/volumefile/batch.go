@@ -33,8 +33,8 @@ type stagedRecord struct {
 	position int
 }
 
-// reset releases the payloads and keeps the memory.
-func (b *batch) reset() {
+// resetBatch releases the payloads and keeps the memory.
+func (b *batch) resetBatch() {
 	for _, spliced := range b.splices {
 		spliced.payload.Release()
 	}
@@ -77,7 +77,7 @@ func appendZeros(destination []byte, count int64) []byte {
 }
 
 // addRecord adds a record. checksums is the result of appendChecksums for payload. The caller keeps
-// its reference to payload, whose bytes must not change until reset.
+// its reference to payload, whose bytes must not change until resetBatch.
 func (b *batch) addRecord(kind recordKind, id ChunkID, descriptor, checksums []byte, payload buffer.Slice) {
 	record, splicedSize := newLayout(b.size, len(descriptor), len(payload.Bytes), 0), 0
 	if len(payload.Bytes) >= alignedPayloadSize && getAddress(payload.Bytes)%BlockSize == 0 {
@@ -119,7 +119,7 @@ func (b *batch) encodeSegments(seed checksumSeed, start int64, last *trailer) (s
 		encoded = appendZeros(b.staging, end-start-b.size)
 	} else {
 		end = alignUp(start + b.size + trailerSize)
-		encoded = appendHeader(appendZeros(b.staging, end-start-b.size-trailerSize), kindTrailer, last.encode(), 0)
+		encoded = appendHeader(appendZeros(b.staging, end-start-b.size-trailerSize), kindTrailer, last.encodeDescriptor(), 0)
 		seed.finishHeader(encoded[len(encoded)-trailerSize:], end-trailerSize)
 	}
 	position := 0
@@ -139,7 +139,7 @@ type trailer struct {
 	digestBefore, digestAfter uint64
 }
 
-func (t *trailer) encode() []byte {
+func (t *trailer) encodeDescriptor() []byte {
 	descriptor := make([]byte, 0, trailerSize-fixedHeaderSize)
 	for _, field := range [...]uint64{uint64(t.batchStart), uint64(t.footerOffset), t.digestBefore, t.digestAfter} {
 		descriptor = binary.LittleEndian.AppendUint64(descriptor, field)

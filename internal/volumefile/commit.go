@@ -119,8 +119,8 @@ func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, mode W
 // DeleteShards returns once the deletions are durable. Absent shards are no error.
 func (m *Member) DeleteShards(ids []ChunkID) error { return m.commitMarks(ids, nil) }
 
-// Seal ends client writes, and returns once every write accepted before has completed.
-func (m *Member) Seal() error {
+// SealWrites ends client writes, and returns once every write accepted before has completed.
+func (m *Member) SealWrites() error {
 	m.mutex.Lock()
 	m.isSealed = true
 	m.mutex.Unlock()
@@ -256,13 +256,13 @@ func (m *Member) commitGroup(group *commitGroup) (err error) {
 // discardTail handles a failed append. A full disk seals the member; any other I/O error fails the disk.
 func (m *Member) discardTail(cause error) error {
 	if !errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, errFooterDamaged) {
-		return m.store.Fail(cause)
+		return m.store.FailDisk(cause)
 	}
 	m.mutex.Lock()
 	m.isSealed = true
 	m.mutex.Unlock()
 	if err := m.file.file.Truncate(m.file.end); err != nil {
-		return m.store.Fail(err)
+		return m.store.FailDisk(err)
 	}
 	return m.store.convertWriteError(cause)
 }

@@ -158,10 +158,10 @@ func getFileSize(t testing.TB, member *Member) (size, allocated int64) {
 
 // sealWithFooter waits for the footer too, because the second seal queues behind it.
 func sealWithFooter(member *Member) error {
-	if err := member.Seal(); err != nil {
+	if err := member.SealWrites(); err != nil {
 		return err
 	}
-	return member.Seal()
+	return member.SealWrites()
 }
 
 func skipThrottle(context.Context, int64) error { return nil }

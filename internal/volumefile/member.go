@@ -26,7 +26,7 @@ type Member struct {
 	// hasGarbage means that the member may have space to reclaim.
 	hasGarbage atomic.Bool
 
-	// maintenanceMutex serializes Reclaim and removal.
+	// maintenanceMutex serializes ReclaimSpace and removal.
 	maintenanceMutex sync.Mutex
 	// commitMutex is held by the one goroutine that may change file or its content.
 	commitMutex sync.Mutex
@@ -91,7 +91,7 @@ func (m *Member) GetInfo() (*pb.MemberInfo, error) {
 	m.mutex.Unlock()
 	var err error
 	if !isKnown {
-		err = m.Load()
+		err = m.LoadIndex()
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -254,7 +254,7 @@ func (m *Member) tryUnload() bool {
 // closeFile completes the queued operations, and makes later ones fail with closeErr.
 func (m *Member) closeFile(closeErr error) {
 	// A failed disk cannot seal, and needs no footer.
-	_ = m.Seal()
+	_ = m.SealWrites()
 	m.mutex.Lock()
 	m.closeErr, m.isSealed = closeErr, true
 	m.mutex.Unlock()

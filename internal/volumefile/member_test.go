@@ -127,7 +127,7 @@ func TestSealWaitsForAcceptedWrites(t *testing.T) {
 	<-isSyncing
 	startWrite(shards[1])
 	sealed := make(chan error)
-	go func() { sealed <- member.Seal() }()
+	go func() { sealed <- member.SealWrites() }()
 	require.Eventually(t, func() bool { return getInfo(t, member).IsSealed }, time.Minute, time.Millisecond)
 	startWrite(shards[2])
 	require.ErrorIs(t, <-results, object.MemberSealed)
@@ -244,7 +244,7 @@ func TestLoadedMembersAreBounded(t *testing.T) {
 	}
 	readers.Wait()
 	for _, member := range store.ListMembers() {
-		require.NoError(t, member.Reclaim(t.Context(), skipThrottle))
+		require.NoError(t, member.ReclaimSpace(t.Context(), skipThrottle))
 	}
 	require.LessOrEqual(t, fileSystem.GetOpenFileCount(), 8)
 
@@ -252,7 +252,7 @@ func TestLoadedMembersAreBounded(t *testing.T) {
 	fileSystem.SetInterceptor(func(Operation, string) error { readCount.Add(1); return nil })
 	for _, member := range store.ListMembers() {
 		require.EqualValues(t, 1, getInfo(t, member).ShardCount)
-		require.NoError(t, member.Reclaim(t.Context(), skipThrottle))
+		require.NoError(t, member.ReclaimSpace(t.Context(), skipThrottle))
 	}
 	require.Zero(t, readCount.Load(), "idle members need no disk access")
 	store.Close()
@@ -276,7 +276,7 @@ func TestScrubFindsAnUnlinkedFile(t *testing.T) {
 	shards := makeShards(0, 1, 100)
 	require.NoError(t, writeShards(member, false, shards...))
 	require.NoError(t, fileSystem.RemoveFile(member.getPath()))
-	require.ErrorIs(t, member.Scrub(t.Context(), skipThrottle), object.NoSuchMember)
+	require.ErrorIs(t, member.ScrubShards(t.Context(), skipThrottle), object.NoSuchMember)
 	require.Equal(t, []uint64{testVolumeID}, member.store.GetSummary().DamagedVolumeIDs)
 	_, err := member.GetInfo()
 	require.ErrorIs(t, err, object.NoSuchMember)
@@ -300,7 +300,7 @@ func TestHolePunchingReturnsAdjacentSmallShards(t *testing.T) {
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(deleted), func(i, j int) { deleted[i], deleted[j] = deleted[j], deleted[i] })
 	for group := range slices.Chunk(deleted, 300) {
 		require.NoError(t, member.DeleteShards(group))
-		require.NoError(t, member.Reclaim(t.Context(), skipThrottle))
+		require.NoError(t, member.ReclaimSpace(t.Context(), skipThrottle))
 	}
 	size, allocated := getFileSize(t, member)
 	require.Greater(t, size, int64(1000*4096))
@@ -316,8 +316,8 @@ func TestShardsDeletedDuringScrubCauseNoWarning(t *testing.T) {
 	options.IdleDelay, options.Logger = time.Hour, slog.New(slog.NewTextHandler(&log, nil))
 	member, shards := createMember(t, options), makeShards(0, 1000, 4096)
 	require.NoError(t, writeShards(member, false, shards...))
-	require.NoError(t, member.Scrub(t.Context(), func(ctx context.Context, _ int64) error {
-		return errors.Join(member.DeleteShards(getIDs(shards)), member.Reclaim(ctx, skipThrottle))
+	require.NoError(t, member.ScrubShards(t.Context(), func(ctx context.Context, _ int64) error {
+		return errors.Join(member.DeleteShards(getIDs(shards)), member.ReclaimSpace(ctx, skipThrottle))
 	}))
 	require.Empty(t, log.String())
 }
@@ -334,10 +334,10 @@ func TestRewriteReturnsScatteredSmallShards(t *testing.T) {
 				}
 				require.NoError(t, writeShards(member, false, interleaved...))
 				if isSealed {
-					require.NoError(t, member.Seal())
+					require.NoError(t, member.SealWrites())
 				}
 				require.NoError(t, member.DeleteShards(getIDs(deleted)))
-				require.NoError(t, member.Reclaim(t.Context(), skipThrottle))
+				require.NoError(t, member.ReclaimSpace(t.Context(), skipThrottle))
 				_, allocated := getFileSize(t, member)
 				require.Less(t, allocated, int64(1000*4096*105/100))
 				require.NoError(t, writeShards(member, isSealed, deleted[0]))
@@ -360,8 +360,8 @@ func TestConcurrentChangesAreNotDamage(t *testing.T) {
 		for _, work := range []func() error{
 			func() error { return readShard(t, member, stable[rand.IntN(3)]) },
 			func() error { _, err := member.ListShards(nil, 100); return err },
-			func() error { return member.Scrub(ctx, skipThrottle) },
-			func() error { return member.Reclaim(ctx, skipThrottle) },
+			func() error { return member.ScrubShards(ctx, skipThrottle) },
+			func() error { return member.ReclaimSpace(ctx, skipThrottle) },
 		} {
 			workers.Go(func() {
 				for ctx.Err() == nil && assert.NoError(t, work()) {
@@ -374,7 +374,7 @@ func TestConcurrentChangesAreNotDamage(t *testing.T) {
 			assert.NoError(t, writeShards(member, true, append(temporary, stable[round%3])...))
 			assert.NoError(t, member.DeleteShards(getIDs(temporary)))
 			if round == 50 {
-				assert.NoError(t, member.Seal())
+				assert.NoError(t, member.SealWrites())
 			}
 		}
 		cancel()

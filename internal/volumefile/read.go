@@ -17,8 +17,8 @@ import (
 
 var errRecordDamaged = errors.New("record is damaged")
 
-// Load recovers the member if it is not in memory, so that the next read does not wait for that.
-func (m *Member) Load() error { return m.useFile(func(*memberFile) error { return nil }) }
+// LoadIndex recovers the member if it is not in memory, so that the next read does not wait for that.
+func (m *Member) LoadIndex() error { return m.useFile(func(*memberFile) error { return nil }) }
 
 // ReadShard returns length verified bytes from offset, or the rest of the shard if length is 0.
 // The caller releases the result. Damage is recorded, and returned as object.ShardDamaged.
@@ -179,8 +179,8 @@ func (f *memberFile) readShardHeader(found entry) (*pb.ShardHeader, error) {
 // Throttle delays background work that has just transferred size bytes. An error ends the work.
 type Throttle func(ctx context.Context, size int64) error
 
-// Scrub reads every shard and footer page from the disk, and records the damage that it finds.
-func (m *Member) Scrub(ctx context.Context, throttle Throttle) error {
+// ScrubShards reads every shard and footer page from the disk, and records the damage that it finds.
+func (m *Member) ScrubShards(ctx context.Context, throttle Throttle) error {
 	m.detectMissingFile()
 	return m.visitShards(ctx, throttle, func(entry, recordHeader, []byte) {})
 }

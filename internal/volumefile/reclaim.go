@@ -24,9 +24,9 @@ const (
 
 var errRewriteOutpaced = errors.New("too many shards were written during the rewrite")
 
-// Reclaim returns the space of deleted shards: it punches holes, and rewrites the member if too much
+// ReclaimSpace returns the space of deleted shards: it punches holes, and rewrites the member if too much
 // of its allocated space is still unused. It is cheap if nothing was deleted.
-func (m *Member) Reclaim(ctx context.Context, throttle Throttle) (err error) {
+func (m *Member) ReclaimSpace(ctx context.Context, throttle Throttle) (err error) {
 	if !m.hasGarbage.Swap(false) {
 		return nil
 	}
@@ -127,7 +127,7 @@ func (m *Member) rewriteFile(ctx context.Context, throttle Throttle) (err error)
 	m.replaceFile(target)
 	// commitMutex delays every write to the new file until the rename is durable.
 	if err := m.store.options.FS.SyncDirectory(m.store.options.Directory); err != nil {
-		return m.store.Fail(err)
+		return m.store.FailDisk(err)
 	}
 	m.writeFooterIfDue()
 	return nil
@@ -161,7 +161,7 @@ func (c *shardCopier) flushIfFull() error {
 }
 
 func (c *shardCopier) flushBatch() error {
-	defer c.pending.reset()
+	defer c.pending.resetBatch()
 	return c.target.appendShards(&c.pending)
 }
 

@@ -86,8 +86,8 @@ func checkImage(t *testing.T, image crashImage) {
 	}
 	added := testShard{9999, 5000}
 	require.NoError(t, writeShards(member, true, added))
-	require.NoError(t, member.Reclaim(t.Context(), skipThrottle))
-	require.NoError(t, member.Scrub(t.Context(), skipThrottle))
+	require.NoError(t, member.ReclaimSpace(t.Context(), skipThrottle))
+	require.NoError(t, member.ScrubShards(t.Context(), skipThrottle))
 	store.Close()
 	requireShards(t, reopenMember(t, newTestOptions(image.fileSystem.CloneAfterCrash(nil))), append(present, added))
 }
@@ -114,7 +114,7 @@ func TestCrashAtEveryOperationKeepsAcknowledgedState(t *testing.T) {
 			}
 			for round := range 12 {
 				if round == 7 {
-					require.NoError(t, member.Seal())
+					require.NoError(t, member.SealWrites())
 				}
 				writeBatch(round, round >= 7)
 				if round%3 == 2 {
@@ -122,7 +122,7 @@ func TestCrashAtEveryOperationKeepsAcknowledgedState(t *testing.T) {
 					recorder.runChange(t, deleted, stateAbsent, func() error { return member.DeleteShards(getIDs(deleted)) })
 					live = live[len(deleted):]
 					var once sync.Once
-					require.NoError(t, member.Reclaim(t.Context(), func(context.Context, int64) error {
+					require.NoError(t, member.ReclaimSpace(t.Context(), func(context.Context, int64) error {
 						once.Do(func() { writeBatch(100+round, true) })
 						return nil
 					}))
@@ -135,7 +135,7 @@ func TestCrashAtEveryOperationKeepsAcknowledgedState(t *testing.T) {
 					crashed := image.fileSystem.CloneAfterCrash(nil)
 					nested := recordCrashes(crashed, image.states, seed)
 					recovering := reopenMember(t, newTestOptions(crashed))
-					require.NoError(t, recovering.Load())
+					require.NoError(t, recovering.LoadIndex())
 					recovering.store.Close()
 					for _, nestedImage := range nested.images {
 						checkImage(t, nestedImage)
@@ -176,7 +176,7 @@ func TestFlippedBitAnywhereIsContained(t *testing.T) {
 			damaged := original.CloneAfterCrash(nil)
 			damaged.FlipBit(originalMember.getPath(), offset, int(offset%8))
 			member := reopenMember(t, newTestOptions(damaged))
-			require.NoError(t, member.Scrub(t.Context(), skipThrottle))
+			require.NoError(t, member.ScrubShards(t.Context(), skipThrottle))
 			isReported := getInfo(t, member).IsDamaged
 			lost := slices.DeleteFunc(slices.Clone(live), func(shard testShard) bool { return readShard(t, member, shard) == nil })
 			require.LessOrEqual(t, len(lost), 1, "offset %d", offset)
@@ -238,7 +238,7 @@ func TestDamagedFooterIsRebuiltWhileServing(t *testing.T) {
 	require.NoError(t, writeShards(member, false, shards...))
 	require.NoError(t, sealWithFooter(member))
 	for index, trigger := range []func() error{
-		func() error { return member.Scrub(t.Context(), skipThrottle) },
+		func() error { return member.ScrubShards(t.Context(), skipThrottle) },
 		func() error { return member.DeleteShards(getIDs(shards[:200])) },
 		func() error { return writeShards(member, true, shards...) },
 	} {
@@ -295,7 +295,7 @@ func TestUnreadableDeviceDoesNotEmptyTheIndex(t *testing.T) {
 		}
 		return nil
 	})
-	require.ErrorIs(t, member.Load(), syscall.EIO)
+	require.ErrorIs(t, member.LoadIndex(), syscall.EIO)
 	require.Equal(t, []uint64{testVolumeID}, member.store.GetSummary().DamagedVolumeIDs)
 	crashed.SetInterceptor(nil)
 	requireShards(t, member, shards)
@@ -305,7 +305,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	_, member, _, _ := buildMixedFile(t, false)
 	fileSystem := NewMemoryFS()
 	overwriteFile(t, fileSystem, member.getPath(), encodeFileHeader(formatVersion+1))
-	require.ErrorContains(t, reopenMember(t, newTestOptions(fileSystem)).Load(), "format version 2")
+	require.ErrorContains(t, reopenMember(t, newTestOptions(fileSystem)).LoadIndex(), "format version 2")
 }
 
 // FuzzRecovery overwrites a part of a valid file and truncates it. Whatever remains must load, serve
@@ -341,7 +341,7 @@ func FuzzRecovery(f *testing.F) {
 		require.NoError(t, writeShards(member, true, shards...))
 		member.store.Close()
 		member = reopenMember(t, newTestOptions(fileSystem))
-		require.NoError(t, member.Load())
+		require.NoError(t, member.LoadIndex())
 		member.ConfirmRepair()
 		requireShards(t, member, shards)
 	})

@@ -160,7 +160,7 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 		return nil, err
 	}
 	if err := s.options.FS.SyncDirectory(s.options.Directory); err != nil {
-		return nil, errors.Join(s.Fail(err), created.file.Close())
+		return nil, errors.Join(s.FailDisk(err), created.file.Close())
 	}
 	member.commitMutex.Lock()
 	defer member.commitMutex.Unlock()
@@ -218,7 +218,7 @@ func (s *Store) RemoveMember(volumeID uint64) error {
 		err = s.options.FS.SyncDirectory(s.options.Directory)
 	}
 	if err != nil {
-		return s.Fail(err)
+		return s.FailDisk(err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -259,7 +259,7 @@ func (s *Store) takeGroup() *commitGroup {
 }
 
 func (s *Store) recycleGroup(group *commitGroup) {
-	group.shards.reset()
+	group.shards.resetBatch()
 	clear(group.callbacks)
 	*group = commitGroup{shards: group.shards, callbacks: group.callbacks[:0]}
 	if cap(group.shards.staging) <= maxStagingCapacity {
@@ -295,9 +295,9 @@ func (s *Store) GetCommitAge() (age time.Duration) {
 // GetWrittenBytes returns the size of all batches since Open.
 func (s *Store) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
 
-// Fail makes every later write fail, and returns the object.NoSuchDisk error of the first failure.
+// FailDisk makes every later write fail, and returns the object.NoSuchDisk error of the first failure.
 // After a failed write or sync the content of a file is unknown, so nothing is retried.
-func (s *Store) Fail(cause error) error {
+func (s *Store) FailDisk(cause error) error {
 	if s.failure.CompareAndSwap(nil, object.NewError(object.NoSuchDisk, "disk of %q has failed: %v", s.options.Directory, cause)) {
 		s.options.Logger.Error("a disk has failed", "directory", s.options.Directory, "error", cause)
 	}
