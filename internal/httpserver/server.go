@@ -18,6 +18,8 @@ const (
 	MaxFieldCount = 256
 	// DefaultTimeout is the default of Options.Timeout.
 	DefaultTimeout = 20 * time.Second
+	// DefaultMaxConnectionCount bounds the memory of connections, about 30 KiB each.
+	DefaultMaxConnectionCount = 16384
 	// progressSize is the number of body bytes that must be transferred within each timeout.
 	progressSize = 32 << 10
 	// idleTimeout exceeds that of the common clients, so that they are the ones to close a connection.
@@ -34,7 +36,9 @@ type Options struct {
 	TLS *tls.Config
 	// Timeout limits the wait for a request header, and for each 32 KiB of a body in either direction.
 	Timeout time.Duration
-	Logger  *slog.Logger
+	// MaxConnectionCount is the number of connections at which a new one replaces an idle one, or is closed.
+	MaxConnectionCount int
+	Logger             *slog.Logger
 }
 
 // Server serves HTTP/1.1 with one goroutine per connection.
@@ -53,6 +57,9 @@ type Server struct {
 func New(options Options) *Server {
 	if options.Timeout == 0 {
 		options.Timeout = DefaultTimeout
+	}
+	if options.MaxConnectionCount == 0 {
+		options.MaxConnectionCount = DefaultMaxConnectionCount
 	}
 	return &Server{options: options, connections: map[*connection]struct{}{}}
 }
@@ -84,7 +91,7 @@ func (s *Server) startConnection(socket net.Conn) {
 	c := newConnection(s, socket)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isStopping.Load() {
+	if s.isStopping.Load() || len(s.connections) >= s.options.MaxConnectionCount && !s.evictIdleConnection() {
 		c.closeSocket()
 		return
 	}
@@ -95,6 +102,18 @@ func (s *Server) startConnection(socket net.Conn) {
 		defer s.mutex.Unlock()
 		delete(s.connections, c)
 	})
+}
+
+// evictIdleConnection reports whether it closed a connection. The caller holds mutex.
+func (s *Server) evictIdleConnection() bool {
+	for c := range s.connections {
+		if c.isIdle.CompareAndSwap(true, false) {
+			c.closeSocket()
+			delete(s.connections, c)
+			return true
+		}
+	}
+	return false
 }
 
 // Shutdown stops accepting requests and waits for those in progress. When ctx ends, it closes

@@ -236,6 +236,29 @@ func TestHandlerDelayIsNotChargedToTheClient(t *testing.T) {
 	require.Equal(t, body, client.readResponse("PUT").body)
 }
 
+func TestConnectionBeyondTheLimitReplacesOnlyAnIdleOne(t *testing.T) {
+	server, dial := startServer(t, Options{MaxConnectionCount: 1})
+	first := dial()
+	first.sendText(formatPut("/", 3, "Expect: 100-continue\r\n"))
+	first.readResponse("PUT")
+	dial().requireClosed()
+	first.sendText("abc")
+	require.Equal(t, "abc", first.readResponse("PUT").body)
+
+	require.Eventually(t, func() bool {
+		server.mutex.Lock()
+		defer server.mutex.Unlock()
+		for c := range server.connections {
+			return c.isIdle.Load()
+		}
+		return false
+	}, testTimeout, time.Millisecond)
+	second := dial()
+	second.sendText(formatPut("/", 2, "") + "de")
+	require.Equal(t, "de", second.readResponse("PUT").body)
+	first.requireClosed()
+}
+
 func TestShutdownWaitsForActiveRequestsOnly(t *testing.T) {
 	server, dial := startServer(t, Options{})
 	idleClient, activeClient := dial(), dial()
