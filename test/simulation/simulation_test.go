@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,7 +31,20 @@ var (
 	outputDirectory = flag.String("output-directory", os.TempDir(), "parent of the logs and histories of failed seeds")
 )
 
-const logName = "nodes.log"
+const (
+	logName = "nodes.log"
+	// Clients and nodes share one scheduler, so a backlog of retrying clients would starve the nodes' heartbeats.
+	maxConcurrentUploads = 8
+	coresPerCluster      = 4
+)
+
+// clusterSemaphore limits the clusters that run at once to what GOMAXPROCS supports.
+var clusterSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+
+func acquireClusterSemaphore(t *testing.T) {
+	clusterSemaphore <- struct{}{}
+	t.Cleanup(func() { <-clusterSemaphore })
+}
 
 // simulation is a cluster under load.
 type simulation struct {
@@ -58,6 +72,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func startSimulation(t *testing.T, seed uint64) *simulation {
+	acquireClusterSemaphore(t)
 	directory, err := os.MkdirTemp(*outputDirectory, fmt.Sprintf("rangestore-simulation-%d-", seed))
 	require.NoError(t, err)
 	logFile, err := os.Create(filepath.Join(directory, logName))
@@ -75,7 +90,8 @@ func startSimulation(t *testing.T, seed uint64) *simulation {
 	s.listings = workload.NewListings(config, 300)
 	s.workloads = []workload.Workload{s.listings, workload.NewManifest(config, 4), workload.NewRegisters(config),
 		workload.NewLocks(config, true), workload.NewObjects(config, true),
-		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 600, PartSize: 4 << 10, LifecycleDay: lifecycleDay})}
+		workload.NewUploads(config, workload.UploadOptions{
+			RatePerMinute: 600, MaxConcurrency: maxConcurrentUploads, PartSize: 4 << 10, LifecycleDay: lifecycleDay})}
 	t.Cleanup(func() {
 		for _, current := range s.workloads {
 			current.GetClient().Close()

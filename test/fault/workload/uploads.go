@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 // UploadOptions configures Uploads.
 type UploadOptions struct {
 	RatePerMinute int
+	// MaxConcurrency is the most uploads in progress at once. 0 means maxConcurrentUploads.
+	MaxConcurrency int
 	// PartSize must be at least the cluster's minimum part size.
 	PartSize int
 	// LifecycleDay is the cluster's --lifecycle-day. 0 omits the races with lifecycle aborts.
@@ -66,7 +69,7 @@ func (u *Uploads) DescribeRaces() string {
 func (u *Uploads) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	semaphore := make(chan struct{}, maxConcurrentUploads)
+	semaphore := make(chan struct{}, cmp.Or(u.options.MaxConcurrency, maxConcurrentUploads))
 	start := time.Now()
 	for index := 0; u.client.GetError() == nil; index++ {
 		time.Sleep(time.Until(start.Add(time.Duration(index) * time.Minute / time.Duration(u.options.RatePerMinute))))
