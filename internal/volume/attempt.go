@@ -116,18 +116,12 @@ func (w *chunkWrite) sendShards(attempt *writeAttempt, slots uint64) error {
 	return nil
 }
 
-// shouldCacheShard selects the shards that a read of a large chunk asks for. It excludes the parts
-// of multipart uploads, which are mostly backups that nobody reads soon.
+// shouldCacheShard selects the copies or data shards of a large chunk. It excludes the parts of
+// multipart uploads, which are mostly backups that nobody reads soon.
 func (w *chunkWrite) shouldCacheShard(volume *openVolume, slot int) bool {
-	chunk := w.header.Chunk
-	switch {
-	case w.header.ChunkSize < smallChunkLimit || !bytes.Equal(chunk.GetOwner().GetContentId(), chunk.GetWriteId()):
-		return false
-	case volume.Code.DataCount > 1:
-		return slot < int(volume.Code.DataCount)
-	default:
-		return slot == volume.getPreferredSlot(chunk.GetWriteId(), chunk.GetChunkIndex())
-	}
+	chunk, dataCount := w.header.Chunk, int(volume.Code.DataCount)
+	return w.header.ChunkSize >= smallChunkLimit && (dataCount == 1 || slot < dataCount) &&
+		bytes.Equal(chunk.GetOwner().GetContentId(), chunk.GetWriteId())
 }
 
 func (w *chunkWrite) finishShard(attempt *writeAttempt, slot int, err error) {

@@ -41,8 +41,6 @@ type shardFetch struct {
 	record   *volumeRecord
 	chunk    *pb.ChunkID
 	isRepair bool
-	// usesPreferredCopy makes all gateways read one copy, so that a disk reads and caches it once.
-	usesPreferredCopy bool
 
 	pieces                 []shardRange
 	columnStart, columnEnd int
@@ -68,7 +66,6 @@ func (f *shardFetch) addPiece(piece shardRange) {
 // addChunkRange adds the pieces that hold a range of the chunk.
 func (f *shardFetch) addChunkRange(chunkSize, offset, length int) {
 	if f.record.Code.DataCount == 1 {
-		f.usesPreferredCopy = chunkSize >= smallChunkLimit
 		f.addPiece(shardRange{max(0, f.selectSlot()), offset, offset + length})
 		return
 	}
@@ -86,7 +83,10 @@ func (f *shardFetch) isColumn(call *shardCall) bool {
 // has its own order of equally good members, which spreads load without duplicating cached pages.
 func (f *shardFetch) selectSlot() int {
 	best, bestRank := -1, 0
-	first := f.record.getPreferredSlot(f.chunk.WriteId, f.chunk.Index)
+	first := int(f.chunk.Index)
+	if size := len(f.chunk.WriteId); size > 0 {
+		first += int(f.chunk.WriteId[size-1])
+	}
 	for step := range f.record.disks {
 		slot := (first + step) % len(f.record.disks)
 		disk := f.record.disks[slot]
@@ -101,7 +101,7 @@ func (f *shardFetch) selectSlot() int {
 			rank = 3
 		case disk.isNodeRecovering():
 			rank = 2
-		case disk.address == f.client.options.LocalAddress && !f.usesPreferredCopy:
+		case disk.address == f.client.options.LocalAddress:
 			rank = 0
 		}
 		if best < 0 || rank < bestRank {

@@ -3,7 +3,6 @@ package volume_test
 import (
 	"context"
 	"math/bits"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
-	"github.com/rangestore/rangestore/internal/storage/storagetest"
 	"github.com/rangestore/rangestore/internal/volume"
 )
 
@@ -244,47 +242,26 @@ func TestConcurrentReadsShareRequestsAndSurviveACanceledLeader(t *testing.T) {
 	require.Less(t, cluster.requestCounts[rpc.ReadShard.ID].Load(), int64(10))
 }
 
-// Reads from any gateway must find the one copy that the write has left in the page cache.
-func TestLargeObjectIsCachedOnTheMembersThatServeIt(t *testing.T) {
-	for _, dataCount := range []int{1, 2} {
+func TestCopiesAndDataShardsOfALargeObjectAreCached(t *testing.T) {
+	for dataCount, expectedSlots := range map[int][]int{1: {0, 1, 2}, 2: {0, 1}} {
 		cluster := startCluster(t, 3)
 		cluster.openVolume(dataCount, 0, 1, 2)
-		var mutex sync.Mutex
-		var cachedSlots, readSlots []int
+		var cachedSlots []int
 		for slot, node := range cluster.nodes {
 			rpc.WriteShard.HandleAsync(node.Server, func(request *pb.WriteShardRequest, _ buffer.Slice, reply rpc.Reply[*pb.Empty]) {
-				mutex.Lock()
-				defer mutex.Unlock()
 				if request.IsCached {
-					cachedSlots = append(cachedSlots, slot)
+					cluster.updateUnderMutex(func() { cachedSlots = append(cachedSlots, slot) })
 				}
 				reply.Send(&pb.Empty{}, nil)
 			})
-			rpc.ReadShard.HandleAsync(node.Server, func(request *pb.ReadShardRequest, _ buffer.Slice, reply rpc.Reply[*pb.Empty]) {
-				reply.SendWithPayload(nil, buffer.Slice{Bytes: make([]byte, request.Length)})
-			})
-		}
-		cluster.chooseFault = func(address string, method rpc.MethodID) rpc.Fault {
-			if method == rpc.ReadShard.ID {
-				readSlots = append(readSlots, slices.IndexFunc(cluster.nodes, func(node *storagetest.Node) bool { return node.Address == address }))
-			}
-			return rpc.Fault{}
 		}
 		client := cluster.newClient(0)
-		for range 10 {
-			cachedSlots, readSlots = nil, nil
-			chunk := writeChunk(t, client, 256<<10)
-			_, err := client.ReadChunk(t.Context(), chunk.address, 0, chunk.address.Size)
-			require.NoError(t, err)
-			// Any later request is a hedge.
-			require.ElementsMatch(t, cachedSlots, readSlots[:dataCount])
-		}
-
-		cachedSlots = nil
 		part := testChunk{}.getReference()
 		part.Owner.ContentId = []byte("upload")
 		_, err := client.WriteChunk(t.Context(), part, buffer.Get(256<<10))
 		require.NoError(t, err)
-		require.Empty(t, cachedSlots, "the part of a multipart upload")
+		cluster.updateUnderMutex(func() { require.Empty(t, cachedSlots, "the part of a multipart upload") })
+		writeChunk(t, client, 256<<10)
+		cluster.updateUnderMutex(func() { require.ElementsMatch(t, expectedSlots, cachedSlots) })
 	}
 }

@@ -44,15 +44,6 @@ func (r *volumeRecord) hasMember(matches func(*diskHealth) bool) bool {
 	return slices.ContainsFunc(r.disks, func(disk *diskHealth) bool { return disk != nil && matches(disk) })
 }
 
-// getPreferredSlot returns the first slot in a chunk's own order of the members.
-func (r *volumeRecord) getPreferredSlot(writeID []byte, chunkIndex uint32) int {
-	position := int(chunkIndex)
-	if len(writeID) > 0 {
-		position += int(writeID[len(writeID)-1])
-	}
-	return position % len(r.disks)
-}
-
 func (r *volumeRecord) getMemberID(slot int) *pb.MemberID {
 	return &pb.MemberID{DiskId: r.disks[slot].diskID, VolumeId: r.Id}
 }
