@@ -74,5 +74,7 @@ cannot reach the target. Large chunks are replicated only in clusters under 8 no
 has a price: on this machine a large PUT takes up to three times the CPU and runs at about half the rate. It applies to `PutObject` only,
 since the parts of backups are rarely read soon.
 
+The committed code gave 6,656 MiB/s at 64 ms per GET and 267 MiB/s for PUT in one more run, in which a storage node peaked at 1,046 MiB.
+
 A read-ahead of 2 MiB with verification in steps of 256 KiB gave 45 against 51 ms, and 4 MiB gave 96 against 87, so both stay as they were. Not built: `sendfile`
 after verifying a mapping, which would save two copies, but could send other bytes than those verified.
