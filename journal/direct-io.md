@@ -36,7 +36,7 @@ cluster has a tight CPU budget. They would also fill the page cache with backups
 Preallocation and `O_DSYNC` gained nothing beyond the noise. The variants differ from the committed code by
 one line in `openOSFile` (two for `O_DSYNC`), so none has a commit of its own.
 
-Large `PutObject` chunks are a later exception; see [large objects](large-objects.md). Client reads use a second, buffered descriptor, so popular chunks are cached. Scans, scrubs and rewrites
+Client reads use a second, buffered descriptor, so popular chunks are cached. Scans, scrubs and rewrites
 read directly.
 
 A payload of 256 KiB or more starts on a block boundary and goes to `pwritev` from the buffer in which it

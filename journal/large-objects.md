@@ -64,17 +64,21 @@ a slower PUT makes the GET easier.
 | Variant | GET, CPU ms | GET, MiB/s | PUT, CPU ms | PUT, MiB/s |
 |---|---|---|---|---|
 | Local copy, unlimited hedging (last run only) | 134 | 2,709 | 253 | 448 |
-| Local copy, hedge budget | 61, 61, 96 | 4,010, 2,709, 3,957 | 244, 222, 254 | 501, 555, 491 |
+| **Local copy, hedge budget** | 61, 61, 96 | 4,010, 2,709, 3,957 | 244, 222, 254 | 501, 555, 491 |
 | One preferred copy for all gateways (first run only) | 139 | 2,592 | 252 | 448 |
 | The same, written through the page cache (0b04a50) | 92, 87, 91 | 4,053, 4,149, 4,490 | 312, 288, 469 | 576, 597, 352 |
-| **Local copy, all copies written through the page cache** | 51, 65, 54 | 2,677, 1,621, 6,570 | 735, 310, 669 | 107, 331, 267 |
+| Local copy, all copies written through the page cache (dd97d10) | 51, 65, 54 | 2,677, 1,621, 6,570 | 735, 310, 669 | 107, 331, 267 |
 
 I expected the preferred copy to win, and committed it first. But three reads of four then cross TLS, and at 90 ms per GET 16 cores
 cannot reach the target. Large chunks are replicated only in clusters under 8 nodes, where most gateways have a local copy. The choice
 has a price: on this machine a large PUT takes up to three times the CPU and runs at about half the rate. It applies to `PutObject` only,
 since the parts of backups are rarely read soon.
 
-The committed code gave 6,656 MiB/s at 64 ms per GET and 267 MiB/s for PUT in one more run, in which a storage node peaked at 1,046 MiB.
+dd97d10 gave 6,656 MiB/s at 64 ms per GET and 267 MiB/s for PUT in one more run, in which a storage node peaked at 1,046 MiB.
+
+**We then removed the write-through.** It halves the rate of every large PUT, which is how restic and s5cmd write, to speed up only reads
+of what was written moments ago. Part of its GET gain was not real either: the slower PUT phase leaves half the dataset. A backup store writes
+far more than it reads, so the best overall is direct writes with a local read, and the GET target is missed.
 
 A read-ahead of 2 MiB with verification in steps of 256 KiB gave 45 against 51 ms, and 4 MiB gave 96 against 87, so both stay as they were. Not built: `sendfile`
 after verifying a mapping, which would save two copies, but could send other bytes than those verified.

@@ -399,9 +399,7 @@ type WriteShardRequest struct {
 	Member *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	Header *ShardHeader           `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
 	// Repair writes are accepted by a sealed member, replace a damaged shard and have low priority.
-	IsRepair bool `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
-	// The shard is likely to be read soon, so a client write leaves it in the page cache.
-	IsCached      bool `protobuf:"varint,4,opt,name=is_cached,json=isCached,proto3" json:"is_cached,omitempty"`
+	IsRepair      bool `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,13 +451,6 @@ func (x *WriteShardRequest) GetHeader() *ShardHeader {
 func (x *WriteShardRequest) GetIsRepair() bool {
 	if x != nil {
 		return x.IsRepair
-	}
-	return false
-}
-
-func (x *WriteShardRequest) GetIsCached() bool {
-	if x != nil {
-		return x.IsCached
 	}
 	return false
 }
@@ -1168,12 +1159,11 @@ const file_storage_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1b\n" +
-	"\tis_sealed\x18\x04 \x01(\bR\bisSealed\"\xac\x01\n" +
+	"\tis_sealed\x18\x04 \x01(\bR\bisSealed\"\x8f\x01\n" +
 	"\x11WriteShardRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12/\n" +
 	"\x06header\x18\x02 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1b\n" +
-	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12\x1b\n" +
-	"\tis_cached\x18\x04 \x01(\bR\bisCached\"\xda\x01\n" +
+	"\tis_repair\x18\x03 \x01(\bR\bisRepair\"\xda\x01\n" +
 	"\x10ReadShardRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12)\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x13.rangestore.ChunkIDR\x05chunk\x12\x16\n" +

@@ -153,7 +153,6 @@ func (m *WriteShardRequest) CloneVT() *WriteShardRequest {
 	r.Member = m.Member.CloneVT()
 	r.Header = m.Header.CloneVT()
 	r.IsRepair = m.IsRepair
-	r.IsCached = m.IsCached
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -568,9 +567,6 @@ func (this *WriteShardRequest) EqualVT(that *WriteShardRequest) bool {
 		return false
 	}
 	if this.IsRepair != that.IsRepair {
-		return false
-	}
-	if this.IsCached != that.IsCached {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1268,16 +1264,6 @@ func (m *WriteShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsCached {
-		i--
-		if m.IsCached {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.IsRepair {
 		i--
@@ -2090,9 +2076,6 @@ func (m *WriteShardRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsRepair {
-		n += 2
-	}
-	if m.IsCached {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3182,26 +3165,6 @@ func (m *WriteShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRepair = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCached", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCached = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5542,26 +5505,6 @@ func (m *WriteShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRepair = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCached", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCached = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

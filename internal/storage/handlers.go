@@ -51,17 +51,13 @@ func (s *Service) writeShard(request *pooledWriteRequest, payload buffer.Slice, 
 		reply.Send(nil, err)
 	case !request.IsRepair:
 		d.scheduler.recordActivity(priorityClient)
-		mode := volumefile.WriteClient
-		if request.IsCached {
-			mode = volumefile.WriteCached
-		}
-		member.WriteShard(request.Header, payload, mode, func(err error) { reply.Send(nil, err) })
+		member.WriteShard(request.Header, payload, false, func(err error) { reply.Send(nil, err) })
 	default:
 		header := request.Header.CloneVT()
 		go func() {
 			// After Close the wait ends early, and the member refuses the write.
 			_ = d.scheduler.waitForTurn(s.ctx, priorityRepair, int64(size))
-			member.WriteShard(header, payload, volumefile.WriteRepair, func(err error) {
+			member.WriteShard(header, payload, true, func(err error) {
 				d.scheduler.finishRequest(priorityRepair, size)
 				reply.Send(nil, err)
 			})

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"bytes"
 	"sync/atomic"
 	"time"
 
@@ -108,20 +107,12 @@ func (w *chunkWrite) sendShards(attempt *writeAttempt, slots uint64) error {
 		if shards != nil {
 			shard = shards[slot]
 		}
-		w.member.DiskId, w.request.IsCached = disk.diskID, w.shouldCacheShard(volume, slot)
+		w.member.DiskId = disk.diskID
 		disk.writes.started.Add(1)
 		rpc.WriteShard.WithLane(selectLane(int(w.header.ChunkSize))).Start(w.client.options.Client, disk.address, &w.request, shard,
 			func(_ *pb.Empty, _ buffer.Slice, err error) { w.finishShard(attempt, slot, err) })
 	}
 	return nil
-}
-
-// shouldCacheShard selects the copies or data shards of a large chunk. It excludes the parts of
-// multipart uploads, which are mostly backups that nobody reads soon.
-func (w *chunkWrite) shouldCacheShard(volume *openVolume, slot int) bool {
-	chunk, dataCount := w.header.Chunk, int(volume.Code.DataCount)
-	return w.header.ChunkSize >= smallChunkLimit && (dataCount == 1 || slot < dataCount) &&
-		bytes.Equal(chunk.GetOwner().GetContentId(), chunk.GetWriteId())
 }
 
 func (w *chunkWrite) finishShard(attempt *writeAttempt, slot int, err error) {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -79,10 +78,7 @@ func TestReadSurvivesAStoppedAPausedAndACorruptMember(t *testing.T) {
 	})
 	requireReadable(t, client, small)
 	requireReadable(t, client, large)
-	// A hedge can end the read before node 0 has recorded the damage.
-	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		assert.Equal(collect, []uint64{coded.Id, replicated.Id}, cluster.nodes[0].Service.ListDisks()[0].DamagedVolumeIds)
-	}, time.Minute, 10*time.Millisecond)
+	require.Equal(t, []uint64{coded.Id, replicated.Id}, cluster.nodes[0].Service.ListDisks()[0].DamagedVolumeIds)
 }
 
 // Repair must not take an unreachable member for one that lacks the chunk (H6).
@@ -100,6 +96,7 @@ func TestRebuildTellsUnreachableFromMissing(t *testing.T) {
 }
 
 func TestHealthyReadAsksOnlyTheMembersThatHoldTheRange(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 6)
 	cluster.openVolume(4, 0, 1, 2, 3, 4, 5)
 	cluster.openVolume(1, 2, 1, 0)
@@ -240,28 +237,4 @@ func TestConcurrentReadsShareRequestsAndSurviveACanceledLeader(t *testing.T) {
 	time.AfterFunc(100*time.Millisecond, cancel)
 	readers.Wait()
 	require.Less(t, cluster.requestCounts[rpc.ReadShard.ID].Load(), int64(10))
-}
-
-func TestCopiesAndDataShardsOfALargeObjectAreCached(t *testing.T) {
-	for dataCount, expectedSlots := range map[int][]int{1: {0, 1, 2}, 2: {0, 1}} {
-		cluster := startCluster(t, 3)
-		cluster.openVolume(dataCount, 0, 1, 2)
-		var cachedSlots []int
-		for slot, node := range cluster.nodes {
-			rpc.WriteShard.HandleAsync(node.Server, func(request *pb.WriteShardRequest, _ buffer.Slice, reply rpc.Reply[*pb.Empty]) {
-				if request.IsCached {
-					cluster.updateUnderMutex(func() { cachedSlots = append(cachedSlots, slot) })
-				}
-				reply.Send(&pb.Empty{}, nil)
-			})
-		}
-		client := cluster.newClient(0)
-		part := testChunk{}.getReference()
-		part.Owner.ContentId = []byte("upload")
-		_, err := client.WriteChunk(t.Context(), part, buffer.Get(256<<10))
-		require.NoError(t, err)
-		cluster.updateUnderMutex(func() { require.Empty(t, cachedSlots, "the part of a multipart upload") })
-		writeChunk(t, client, 256<<10)
-		cluster.updateUnderMutex(func() { require.ElementsMatch(t, expectedSlots, cachedSlots) })
-	}
 }

@@ -20,14 +20,7 @@ func (f *memberFile) writeDurably(segments [][]byte, offset int64) error {
 // after they are applied.
 func (f *memberFile) appendBatch(records *batch, digest uint64) error {
 	segments, end := records.encodeSegments(f.seed, f.end, &trailer{f.end, f.footer.offset, f.totals.PresentDigest, digest})
-	write := f.file.WriteAt
-	if records.isCached {
-		write = f.file.WriteCachedAt
-	}
-	err := write(segments, f.end)
-	if err == nil {
-		err = f.file.Sync()
-	}
+	err := f.writeDurably(segments, f.end)
 	if err == nil {
 		f.end = end
 	}

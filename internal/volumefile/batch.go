@@ -16,8 +16,6 @@ type batch struct {
 	// size counts staging and the spliced payloads.
 	size    int64
 	records []stagedRecord
-	// isCached selects a write through the page cache.
-	isCached bool
 }
 
 // splice is a payload that belongs before staging[position].

@@ -55,21 +55,11 @@ type headerScratch struct {
 
 var headerScratchPool = sync.Pool{New: func() any { return new(headerScratch) }}
 
-// WriteMode is the kind of a shard write.
-type WriteMode uint8
-
-// The modes. WriteCached is a client write that leaves its batch in the page cache.
-const (
-	WriteClient WriteMode = iota
-	WriteCached
-	WriteRepair
-)
-
 // WriteShard queues a shard without waiting for the disk. It takes over the caller's reference to
 // payload, and does not retain header. done is called once, after the sync or with an error, and must
 // not block. A sealed member accepts only repair writes. A second write of a chunk replaces the first.
-func (m *Member) WriteShard(header *pb.ShardHeader, payload buffer.Slice, mode WriteMode, done func(error)) {
-	err := m.stageShard(header, payload, mode, done)
+func (m *Member) WriteShard(header *pb.ShardHeader, payload buffer.Slice, isRepair bool, done func(error)) {
+	err := m.stageShard(header, payload, isRepair, done)
 	payload.Release()
 	if err != nil {
 		done(err)
@@ -78,7 +68,7 @@ func (m *Member) WriteShard(header *pb.ShardHeader, payload buffer.Slice, mode W
 
 // stageShard checksums and copies a payload on the caller's goroutine, while it is in the CPU cache;
 // see journal/group-commit.md.
-func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, mode WriteMode, done func(error)) error {
+func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, isRepair bool, done func(error)) error {
 	id, err := getChunkID(header)
 	if err != nil {
 		return err
@@ -97,7 +87,7 @@ func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, mode W
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if mode != WriteRepair && m.isSealed && m.closeErr == nil {
+	if !isRepair && m.isSealed && m.closeErr == nil {
 		return object.NewError(object.MemberSealed, "member of volume %d is sealed", m.volumeID)
 	}
 	size := int64(operationOverhead + len(payload.Bytes))
@@ -106,8 +96,7 @@ func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, mode W
 		return err
 	}
 	group.shards.addRecord(kindShard, id, descriptor, checksums, payload)
-	if mode != WriteRepair {
-		group.shards.isCached = group.shards.isCached || mode == WriteCached
+	if !isRepair {
 		group.hasClientWrites = true
 		m.acceptedBytes += size
 		m.acceptedCount++

@@ -43,8 +43,6 @@ type File interface {
 	ReadDirectAt(destination []byte, offset int64) (int, error)
 	// WriteAt writes the concatenation of aligned segments.
 	WriteAt(segments [][]byte, offset int64) error
-	// WriteCachedAt is WriteAt through the page cache.
-	WriteCachedAt(segments [][]byte, offset int64) error
 	Sync() error
 	Truncate(size int64) error
 	// PunchHole deallocates aligned blocks, which then read as zeros.
@@ -137,7 +135,7 @@ func (OSFS) GetSpace(path string) (capacity, available int64, err error) {
 	return int64(statistics.Blocks-statistics.Bfree)*statistics.Bsize + available, available, nil
 }
 
-// osFile has one descriptor for cached I/O and one for direct I/O.
+// osFile has one descriptor for cached reads and one for direct I/O.
 type osFile struct {
 	*os.File
 	direct *os.File
@@ -198,16 +196,6 @@ func (f *osFile) WriteAt(segments [][]byte, offset int64) error {
 		}
 		return nil
 	})
-}
-
-func (f *osFile) WriteCachedAt(segments [][]byte, offset int64) error {
-	for _, segment := range segments {
-		if _, err := f.File.WriteAt(segment, offset); err != nil {
-			return err
-		}
-		offset += int64(len(segment))
-	}
-	return nil
 }
 
 func (f *osFile) Sync() error { return f.callDirect("fdatasync", unix.Fdatasync) }

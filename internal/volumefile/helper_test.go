@@ -84,14 +84,7 @@ func writeShards(member *Member, isRepair bool, shards ...testShard) (firstErr e
 	results := make(chan error, len(shards))
 	member.commitMutex.Lock()
 	for _, shard := range shards {
-		// Cached and direct batches alternate within a file.
-		mode := WriteClient
-		if isRepair {
-			mode = WriteRepair
-		} else if shard.getHeader().ChunkSize%2 == 1 {
-			mode = WriteCached
-		}
-		member.WriteShard(shard.getHeader(), shard.getContent().GetSlice(), mode, func(err error) { results <- err })
+		member.WriteShard(shard.getHeader(), shard.getContent().GetSlice(), isRepair, func(err error) { results <- err })
 	}
 	member.commitMutex.Unlock()
 	for range shards {

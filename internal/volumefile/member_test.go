@@ -121,7 +121,7 @@ func TestSealWaitsForAcceptedWrites(t *testing.T) {
 	shards := makeShards(0, 3, 100)
 	results := make(chan error, 3)
 	startWrite := func(shard testShard) {
-		member.WriteShard(shard.getHeader(), shard.getContent().GetSlice(), WriteClient, func(err error) { results <- err })
+		member.WriteShard(shard.getHeader(), shard.getContent().GetSlice(), false, func(err error) { results <- err })
 	}
 	startWrite(shards[0])
 	<-isSyncing
@@ -189,7 +189,7 @@ func TestInvalidShardIsRefused(t *testing.T) {
 	member := createMember(t, newTestOptions(NewMemoryFS()))
 	require.ErrorIs(t, writeShards(member, false, testShard{1, object.ChunkSize + 1}), object.InvalidArgument)
 	var err error
-	member.WriteShard(nil, buffer.Slice{}, WriteClient, func(result error) { err = result })
+	member.WriteShard(nil, buffer.Slice{}, false, func(result error) { err = result })
 	require.ErrorIs(t, err, object.InvalidArgument)
 	requireShards(t, member, nil)
 }

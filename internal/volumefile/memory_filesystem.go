@@ -329,10 +329,6 @@ func (f *memoryFile) ReadDirectAt(destination []byte, offset int64) (int, error)
 	return f.readAvailable(destination, offset)
 }
 
-func (f *memoryFile) WriteCachedAt(segments [][]byte, offset int64) error {
-	return f.WriteAt(segments, offset)
-}
-
 func (f *memoryFile) WriteAt(segments [][]byte, offset int64) error {
 	return f.runOperation(OperationWrite, func(node *inode) error {
 		available := f.fs.getAvailable()

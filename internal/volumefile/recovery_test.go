@@ -275,7 +275,7 @@ func TestRecordsInsideAPayloadAreIgnored(t *testing.T) {
 	outer := testShard{100, len(readFile(t, source, sourceMember.getPath()))}
 	payload := outer.getContent()
 	copy(payload.Bytes, readFile(t, source, sourceMember.getPath()))
-	member.WriteShard(outer.getHeader(), payload.GetSlice(), WriteClient, func(error) {})
+	member.WriteShard(outer.getHeader(), payload.GetSlice(), false, func(error) {})
 	require.NoError(t, member.DeleteShards(nil))
 	require.NoError(t, writeShards(member, false, testShard{101, 10}))
 	fileSystem.FlipBit(member.getPath(), BlockSize, 0)
