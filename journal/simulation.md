@@ -34,7 +34,8 @@ No seed has lost or corrupted a version, and the race detector has reported noth
 |---|---|---|
 | Seeds 1 to 3 of the first run stalled. | A metadata disk was erased, and a second replica lost power before the first was replaced. The restarted one cannot prove that its disk is current, so the range waits. This is the documented cost of tolerating old disks. | In that interval only, the test runs `confirm-disk`, as an operator would. |
 | No volume was erasure-coded with 2+2 on 5 storage nodes. | The topology was too small. | 4+2 and 4+3 on 8 nodes. |
-| With `-race`, seed 2 (three clusters on 2 busy cores) and seed 24 (load average 90) made no progress. | Uploads started at a fixed rate, with up to 2,000 retrying clients in the nodes' process. Heartbeats missed the 600 ms liveness timeout, and leaders kept changing. | At most 8 concurrent uploads, and one cluster per 4 cores. No timeout or check changed. |
+| With `-race`, seed 2 (three clusters on 2 busy cores) and seed 24 (load average 90) made no progress. | Uploads started at a fixed rate, with up to 2,000 retrying clients in the nodes' process. Heartbeats missed the 600 ms liveness timeout, and leaders kept changing. | At most 8 concurrent uploads, and one cluster per 4 cores. No timeout or check changed. Both seeds then passed. |
+| The seeded bug in the volume files went undetected once. | Appends had moved to a sync call of their own, so the substitution removed only the sync of footers. | It removes the sync of appends, and is detected again. |
 
 The two stalled runs also printed checker violations. In seed 24, the two that were traced followed a delete and an abort whose outcomes
 were unknown when the run ended. Those of seed 2 looked alike and were not traced one by one.

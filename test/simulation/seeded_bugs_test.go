@@ -21,7 +21,7 @@ func TestSeededBugs(t *testing.T) {
 		t.Skip("requires -seeded-bugs")
 	}
 	for _, bug := range []struct{ name, path, original, replacement string }{
-		{"no sync of volume files", "../../internal/volumefile/append.go", "return f.file.Sync()", "return nil"},
+		{"no sync of volume files", "../../internal/volumefile/append.go", "err = f.file.Sync()", "err = nil"},
 		{"no sync of the Raft log", "../../internal/replica/log_store.go", "return batch.Commit(pebble.Sync)", "return batch.Commit(pebble.NoSync)"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
