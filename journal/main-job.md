@@ -1,6 +1,6 @@
 # The main job and other small requests
 
-All figures are from a 32-vCPU AMD EPYC virtual machine that ran nothing else: `dev` on CPUs 0-15, `s3bench` on 16-31.
+All figures are from a 32-vCPU AMD EPYC virtual machine that ran nothing else: `dev` on CPUs 0-15, the load driver on 16-31.
 The host had other tenants. Identical runs differed by up to 25%, and the worst runs were those in which the vCPUs
 waited for the host. Unless a row says otherwise it is one run of 7 to 10 s, so gains under 10% are not established.
 The final figures are in `docs/performance.md`.
