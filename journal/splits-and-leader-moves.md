@@ -11,7 +11,7 @@ of these steps, so the design started from their fixes. All code is new.
 |---|---|---|
 | CockroachDB | A split is one log entry and one batch; no data moves | Same. It writes no Raft state for the right side, so it cannot overwrite a vote. |
 | CockroachDB | Increasing replica IDs, tombstones, learners, overlapping snapshots refused | Same. The refusal comes before any record is sent, so a slow split costs no snapshot. |
-| CockroachDB | Load splits from sampled keys, rejecting unbalanced candidates | The candidate must stay balanced on the samples of 3 later seconds, which also rejects ascending keys. |
+| CockroachDB | Load splits from sampled keys, rejecting unbalanced candidates | The candidate must stay balanced on later samples, which also rejects ascending keys. That took 3 s at first, and now 200 ms (`main-job.md`). |
 | CockroachDB | Store-level liveness instead of per-range heartbeats | Without leases: it only triggers elections. |
 | CockroachDB, TiKV | Joint consensus | The old voter becomes a learner first, so it can still vote for a replica that has not heard that the joint phase ended. |
 | TiKV | Check ownership again when a read executes | A read whose key has moved is confirmed again by the right side. |
