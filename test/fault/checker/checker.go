@@ -1,8 +1,8 @@
 // Package checker checks recorded histories against the guarantees in
 // docs/guarantees.md. Its functions are pure: they use no cluster and no clock.
 //
-// The checkers expect every mutation to have a definitive response;
-// CheckResponses reports those that have none.
+// CheckResponses reports every operation without a definitive response. The
+// other checkers allow such a mutation to take effect at any time after its call.
 package checker
 
 import (

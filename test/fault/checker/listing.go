@@ -62,9 +62,16 @@ func CheckListings(operations []*history.Operation) Violations {
 }
 
 func buildTimelines(operations []*history.Operation) map[string]*keyTimeline {
-	writes := slices.DeleteFunc(slices.Clone(operations), func(operation *history.Operation) bool {
-		return !operation.Response.IsSuccess() || !operation.Request.Kind.CreatesVersion() && !operation.Request.Kind.IsDelete()
-	})
+	var writes []*history.Operation
+	for _, operation := range operations {
+		switch kind := operation.Request.Kind; {
+		case !kind.CreatesVersion() && !kind.IsDelete():
+		case isPending(operation):
+			writes = append(writes, resolveListedWrite(operation, operations))
+		case operation.Response.IsSuccess():
+			writes = append(writes, operation)
+		}
+	}
 	slices.SortFunc(writes, func(left, right *history.Operation) int { return cmp.Compare(left.Call, right.Call) })
 	timelines := map[string]*keyTimeline{}
 	for _, write := range writes {

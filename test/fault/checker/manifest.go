@@ -24,6 +24,7 @@ type generation struct {
 // operation must respect real time along that chain, and an inventory must list
 // the chain newest first. Porcupine checks the chain again in windows.
 func CheckManifest(operations []*history.Operation) Violations {
+	operations = resolveReadWrites(operations)
 	chain, violations := buildChain(operations)
 	if len(violations) > 0 {
 		return violations
@@ -55,6 +56,9 @@ func buildChain(operations []*history.Operation) ([]*generation, Violations) {
 		last := chain[len(chain)-1].write
 		id := etagID{getObjectID(last), last.Response.ETag}
 		if winners[id] == nil {
+			if pending := findFirstPendingUpdate(operations, id.etag); pending != nil {
+				chain = append(chain, &generation{write: assumeSuccess(pending, unknownETag, "")})
+			}
 			break
 		}
 		chain = append(chain, &generation{write: winners[id]})
@@ -64,6 +68,16 @@ func buildChain(operations []*history.Operation) ([]*generation, Violations) {
 		violations.addViolation(NotLinearizable, "winner does not descend from the first version through acknowledged writes: %v", winner)
 	}
 	return chain, violations
+}
+
+// findFirstPendingUpdate returns the earliest pending If-Match write against etag, or nil.
+func findFirstPendingUpdate(operations []*history.Operation, etag string) (first *history.Operation) {
+	for _, operation := range operations {
+		if isPending(operation) && operation.Request.IfMatch == etag && (first == nil || operation.Call < first.Call) {
+			first = operation
+		}
+	}
+	return first
 }
 
 func attachObservations(chain []*generation, operations []*history.Operation, violations *Violations) {

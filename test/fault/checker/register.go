@@ -20,6 +20,12 @@ type registerState struct {
 // stepRegister is the sequential specification of one key.
 func stepRegister(state registerState, operation *history.Operation) (bool, registerState) {
 	request, response := &operation.Request, &operation.Response
+	if isPending(operation) {
+		return true, stepPendingWrite(state, request)
+	}
+	if state.etag == unknownETag {
+		state.etag = revealETag(operation)
+	}
 	switch request.Kind {
 	case history.GetObject:
 		return state == registerState{response.ETag, response.Content}, state
@@ -50,6 +56,9 @@ func checkLinearizable(initialState registerState, operations []*history.Operati
 	events := make([]porcupine.Operation, len(operations))
 	for index, operation := range operations {
 		events[index] = porcupine.Operation{Input: operation, Call: int64(operation.Call), Return: int64(operation.Return)}
+		if isPending(operation) {
+			events[index].Return = endOfHistory
+		}
 	}
 	if result := porcupine.CheckOperationsTimeout(model, events, searchTimeout); result != porcupine.Ok {
 		violations.addViolation(NotLinearizable, "Porcupine result %s for %d operations that include %v", result, len(operations), operations[0])

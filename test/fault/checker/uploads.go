@@ -9,7 +9,9 @@ import (
 // uploadRecord holds the acknowledged operations on one upload.
 type uploadRecord struct {
 	creation, completion, abort *history.Operation
-	isPartReplaced              bool
+	// pendingClosure is the first completion or abort with an unknown outcome.
+	pendingClosure *history.Operation
+	isPartReplaced bool
 }
 
 // getClosure returns the operation that ended the upload, or nil.
@@ -42,7 +44,8 @@ func CheckUploads(operations []*history.Operation, lifecycleDay time.Duration) (
 		closure := upload.getClosure()
 		switch code := operation.Response.Code; {
 		case code == "NoSuchUpload":
-			isClosed := closure != nil && closure.Call <= operation.Return
+			isClosed := closure != nil && closure.Call <= operation.Return ||
+				closure == nil && upload.pendingClosure != nil && upload.pendingClosure.Call <= operation.Return
 			isExpired := upload.creation.Request.MayExpire && upload.completion == nil && operation.Return >= upload.creation.Call+lifecycleDay
 			if !isClosed && !isExpired {
 				violations.addViolation(LostUpload, "creation %v, then %v", upload.creation, operation)
@@ -76,6 +79,10 @@ func indexUploads(operations []*history.Operation) map[objectID]*uploadRecord {
 			upload.completion = operation
 		case kind == history.AbortUpload && operation.Response.IsSuccess():
 			upload.abort = operation
+		case (kind == history.CompleteUpload || kind == history.AbortUpload) && isPending(operation):
+			if upload.pendingClosure == nil || operation.Call < upload.pendingClosure.Call {
+				upload.pendingClosure = operation
+			}
 		}
 	}
 	return uploads

@@ -23,6 +23,9 @@ func indexVersions(operations []*history.Operation) (versions map[versionID]*ver
 		versions[id] = &versionRecord{write: operation}
 	}
 	for _, operation := range operations {
+		if operation.Request.Kind.IsDelete() && isPending(operation) {
+			operation = assumeSuccess(operation, "", "")
+		}
 		if operation.Request.Kind.IsDelete() && operation.Response.IsSuccess() {
 			record := versions[versionID{getObjectID(operation), operation.Request.VersionID}]
 			if record != nil && (record.deletion == nil || operation.Call < record.deletion.Call) {
@@ -38,6 +41,7 @@ func indexVersions(operations []*history.Operation) (versions map[versionID]*ver
 // until it is deleted, and was read back; and an inventory holds exactly the
 // acknowledged versions that were not deleted.
 func CheckVersions(operations []*history.Operation) Violations {
+	operations = resolveReadWrites(operations)
 	versions, violations := indexVersions(operations)
 	isWritten := map[objectID]bool{}
 	for id := range versions {
@@ -93,7 +97,7 @@ func checkInventory(inventory *history.Operation, versions map[versionID]*versio
 		switch record := versions[id]; {
 		case isListed[id]:
 			violations.addViolation(PageOrder, "inventory of bucket %q repeats %+v", bucket, entry)
-		case record == nil || record.deletion != nil:
+		case record == nil || record.deletion != nil && record.deletion.Return != endOfHistory:
 			violations.addViolation(UnexpectedVersion, "inventory of bucket %q has %+v", bucket, entry)
 		case record.write.Response.ETag != entry.ETag:
 			violations.addViolation(WrongContent, "inventory has %+v, write %v", entry, record.write)
