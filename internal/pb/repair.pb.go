@@ -172,8 +172,10 @@ type VolumeTaskResult struct {
 	NextSweepDelayUs int64 `protobuf:"varint,5,opt,name=next_sweep_delay_us,json=nextSweepDelayUs,proto3" json:"next_sweep_delay_us,omitempty"`
 	// Sweep: identifies the inventories if every chunk in them is referenced, else 0.
 	CheckedDigest uint64 `protobuf:"fixed64,6,opt,name=checked_digest,json=checkedDigest,proto3" json:"checked_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Repair: other recorded members that did not answer. They may have chunks that complete_slots lack.
+	UnreachableSlots uint64 `protobuf:"varint,7,opt,name=unreachable_slots,json=unreachableSlots,proto3" json:"unreachable_slots,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VolumeTaskResult) Reset() {
@@ -244,6 +246,13 @@ func (x *VolumeTaskResult) GetNextSweepDelayUs() int64 {
 func (x *VolumeTaskResult) GetCheckedDigest() uint64 {
 	if x != nil {
 		return x.CheckedDigest
+	}
+	return 0
+}
+
+func (x *VolumeTaskResult) GetUnreachableSlots() uint64 {
+	if x != nil {
+		return x.UnreachableSlots
 	}
 	return 0
 }
@@ -319,7 +328,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x12SweepVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12#\n" +
 	"\roffline_slots\x18\x02 \x01(\x04R\fofflineSlots\x12%\n" +
-	"\x0echecked_digest\x18\x03 \x01(\x06R\rcheckedDigest\"\x81\x02\n" +
+	"\x0echecked_digest\x18\x03 \x01(\x06R\rcheckedDigest\"\xae\x02\n" +
 	"\x10VolumeTaskResult\x12*\n" +
 	"\x06volume\x18\x01 \x01(\v2\x12.rangestore.VolumeR\x06volume\x12\x1f\n" +
 	"\vmember_size\x18\x02 \x01(\x03R\n" +
@@ -327,7 +336,8 @@ const file_repair_proto_rawDesc = "" +
 	"\x0ecomplete_slots\x18\x03 \x01(\x04R\rcompleteSlots\x12#\n" +
 	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\x12-\n" +
 	"\x13next_sweep_delay_us\x18\x05 \x01(\x03R\x10nextSweepDelayUs\x12%\n" +
-	"\x0echecked_digest\x18\x06 \x01(\x06R\rcheckedDigest\"@\n" +
+	"\x0echecked_digest\x18\x06 \x01(\x06R\rcheckedDigest\x12+\n" +
+	"\x11unreachable_slots\x18\a \x01(\x04R\x10unreachableSlots\"@\n" +
 	"\fComparedBoot\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootIdB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"

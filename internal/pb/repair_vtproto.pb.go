@@ -70,6 +70,7 @@ func (m *VolumeTaskResult) CloneVT() *VolumeTaskResult {
 	r.WrittenBytes = m.WrittenBytes
 	r.NextSweepDelayUs = m.NextSweepDelayUs
 	r.CheckedDigest = m.CheckedDigest
+	r.UnreachableSlots = m.UnreachableSlots
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -174,6 +175,9 @@ func (this *VolumeTaskResult) EqualVT(that *VolumeTaskResult) bool {
 		return false
 	}
 	if this.CheckedDigest != that.CheckedDigest {
+		return false
+	}
+	if this.UnreachableSlots != that.UnreachableSlots {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -345,6 +349,11 @@ func (m *VolumeTaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreachableSlots != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableSlots))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.CheckedDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckedDigest))
@@ -495,6 +504,9 @@ func (m *VolumeTaskResult) SizeVT() (n int) {
 	}
 	if m.CheckedDigest != 0 {
 		n += 9
+	}
+	if m.UnreachableSlots != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreachableSlots))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -910,6 +922,25 @@ func (m *VolumeTaskResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CheckedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableSlots", wireType)
+			}
+			m.UnreachableSlots = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachableSlots |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1397,6 +1428,25 @@ func (m *VolumeTaskResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CheckedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableSlots", wireType)
+			}
+			m.UnreachableSlots = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachableSlots |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -358,12 +358,17 @@ func getBootIDs(disks []*disk) []uint64 {
 	return bootIDs
 }
 
-// markCompared records that slots were complete on disks during the boots bootIDs. It ignores a
-// slot whose disk or boot has changed since.
+// markCompared records that slots were complete on disks during the boots bootIDs.
 func (v *volume) markCompared(slots slotSet, disks []*disk, bootIDs []uint64) {
+	v.setUncompared(v.uncompared &^ (slots & v.getUnchangedSlots(disks, bootIDs)))
+}
+
+// getUnchangedSlots returns the slots that are still on disks, in the boots bootIDs.
+func (v *volume) getUnchangedSlots(disks []*disk, bootIDs []uint64) (slots slotSet) {
 	for slot, d := range disks {
-		if slots&(1<<slot) != 0 && d != nil && slot < len(v.disks) && d == v.disks[slot] && d.bootID == bootIDs[slot] {
-			v.setUncompared(v.uncompared &^ (1 << slot))
+		if d != nil && slot < len(v.disks) && d == v.disks[slot] && d.bootID == bootIDs[slot] {
+			slots |= 1 << slot
 		}
 	}
+	return slots
 }

@@ -2,9 +2,11 @@ package volumeplanner
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -54,6 +56,8 @@ type inventory struct {
 	inspectionCount int
 	staleMembers    []staleMember
 	isStale         map[memberKey]bool
+	// keptMembers holds the cause for each stale member with a referenced shard that a recorded member lacks.
+	keptMembers map[memberKey]string
 }
 
 // startRecordScan reads all volume records if that is due.
@@ -177,6 +181,7 @@ func (p *Planner) finishInspection(d *disk, wasCompared bool, missing map[uint64
 	for _, v := range d.volumes {
 		if missing[v.id] {
 			v.setUncompared(v.uncompared | v.getSlotsOn(d))
+			v.provisional &^= v.getSlotsOn(d)
 			p.closeVolume(v.id, 0)
 		} else if isInherited {
 			v.setUncompared(v.uncompared &^ v.getSlotsOn(d))
@@ -193,6 +198,11 @@ func (p *Planner) addStaleMember(d *disk, volumeID uint64) {
 	}
 }
 
+func (p *Planner) removeStaleMember(key memberKey) {
+	delete(p.isStale, key)
+	delete(p.keptMembers, key)
+}
+
 // dispatchStaleMembers rotates through the stale members, and has the nodes drop or seal them.
 func (p *Planner) dispatchStaleMembers() {
 	for range min(len(p.staleMembers), maxDispatchCount) {
@@ -204,7 +214,7 @@ func (p *Planner) dispatchStaleMembers() {
 		switch {
 		case d.condition == conditionLost, d.condition != conditionOnline && d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED,
 			isNamed && (!v.isSealed || !isReportedOpen):
-			delete(p.isStale, member.memberKey)
+			p.removeStaleMember(member.memberKey)
 		case p.now < member.dueAt, d.condition != conditionOnline, d.node.isSaturated(),
 			open != nil && open.record == nil, v != nil && (v.isBusy || v.isDegraded && !isNamed):
 			p.staleMembers = append(p.staleMembers, member)
@@ -224,10 +234,13 @@ func (p *Planner) startDrop(d *disk, v *volume, member staleMember) {
 		return func() {
 			if err != nil {
 				p.logger.Debug("stale member was not dropped", "address", d.node.address, "volume_id", member.volumeID, "error", err)
+				if errors.Is(err, object.ShardDamaged) {
+					p.keptMembers[member.memberKey] = err.Error()
+				}
 				member.dueAt = p.now + failedDropDelay
 				p.staleMembers = append(p.staleMembers, member)
 			} else {
-				delete(p.isStale, member.memberKey)
+				p.removeStaleMember(member.memberKey)
 				p.postponeMoves()
 			}
 			if v != nil {

@@ -90,7 +90,7 @@ func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 		wakeups:    make(chan struct{}, 1),
 		random:     rand.New(rand.NewPCG(seed, 0)),
 		topology:   topology{nodes: map[string]*node{}, disks: map[uint64]*disk{}},
-		inventory:  inventory{volumes: map[uint64]*volume{}, isStale: map[memberKey]bool{}},
+		inventory:  inventory{volumes: map[uint64]*volume{}, isStale: map[memberKey]bool{}, keptMembers: map[memberKey]string{}},
 		allocator:  allocator{openVolumes: map[uint64]*openVolume{}, nextVolumeID: 1, poolChanged: make(chan struct{})},
 		scheduler:  scheduler{blockingCauses: map[*volume]string{}, sweepCancels: map[*volume]context.CancelFunc{}},
 		rebalancer: rebalancer{moves: map[*volume]move{}},

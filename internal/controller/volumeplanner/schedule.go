@@ -130,7 +130,11 @@ func (p *Planner) listRepairs(v *volume) []action {
 	spareCount := online.getCount() - int(v.dataCount)
 	level := priorityHighestRepair - priority(min(max(spareCount, 0), int(priorityHighestRepair-priorityLowestRepair)))
 	var repairs []action
-	for slot := range (online & (v.uncompared | v.damaged)).listSlots() {
+	incomplete := v.uncompared | v.damaged
+	if v.getOfflineSlots() != 0 {
+		incomplete = v.uncompared&^v.provisional | v.damaged
+	}
+	for slot := range (online & incomplete).listSlots() {
 		if v.disks[slot].inspection != inspectionPending {
 			repairs = append(repairs, action{kind: actionHeal, priority: level, slot: slot, target: v.disks[slot]})
 		}

@@ -1,6 +1,7 @@
 package volumeplanner
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -27,6 +28,14 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 			status.MemberCounts[n.address] = uint64(n.getMemberCount())
 		}
 		status.BlockingCause = p.getBlockingCause()
+		isCounted := map[uint64]bool{}
+		for key, cause := range p.keptMembers {
+			if v := p.volumes[key.volumeID]; v != nil && !v.isDegraded && !isCounted[v.id] {
+				isCounted[v.id] = true
+				status.DegradedCount++
+				status.BlockingCause = cmp.Or(status.BlockingCause, cause)
+			}
+		}
 	})
 	return status
 }

@@ -3,6 +3,7 @@ package volumeplanner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -103,9 +104,17 @@ func (p *Planner) startRepair(v *volume, next action) {
 			if err != nil {
 				p.handleRepairError(v, next, err)
 			} else {
-				p.clearFailure(v)
 				p.repairedBytes += result.WrittenBytes
-				v.markCompared(slotSet(result.CompleteSlots), disks, bootIDs)
+				if result.UnreachableSlots == 0 {
+					v.markCompared(slotSet(result.CompleteSlots), disks, bootIDs)
+				} else {
+					v.provisional |= v.uncompared & slotSet(result.CompleteSlots) & v.getUnchangedSlots(disks, bootIDs)
+				}
+				if silent := result.UnreachableSlots &^ request.OfflineSlots; silent == 0 {
+					p.clearFailure(v)
+				} else {
+					p.recordFailure(v, fmt.Sprintf("slots %v did not answer %s", slices.Collect(slotSet(silent).listSlots()), target.node.address))
+				}
 				v.damaged &^= 1 << next.slot
 				v.unhealable &^= 1 << next.slot
 				v.memberSize, v.partialTarget, v.repairedAt, v.checkedDigest = result.MemberSize, nil, p.now, 0

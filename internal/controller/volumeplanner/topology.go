@@ -208,6 +208,7 @@ func (p *Planner) observeDisk(d *disk, isStateChanged bool) {
 	for _, v := range d.volumes {
 		if isNewBoot {
 			v.setUncompared(v.uncompared | v.getSlotsOn(d))
+			v.provisional &^= v.getSlotsOn(d)
 		}
 		if isRestart {
 			p.closeVolume(v.id, 0)

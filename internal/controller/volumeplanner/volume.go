@@ -40,6 +40,9 @@ type volume struct {
 	queuedPriority priority
 
 	uncompared, damaged slotSet
+	// provisional members are uncompared, but equal to the union of the members that answered. If those
+	// were all old disks, the union lacks chunks, so the comparison is repeated once no member is offline.
+	provisional slotSet
 	// unhealable members have failed to take rebuilt shards, so they may move instead.
 	unhealable slotSet
 	// memberSize is the last known number of bytes in one member.
@@ -82,6 +85,7 @@ func (v *volume) setUncompared(slots slotSet) {
 		v.disks[slot].uncomparedCount++
 	}
 	v.uncompared = slots
+	v.provisional &= slots
 }
 
 // makeRecord leaves the slots after disks vacant.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -45,30 +46,39 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 			return nil, object.NewError(object.ServiceUnavailable, "keeping %d shards of volume %d on disk %x: %d of its %d recorded members answer",
 				info.ShardCount, record.Id, member.DiskId, count, len(record.Members))
 		}
-		if err := w.checkSurplus(ctx, members, member, info); err != nil {
+		restoredCount, err := w.restoreChunks(ctx, members, member, info)
+		if err != nil {
 			return nil, err
+		}
+		if restoredCount > 0 {
+			w.options.Logger.Warn("restored chunks from a stale volume member", "volume_id", record.Id, "chunk_count", restoredCount)
+			// A chunk may have been deleted just before its copy was written.
+			if record, err = w.updateRecord(ctx, record, func(updated *pb.Volume) { updated.IsSwept = false }); err != nil {
+				return nil, err
+			}
 		}
 	}
 	result.Volume, err = w.fenceAndDrop(ctx, record, member)
 	return result, err
 }
 
-// checkSurplus returns an error if a stale member has a referenced chunk that a recorded member lacks.
-// After more failures than repair tolerates, the stale member may have the last copy.
-func (w *Worker) checkSurplus(ctx context.Context, members *survey, stale *pb.MemberID, info *pb.MemberInfo) error {
+// restoreChunks copies the referenced chunks of a stale member to the recorded members that lack them:
+// after more failures than repair tolerates, it may have the last copy. The error is ShardDamaged if
+// such a chunk remains.
+func (w *Worker) restoreChunks(ctx context.Context, members *survey, stale *pb.MemberID, info *pb.MemberInfo) (restoredCount int, err error) {
 	if members.hasEqualInventories() && !info.IsDamaged && info.InventoryDigest == members.infos[0].InventoryDigest {
-		return nil
+		return 0, nil
 	}
 	staleIndex := len(members.infos)
 	cursors := append(members.openCursors(), newCursor(w.address, stale, info))
 	if err := w.fetchPages(ctx, cursors[staleIndex:]); err != nil && info.IsDamaged {
-		return nil // No shard can be read from it.
+		return 0, nil // No shard can be read from it.
 	}
 	var missing []*listedChunk
 	for isFinished := false; !isFinished; {
 		chunk, err := w.readNextChunk(ctx, cursors)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if isFinished = chunk == nil; !isFinished && chunk.intact.hasSlot(staleIndex) && chunk.intact&members.present != members.present {
 			missing = append(missing, chunk)
@@ -78,16 +88,46 @@ func (w *Worker) checkSurplus(ctx context.Context, members *survey, stale *pb.Me
 		}
 		states, err := w.checkChunks(ctx, stale.VolumeId, missing)
 		if err != nil {
-			return err
+			return 0, err
 		}
-		if index := slices.Index(states, pb.ChunkState_CHUNK_STATE_REFERENCED); index >= 0 {
-			reference := missing[index].header.Chunk
-			err := object.NewError(object.ShardDamaged, "chunk %x/%d of volume %d is referenced, and a recorded member lacks it",
-				reference.WriteId, reference.ChunkIndex, stale.VolumeId)
-			w.options.Logger.Warn("keeping a stale volume member", "disk_id", stale.DiskId, "cause", err)
-			return err
+		for index, chunk := range missing {
+			if states[index] != pb.ChunkState_CHUNK_STATE_REFERENCED {
+				continue
+			}
+			if err := w.restoreChunk(ctx, members.record, stale, chunk); err != nil {
+				err = object.NewError(object.ShardDamaged, "chunk %x/%d of volume %d is referenced, and a recorded member lacks it: %v",
+					chunk.header.Chunk.WriteId, chunk.header.Chunk.ChunkIndex, stale.VolumeId, err)
+				w.options.Logger.Warn("keeping a stale volume member", "disk_id", stale.DiskId, "cause", err)
+				return 0, err
+			}
+			restoredCount++
 		}
 		missing = missing[:0]
+	}
+	return restoredCount, nil
+}
+
+// restoreChunk writes the stale member's copy of chunk to each member of record that has no intact one.
+func (w *Worker) restoreChunk(ctx context.Context, record *pb.Volume, stale *pb.MemberID, chunk *listedChunk) error {
+	if record.Code.GetDataCount() > 1 {
+		return errors.New("the stale member has only one shard of it")
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	read := &pb.ReadShardRequest{Member: stale, Chunk: getChunkID(chunk.header.Chunk), IsRepair: true}
+	_, shard, err := rpc.ReadShard.CallWithPayload(ctx, w.options.Client, w.address, read, buffer.Slice{})
+	if err != nil {
+		return err
+	}
+	defer shard.Release()
+	for slot, member := range record.Members {
+		if chunk.intact.hasSlot(slot) {
+			continue
+		}
+		write := &pb.WriteShardRequest{Member: getMemberID(record, slot), Header: chunk.header, IsRepair: true}
+		if _, _, err := rpc.WriteShard.WithLane(rpc.LaneBulk).CallWithPayload(ctx, w.options.Client, member.Address, write, shard); err != nil {
+			return err
+		}
 	}
 	return nil
 }

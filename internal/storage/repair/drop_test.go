@@ -35,18 +35,31 @@ func TestMemberIsDroppedOnlyWhenReplacedAndAllOthersAnswer(t *testing.T) {
 
 // Two of three disks are old, so their majority lacks a chunk, and so does the member that replaces
 // the third while it is away. That is more than repair tolerates, but the last copy must survive it.
-func TestReplacedMemberWithTheLastCopyIsKept(t *testing.T) {
+func TestLastCopyOnReplacedMemberIsCopiedBack(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	c.openVolume(1, 2)
-	c.storeChunks(3, smallSize)
+	chunks := c.storeChunks(3, smallSize)
 	firstImage, secondImage := c.saveImage(0), c.saveImage(1)
-	c.storeChunks(1, smallSize)
+	chunks = append(chunks, c.storeChunks(1, smallSize)...)
 	c.restartNode(0, firstImage)
 	c.restartNode(1, secondImage)
 	c.setUnreachable(2)
 	c.requireRepair(2, 3)
 	c.setUnreachable()
+
+	require.NoError(t, c.dropStaleMember(2))
+	c.requireComplete(chunks...)
+}
+
+// One shard of a coded chunk cannot complete the recorded members, but it may be needed to read it.
+func TestReplacedMemberWithShardOfReferencedChunkIsKept(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(2, 1)
+	chunks := c.storeChunks(4, codedSize)
+	c.requireRepair(2, 3)
+	c.deleteShard(3, chunks[0])
 
 	require.ErrorContains(t, c.dropStaleMember(2), "is referenced")
 	require.Equal(t, 4, c.countShards(2))

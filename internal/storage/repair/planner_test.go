@@ -2,7 +2,10 @@ package repair_test
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,12 +33,7 @@ func (c *cluster) ListStorageNodes() (statuses []*pb.NodeStatus) {
 func TestPlannerRestoresRedundancyAfterFaultsUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 8)
-	planner := volumeplanner.New(volumeplanner.Options{Cluster: c, Metadata: c.metadata, Client: c.client, Clock: &clock.Local{}, Logger: discardLogger})
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	running.Go(func() { planner.Run(ctx) })
-	defer running.Wait()
-	defer cancel()
+	planner, _ := c.startPlanner(c)
 	c.startGateway(planner.HandleRequest)
 	waitUntilHealthy := func() {
 		c.waitUntil("full redundancy", func() bool {
@@ -45,7 +43,7 @@ func TestPlannerRestoresRedundancyAfterFaultsUnderLoad(t *testing.T) {
 	}
 	waitUntilHealthy()
 
-	writerCtx, stopWriters := context.WithCancel(ctx)
+	writerCtx, stopWriters := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	defer stopWriters()
@@ -91,4 +89,92 @@ func TestPlannerRestoresRedundancyAfterFaultsUnderLoad(t *testing.T) {
 	waitUntilHealthy()
 	require.NotZero(t, planner.GetStatus().RepairedBytes)
 	c.requireComplete(committed...)
+}
+
+// hiddenNodeView is a cluster whose node at index sends no heartbeats while isHidden is set.
+type hiddenNodeView struct {
+	*cluster
+	index    int
+	isHidden atomic.Bool
+}
+
+func (v *hiddenNodeView) ListStorageNodes() []*pb.NodeStatus {
+	statuses := v.cluster.ListStorageNodes()
+	if v.isHidden.Load() {
+		statuses[v.index].IsLive, statuses[v.index].SilenceUs = false, (10 * time.Second).Microseconds()
+	}
+	return statuses
+}
+
+func (c *cluster) startPlanner(view volumeplanner.Cluster) (planner *volumeplanner.Planner, stop func()) {
+	planner = volumeplanner.New(volumeplanner.Options{Cluster: view, Metadata: c.metadata, Client: c.client, Clock: &clock.Local{}, Logger: discardLogger})
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { planner.Run(ctx) })
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	c.t.Cleanup(stop)
+	return planner, stop
+}
+
+func (c *cluster) waitUntilHealthy(planner *volumeplanner.Planner) {
+	c.waitUntil("full redundancy", func() bool {
+		status := planner.GetStatus()
+		return status.IsLoaded && status.DegradedCount == 0
+	})
+}
+
+// Two of three disks are old and agree with each other while the third is cut off. Their comparison
+// must be repeated when it returns, also by the next controller.
+func TestOldMajorityIsCompletedFromTheMemberThatReturns(t *testing.T) {
+	t.Parallel()
+	for _, hasFailover := range []bool{false, true} {
+		t.Run(fmt.Sprintf("failover=%t", hasFailover), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			c.openVolume(1, 2)
+			chunks := c.storeChunks(3, smallSize)
+			firstImage, secondImage := c.saveImage(0), c.saveImage(1)
+			chunks = append(chunks, c.storeChunks(1, smallSize)...)
+			view := &hiddenNodeView{cluster: c, index: 2}
+			planner, stop := c.startPlanner(view)
+			c.waitUntilHealthy(planner)
+
+			view.isHidden.Store(true)
+			c.setUnreachable(2)
+			c.restartNode(0, firstImage)
+			c.restartNode(1, secondImage)
+			time.Sleep(2 * time.Second) // The planner compares the two old disks, which changes nothing observable.
+			if hasFailover {
+				stop()
+			}
+			c.setUnreachable()
+			view.isHidden.Store(false)
+			if hasFailover {
+				planner, _ = c.startPlanner(view)
+			}
+			c.waitUntilHealthy(planner)
+			c.requireComplete(chunks...)
+		})
+	}
+}
+
+func TestVolumeIsDegradedWhileOnlyAStaleMemberHasAReferencedShard(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(2, 1)
+	chunks := c.storeChunks(4, codedSize)
+	c.requireRepair(2, 3)
+	for _, index := range []int{0, 1, 3} {
+		c.deleteShard(index, chunks[0])
+	}
+	planner, _ := c.startPlanner(c)
+	c.waitUntil("the status names the chunk", func() bool {
+		status := planner.GetStatus()
+		return status.DegradedCount > 0 && strings.Contains(status.BlockingCause, "is referenced")
+	})
+	c.runLocked(func() { clear(c.referenced) })
+	c.waitUntilHealthy(planner)
 }

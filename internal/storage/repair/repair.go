@@ -54,6 +54,9 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 		return nil, err
 	}
 	result.Volume, result.WrittenBytes = r.record, r.writtenBytes
+	if result.UnreachableSlots = uint64(r.members.unreachable &^ (1 << r.slot)); result.UnreachableSlots != 0 {
+		w.withdrawComparison(r.target.DiskId)
+	}
 	return result, nil
 }
 
