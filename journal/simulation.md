@@ -24,7 +24,7 @@ No seed has lost or corrupted a version, and the race detector has reported noth
 | A copy that its source rejected recorded no outcome, so a retry with the same client token could succeed. | The `reject_request` command records it. | `TestCopyThatItsSourceRejectsKeepsThatOutcome` |
 | A retried `DeleteBucket` aborted the uploads of a bucket recreated under that name. | Look up the outcome first. | `TestRetriedDeleteBucketAbortsNoUpload` |
 | Outcomes of bucket changes lasted 1 to 2 hours, but client tokens are promised 24. | Epochs of 25 hours. | `TestOutcomeOutlivesTheClientTokenWindow` |
-| After two disks returned as old images, a replaced member with the last copy of a chunk was deleted. | Check it for surplus chunks first. | `TestReplacedMemberWithTheLastCopyIsKept` |
+| After two disks returned as old images, a replaced member with the last copy of a chunk was deleted. | Check it for surplus chunks first. | `TestLastCopyOnReplacedMemberIsCopiedBack` |
 | After a failover, the controller counted an interrupted in-place repair as complete. | Withdraw the disk's comparison before the repair. | `TestRecreatedMemberWithdrawsTheComparisonOfItsDisk` |
 | The scrubber reported shards that were deleted during the scrub as damaged. | Ignore them. Logged damage now fails a seed. | `TestShardsDeletedDuringScrubCauseNoWarning` |
 
@@ -32,13 +32,53 @@ No seed has lost or corrupted a version, and the race detector has reported noth
 
 | Failure | Cause | Change |
 |---|---|---|
-| Seeds 1 to 3 of the first run stalled. | A metadata disk was erased, and a second replica lost power before the first was replaced. The restarted one cannot prove that its disk is current, so the range waits. This is the documented cost of tolerating old disks. | In that interval only, the test runs `confirm-disk`, as an operator would. |
+| Seeds 1 to 3 of the first run stalled. | A metadata disk was erased, and a second replica lost power before the first was replaced. The restarted one cannot prove that its disk is current, so the range waits. This is the documented cost of tolerating old disks. | Until the cluster is healthy again, the test runs `confirm-disk`, as an operator would. |
 | No volume was erasure-coded with 2+2 on 5 storage nodes. | The topology was too small. | 4+2 and 4+3 on 8 nodes. |
-| With `-race`, seed 2 (three clusters on 2 busy cores) and seed 24 (load average 90) made no progress. | Uploads started at a fixed rate, with up to 2,000 retrying clients in the nodes' process. Heartbeats missed the 600 ms liveness timeout, and leaders kept changing. | At most 8 concurrent uploads, and one cluster per 4 cores. No timeout or check changed. Both seeds then passed. |
+| With `-race`, seed 2 (three clusters on 2 busy cores) and seed 24 (load average 90) made no progress. | Uploads started at a fixed rate, with up to 2,000 retrying clients in the nodes' process. Heartbeats missed the 600 ms liveness timeout, and leaders kept changing. | One cluster per 4 cores. A limit of 8 concurrent uploads was added too, and removed by the review below. |
 | The seeded bug in the volume files went undetected once. | Appends had moved to a sync call of their own, so the substitution removed only the sync of footers. | It removes the sync of appends, and is detected again. |
 
-The two stalled runs also printed checker violations. In seed 24, the two that were traced followed a delete and an abort whose outcomes
-were unknown when the run ended. Those of seed 2 looked alike and were not traced one by one.
+## Independent review of those changes
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `confirm-disk` after an erased disk | Justified, but too broad. Narrowed. | The wait is designed and documented, and no old image is ever confirmed. But the interval ended only at the next disk fault or at the end of the run, so later restarts skipped recovery. The test now checks health before each fault. |
+| At most 8 concurrent uploads | Not justified. Reverted. | The backlog exposed a product fault, so the test was right. The original workload passes seeds 1 to 3 on 2 cores, and seeds 1 and 2 there with `-race`. |
+| One cluster per 4 cores | Kept. | It changes no seed's workload, faults or checks. Starvation by other seeds is not a fault that a seed controls. |
+
+### The stall is congestion collapse
+
+Seeds 1 to 3 ran at once on 2 cores of a busy machine, with `-race`:
+
+| Variant | Result |
+|---|---|
+| Original workload | Seeds 1 and 2 stalled, with about 1,800 uploads waiting. Seed 3 resumed when they had ended, and passed. |
+| At most 8 uploads | Seeds 2 and 3 passed. Seed 1 kept serving requests and repairing volumes, but was not healthy within 3 minutes. |
+| Original workload, and a metadata request older than 2 s backs off by up to a quarter of its age | All three stalled, so the change was discarded. |
+
+Heartbeats share the scheduler with requests. Once an echo takes 600 ms, stores declare each other dead and ranges lose their leaders.
+Requests then wait up to 30 s, retrying every 40 to 80 ms, and new ones are still admitted, so the load stays. A fix probably needs liveness
+timeouts that adapt to scheduling delay and admission control at the gateway. Neither was tried. The simulated clients use the same CPU,
+so the threshold of a real deployment is not known. [docs/guarantees.md](../docs/guarantees.md#known-limit-cpu-starvation) states the limit.
+
+### The violations were not wrong answers
+
+The histories of the first stalled runs were not kept. Of their violations, two had been traced to a delete and an abort with unknown outcomes.
+The six failed runs above gave these:
+
+| Violation | Cause |
+|---|---|
+| P3, not linearizable: one register key in each of seeds 1 and 2 | A checker bug. The model took a write without a definitive response as a wrong rejection. Both histories are linearizable once such a write may take effect or not. |
+| P1, unreadable for the whole timeout: three reads in seed 2 | The stall itself. Every attempt ended in `503`, a clock-skew `403` or a connection error. The rule stays, because a lost chunk looks the same. |
+
+The version, upload, manifest and listing checkers also assumed that such mutations have no effect. `TestPendingMutationExplainsOnlyItsOwnEffect`
+covers all five. An operation without a definitive response still fails a run.
+
+### Two old storage disks out of three
+
+The suspicion was right: with the third member cut off, the old disks agreed, and the status was healthy after it returned although it had the only copy.
+Such a comparison is now provisional, and is repeated when no member is offline (`TestOldMajorityIsCompletedFromTheMemberThatReturns`).
+If the third member was replaced meanwhile, its chunks are copied back before it is dropped. A coded shard is only kept, and its volume is degraded.
+Refusing the replacement was rejected: two restarts and one dead disk are the normal result of a power loss.
 
 ## Audit by mutation
 
@@ -54,9 +94,9 @@ To check that a hazard's test exercises it, the rule was removed with `go build 
 
 ## Open
 
-- Liveness timeouts are fixed. Under the CPU starvation above, the cluster did not recover while clients kept retrying.
-- Two old storage disks out of three, which is more than a minority, can pass as a complete majority. The last copy is kept but not
-  copied back, and the status may say healthy.
+- The congestion collapse above.
+- If the only current member of a volume is replaced while the others are old disks, the status is healthy until that member has returned
+  and been checked. Only a scan of the metadata's references could show the missing chunks earlier.
 - A client token is stored under the bucket's ID, so a retry after the bucket was deleted and recreated runs again.
 - A lock is shorter than intended if the cluster's wall clock and the request's signed date are both ahead when it is set.
 - A healthy status tolerates followers that are 256 entries behind.

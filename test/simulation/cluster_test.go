@@ -146,25 +146,31 @@ func (c *cluster) getStatus() (*admin.Status, error) {
 	return admin.GetStatus(ctx, c.admin.Metadata)
 }
 
-// waitUntilHealthy waits until the controller has heard from the current boot of every machine, and reports full redundancy.
+// checkHealth returns an error unless the controller has heard from the current boot of every machine, and reports full redundancy.
+func (c *cluster) checkHealth() (*admin.Status, error) {
+	status, err := c.getStatus()
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range c.listMachines() {
+		if !slices.ContainsFunc(status.Cluster.Nodes, func(node *pb.NodeStatus) bool { return node.Report.BootId == m.node.GetBootID() }) {
+			return nil, fmt.Errorf("the controller has no report from the current boot of %s", m)
+		}
+	}
+	if !status.Healthy {
+		return nil, fmt.Errorf("cluster is not healthy: %+v", status.Checks)
+	}
+	c.logEvent("healthy")
+	c.hasLostReplicas = false
+	return status, nil
+}
+
 func (c *cluster) waitUntilHealthy() (status *admin.Status) {
 	c.Helper()
 	c.waitUntil(func() (err error) {
-		if status, err = c.getStatus(); err != nil {
-			return err
-		}
-		for _, m := range c.listMachines() {
-			if !slices.ContainsFunc(status.Cluster.Nodes, func(node *pb.NodeStatus) bool { return node.Report.BootId == m.node.GetBootID() }) {
-				return fmt.Errorf("the controller has no report from the current boot of %s", m)
-			}
-		}
-		if !status.Healthy {
-			return fmt.Errorf("cluster is not healthy: %+v", status.Checks)
-		}
-		return nil
+		status, err = c.checkHealth()
+		return err
 	})
-	c.logEvent("healthy")
-	c.hasLostReplicas = false
 	return status
 }
 

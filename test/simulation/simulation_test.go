@@ -33,9 +33,8 @@ var (
 
 const (
 	logName = "nodes.log"
-	// Clients and nodes share one scheduler, so a backlog of retrying clients would starve the nodes' heartbeats.
-	maxConcurrentUploads = 8
-	coresPerCluster      = 4
+	// coresPerCluster keeps the clusters of parallel seeds from starving each other's heartbeats.
+	coresPerCluster = 4
 )
 
 // clusterSemaphore limits the clusters that run at once to what GOMAXPROCS supports.
@@ -90,8 +89,7 @@ func startSimulation(t *testing.T, seed uint64) *simulation {
 	s.listings = workload.NewListings(config, 300)
 	s.workloads = []workload.Workload{s.listings, workload.NewManifest(config, 4), workload.NewRegisters(config),
 		workload.NewLocks(config, true), workload.NewObjects(config, true),
-		workload.NewUploads(config, workload.UploadOptions{
-			RatePerMinute: 600, MaxConcurrency: maxConcurrentUploads, PartSize: 4 << 10, LifecycleDay: lifecycleDay})}
+		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 600, PartSize: 4 << 10, LifecycleDay: lifecycleDay})}
 	t.Cleanup(func() {
 		for _, current := range s.workloads {
 			current.GetClient().Close()
@@ -159,6 +157,9 @@ func (s *simulation) injectFaults() {
 	}
 	for _, current := range schedule[:*faultCount] {
 		s.waitForWrites()
+		if s.hasLostReplicas {
+			_, _ = s.checkHealth() // Once the replicas are replaced, restarts must recover without confirm-disk.
+		}
 		s.logEvent("inject fault: %s", current.name)
 		current.inject(s)
 	}

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,8 +23,6 @@ const (
 // UploadOptions configures Uploads.
 type UploadOptions struct {
 	RatePerMinute int
-	// MaxConcurrency is the most uploads in progress at once. 0 means maxConcurrentUploads.
-	MaxConcurrency int
 	// PartSize must be at least the cluster's minimum part size.
 	PartSize int
 	// LifecycleDay is the cluster's --lifecycle-day. 0 omits the races with lifecycle aborts.
@@ -69,7 +66,7 @@ func (u *Uploads) DescribeRaces() string {
 func (u *Uploads) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	semaphore := make(chan struct{}, cmp.Or(u.options.MaxConcurrency, maxConcurrentUploads))
+	semaphore := make(chan struct{}, maxConcurrentUploads)
 	start := time.Now()
 	for index := 0; u.client.GetError() == nil; index++ {
 		time.Sleep(time.Until(start.Add(time.Duration(index) * time.Minute / time.Duration(u.options.RatePerMinute))))
