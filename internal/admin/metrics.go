@@ -52,6 +52,8 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 			addGauge("node_reclaim_backlog", "Garbage records that await reclaiming.", float64(reported.Report.ReclaimBacklog), labels)
 		case pb.NodeRole_NODE_ROLE_STORAGE:
 			addGauge("node_stored_bytes", "Bytes of the shards on the node.", float64(node.StoredBytes), labels)
+		}
+		if len(reported.Report.Disks) > 0 {
 			addGauge("node_disk_fill_ratio", "Used fraction of the node's fullest disk.", node.DiskFill, labels)
 		}
 	}

@@ -355,6 +355,16 @@ func (s *Store) ConfirmDisk() {
 	s.scheduleAllReplicas()
 }
 
+// DescribeDisk returns the path, capacity and free space of the store's file system. The sizes are 0
+// if the file system does not report them.
+func (s *Store) DescribeDisk() *pb.DiskReport {
+	report := &pb.DiskReport{Path: s.options.Directory}
+	if usage, err := s.options.FS.GetDiskUsage(s.options.Directory); err == nil {
+		report.CapacityBytes, report.AvailableBytes = int64(usage.UsedBytes+usage.AvailBytes), int64(usage.AvailBytes)
+	}
+	return report
+}
+
 // GetDiskUsage returns the bytes of the store's files.
 func (s *Store) GetDiskUsage() int64 {
 	if s.beginUse() != nil {

@@ -53,6 +53,20 @@ func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
 	}
 }
 
+// A metadata node exits when its disk has no space left, so the fill checks need its disk too.
+func TestMetadataDiskFillIsReported(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
+	cluster.WaitUntilHealthy(t)
+	diskFills := map[string]float64{}
+	for _, node := range runJSON[admin.Status](t, cluster, "status").Nodes {
+		diskFills[node.Name] = node.DiskFill
+	}
+	require.Positive(t, diskFills["metadata-0"])
+	require.InDelta(t, diskFills["storage-0"], diskFills["metadata-0"], 0.1, "both nodes use one file system")
+	_, metrics := getPage(cluster.GetNode("metadata-0").AdminURL + "/metrics")
+	require.Contains(t, metrics, `rangestore_node_disk_fill_ratio{node="metadata-0",role="metadata"}`)
+}
+
 func startBrowser(t *testing.T) context.Context {
 	path, err := exec.LookPath("chromium")
 	if err != nil && os.Getenv("CI") != "true" {

@@ -113,7 +113,7 @@ function renderOverview(overview) {
       node.name, createNodeBadge(node),
       node.address, node.failure_domain ?? "",
       ...(node.role === "metadata" ? [formatCount(node.replica_count), formatCount(node.leader_count)] : ["", ""]),
-      formatBytes(node.stored_bytes + node.metadata_bytes), node.role === "storage" ? `${Math.round(100 * node.disk_fill)}%` : "",
+      formatBytes(node.stored_bytes + node.metadata_bytes), node.role !== "gateway" ? `${Math.round(100 * node.disk_fill)}%` : "",
     ]));
   metadataNodeNames = overview.nodes.filter((node) => node.role === "metadata").map((node) => node.name);
   renderRepair(overview);
