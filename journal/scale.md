@@ -86,7 +86,7 @@ took 27 minutes instead of the expected 13.
 3. **L0 stayed deep on about 20 nodes**, with 1,100 to 2,000 tables against 300 on the others. Apply spent 60% of the CPU time probing them,
    and compaction got 0.45 core. Nothing slowed the writes, and the controller kept sending leadership to those nodes because they had
    the fewest leaders: 3,000 to 4,000 transfers a minute failed. 1566b0a holds bursts of commands while a majority lags, and allows more
-   compactions. **It has not been run against this load**, and a single slow follower is still not throttled.
+   compactions. [The next run](#saturation-with-flow-control) measured it on 16 nodes.
 4. **Killing all 52 saturated nodes at once** to change the binary made them take 2 to 46 s to open their stores. Once idle, one took
    0.5 s. Our script left one node down for a minute, which blocked its ranges, as a restart beside a dead replica does at 3 replicas.
 
@@ -102,6 +102,34 @@ drained the two slowest nodes for the last ranges and for the measurements; both
 
 These runs are bound by round trips, so they show that latency is unchanged, not that peak capacity is. The empty cluster shared the machines
 with the backlog of the two drained nodes. New keys fall in a few ranges, so their blocks are soon cached.
+
+## Saturation with flow control
+
+One run at ef7ba41: 16 metadata machines of 4 cores, 512 ranges, and on each machine a loader with 32 streams of 500-command batches, as
+above. All 369,000,000 versions (23 million per node) were acknowledged in 978 s, and no loader gave up. We did not read them back.
+
+| Seconds | Versions per node | Slowest batch so far | Longest pause of a loader so far | Tables on the worst node |
+|---|---|---|---|---|
+| 65 | 2.5 million | 6.9 s | 0.48 s | 220 |
+| 330 | 11 million | 8.0 s | 0.48 s | 787 |
+| 495 | 16 million | 10.0 s | 0.48 s | 1,240 |
+| 710 | 21 million | **23.7 s** | 0.48 s | 1,698 |
+| 978 | 23 million | **23.7 s** | 3.1 s | 388, once idle |
+
+The two loader logs that we kept from the 52-node load first show a long stall at 5.8 and 8.1 million versions per node (190 and 38 s).
+Here the first batch above 10 s ended at about 18 million. **Stalls fell from minutes to seconds, but "writes never pause" is still missed.**
+The runs also differ in size and in their machines, so they do not isolate the effect of 1566b0a.
+
+- **A slow minority is not throttled.** The three nodes with the most replicas (116 to 118, against about 106) fell behind, and had
+  1,400 to 1,700 tables at 710 s. One led almost no range after the first minute. In profiles of two of them, apply had 53% of the CPU time
+  and compaction 21% to 30%, against 46% and 36% to 39% on two other nodes. A range with two such replicas presumably waits for them;
+  we did not trace a stalled batch.
+- **The controller still sends leadership to those nodes**, and about 1,200 transfers a minute failed. A leader reports a follower as
+  lagging by its log position, not by its applied index.
+- **Not measured:** a node failure during the backlog. A slow follower then joins the majority, so its ranges should hold bursts until it
+  has caught up.
+
+Not changed: the long stalls need 10 minutes of saturation to appear, and no time was left to validate a throttle on L0 depth.
 
 ## 1,000 machines
 
@@ -130,5 +158,5 @@ Not changed, for lack of another run at this size:
 
 ## Cost
 
-791 core-hours, of which about 20 were for the [fault runs](separate-machine-faults.md). Starting the 1,000 machines and copying the files
+847 core-hours, of which about 30 were for the [fault runs](separate-machine-faults.md). Starting the 1,000 machines and copying the files
 took 13 minutes and 240 core-hours, before any node ran.
