@@ -158,5 +158,5 @@ Not changed, for lack of another run at this size:
 
 ## Cost
 
-847 core-hours, of which about 30 were for the [fault runs](separate-machine-faults.md). Starting the 1,000 machines and copying the files
+848 core-hours, of which about 30 were for the [fault runs](separate-machine-faults.md). Starting the 1,000 machines and copying the files
 took 13 minutes and 240 core-hours, before any node ran.
