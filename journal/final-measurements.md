@@ -1,5 +1,35 @@
 # Final measurements
 
+## One sitting beside the peers
+
+Commit dd97d10, on a machine that ran nothing else. It is not the last commit: f901699 then removed the write-through of large PUTs, so the
+32 MiB rows no longer describe the product. No Rangestore run had a wrong answer. Runs are in order.
+
+| Main job, 30 s, alternately | Parts/s | Listing p99, ms | Restore p99 | Catalog lag p99 | CPU µs per part |
+|---|---|---|---|---|---|
+| Baseline, efdecb3 | 42,247; 46,159; 44,749 | 173; 109; 125 | 96; 71; 77 | 284; 250; 269 | 311; 275; 286 |
+| dd97d10 | 47,403; 41,107; 43,507 | 124; 140; 193 | 27; 26; 27 | 89; 91; 96 | 280; 277; 296 |
+| SeaweedFS single, 128 agents | 7,982; 8,932; 8,305 | 20; 16; 21 | 11; 10; 10 | 96; 84; 91 | 1,855; 1,673; 1,790 |
+
+**The tuning did not raise the main job's rate over the baseline.** Admission control spends what the other changes gained, and buys a
+third of the restore and catalog latency. The gains in `main-job.md` compare short runs on different hosts, and this table outranks them.
+**The listing gate is missed in all three runs**, so the 5.2 times over the peer does not count as the target. In short runs the slow
+listings were those of the first 300 ms, while the driver opens 3,000 connections; for these runs that cause is not verified.
+
+| Work | Rangestore | Peer | Target |
+|---|---|---|---|
+| One-part images per minute | 541,344; 540,100; 519,424 | 131,092; 138,616; 140,184 | Met |
+| 8 MiB parts, MiB/s | 1,334; 1,269; 1,124 | 1,157; 992; 954 | 2 times missed; with parity it writes 1,700-2,000 MiB/s, and `dd` reached 1,000-2,400 |
+| 8 MiB parts, CPU ms per 32 MiB | 202; 200; 211 | 307; 311; 311 | Missed: MD5, TLS and page faults (`large-objects.md`) |
+| 32 MiB GET, MiB/s | 5,291; 5,984; 4,864 | 5,120; 5,088; 5,035 | Open, since f901699 |
+| 32 MiB PUT, MiB/s | 565; 480; 523 | 1,195; 1,024; 1,024 | None |
+| Manifest wins/s | 236; 228; 227 | 128; 140; 150 | Missed: 16 hops and two syncs in series |
+| 4 KiB PUT/s | 16,873; 16,625; 16,482 | 8,537; 9,243; 9,618 | Missed: two syncs in series at 128 clients |
+| 4 KiB GET/s | 54,397; 57,965; 52,763 | 29,548; 26,170; 27,992 | Missed by 3% |
+| Page among dead entries, ms | 5.2; 4.8; 5.3 | 11.3; 27.1; 26.3 | Met on the medians |
+| Complete of 10,000 parts, ms | 6.1; 8.2; 10.3 | 304; 512; 273 | Met |
+| Write gap in a pause, ms: nightly; manifest | 388, 383, 286; 134, 132, 107 | | Met; 80 to 100 requests a run timed out, not attributed to gateways |
+
 ## Runs on the development machine
 
 Commit ce34c76, servers on CPUs 0-15, driver on 16-31, single runs, no peer beside them. The virtual machine was frozen for about
