@@ -28,7 +28,7 @@ listings were those of the first 300 ms, while the driver opens 3,000 connection
 | 4 KiB GET/s | 54,397; 57,965; 52,763 | 29,548; 26,170; 27,992 | Missed by 3% |
 | Page among dead entries, ms | 5.2; 4.8; 5.3 | 11.3; 27.1; 26.3 | Met on the medians |
 | Complete of 10,000 parts, ms | 6.1; 8.2; 10.3 | 304; 512; 273 | Met |
-| Write gap in a pause, ms: nightly; manifest | 388, 383, 286; 134, 132, 107 | | Met; 80 to 100 requests a run timed out, not attributed to gateways |
+| Write gap in a pause, ms: nightly; manifest | 388, 383, 286; 134, 132, 107 | | Met for the cluster, not shown per key; 80 to 100 requests a run timed out, not attributed to gateways |
 
 ## Runs on the development machine
 

@@ -26,7 +26,6 @@ Every run is listed. None found a violation.
 | df5c589 | 3 + 4 | 100 | 6 partitions of 8 s, 6 s apart, 5 of them one way | 269,745 | 0.78 s |
 | df5c589 | 3 + 4 | 70 | Power loss of one node, and 3 times of all; all clocks 10 years ahead, then back | 172,113 | 3.5 s, with all nodes down for 2 s |
 | ef7ba41 | 3 + 4 | 180 | Power loss of 1 + 1 nodes, twice, and 3 times of all; 3 one-way partitions of 8 s, one for each metadata node; two, then all clocks 10 years ahead, then 10 years back | 488,658 | 4.0 s, with all nodes down for 2 s |
-| ef7ba41 | 3 + 4 | about 180 | Power loss of a minority twice and of all nodes 3 times; 3 one-way partitions; clocks 10 years ahead and back | | 4.0 s, with all nodes down for 2 s |
 
 ## Findings
 
