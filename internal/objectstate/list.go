@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -142,9 +143,9 @@ func (l *lister) scanEntries(column keys.Column, prefixSize int) (commonPrefixEn
 func (l *lister) decodeEntry(key keys.RangeKey, suffix, value []byte) {
 	switch l.request.Kind {
 	case pb.ListKind_LIST_KIND_OBJECTS:
-		d := decoder{data: value}
-		d.readHead(&l.head)
-		l.checkDecoded(!d.isCorrupt, "head", value)
+		d := packed.Decoder{Data: value}
+		readHead(&d, &l.head)
+		l.checkDecoded(!d.IsMalformed, "head", value)
 		l.setSummaryEntry(&l.head.current, true)
 	case pb.ListKind_LIST_KIND_VERSIONS:
 		l.decodeVersionFields(&l.version, suffix, value)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/packed"
 )
 
 // An offset index is the sequence of a multipart version, followed by runs of parts that have
@@ -54,10 +55,10 @@ func (r *reader) getIndex(key keys.RangeKey, contentID identifier) (sequence uin
 	if !found {
 		return 0, nil
 	}
-	d := decoder{data: value}
-	sequence = d.readVarint()
-	r.checkDecoded(!d.isCorrupt, "offset index", value)
-	return sequence, d.data
+	d := packed.Decoder{Data: value}
+	sequence = d.ReadVarint()
+	r.checkDecoded(!d.IsMalformed, "offset index", value)
+	return sequence, d.Data
 }
 
 // partExtent is the position of one part in its version.
@@ -74,11 +75,11 @@ func (r *reader) locatePart(key keys.RangeKey, v *version, position uint32, offs
 	}
 	_, runs := r.getIndex(key, v.contentID)
 	run, runPosition := partExtent{number: 1}, uint32(1)
-	for d := (decoder{data: runs}); len(d.data) > 0 && !d.isCorrupt; {
-		header, count := d.readVarint(), uint32(1)
+	for d := (packed.Decoder{Data: runs}); len(d.Data) > 0; {
+		header, count := d.ReadVarint(), uint32(1)
 		if header&1 != 0 {
-			run.number += uint32(d.readVarint())
-			count = uint32(d.readVarint())
+			run.number += uint32(d.ReadVarint())
+			count = uint32(d.ReadVarint())
 		}
 		run.size = int64(header >> 1)
 		index := int64(count)

@@ -8,6 +8,7 @@ import (
 	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -73,22 +74,22 @@ func appendPart(destination []byte, part *pb.Part, sequence uint64) []byte {
 }
 
 func (r *reader) decodePart(part *partRecord, number uint32, value []byte) {
-	d := decoder{data: value}
+	d := packed.Decoder{Data: value}
 	part.number, part.encoded, part.sequence = number, value, 0
-	part.algorithm = pb.ChecksumAlgorithm(d.readBytes(1)[0])
-	part.size = int64(d.readVarint())
-	part.writeID = object.WriteID(d.readBytes(object.IDSize))
-	part.md5 = d.readBytes(md5.Size)
-	part.checksum = d.readBytes(checksum.GetSize(part.algorithm))
-	volumeIDs := d.data
-	for index := getChunkCount(part.size); index > 0 && !d.isCorrupt; index-- {
-		d.readVarint()
+	part.algorithm = pb.ChecksumAlgorithm(d.ReadBytes(1)[0])
+	part.size = int64(d.ReadVarint())
+	part.writeID = object.WriteID(d.ReadBytes(object.IDSize))
+	part.md5 = d.ReadBytes(md5.Size)
+	part.checksum = d.ReadBytes(checksum.GetSize(part.algorithm))
+	volumeIDs := d.Data
+	for index := getChunkCount(part.size); index > 0 && !d.IsMalformed; index-- {
+		d.ReadVarint()
 	}
-	part.volumeIDs = volumeIDs[:len(volumeIDs)-len(d.data)]
-	if len(d.data) > 0 {
-		part.sequence = d.readVarint()
+	part.volumeIDs = volumeIDs[:len(volumeIDs)-len(d.Data)]
+	if len(d.Data) > 0 {
+		part.sequence = d.ReadVarint()
 	}
-	r.checkDecoded(checksum.IsKnown(part.algorithm) && !d.isCorrupt, "part", value)
+	r.checkDecoded(checksum.IsKnown(part.algorithm) && !d.IsMalformed, "part", value)
 }
 
 // getPart returns a record whose slices are valid until the next read.
@@ -123,8 +124,8 @@ func (r *reader) scanParts(key keys.RangeKey, contentID identifier, firstNumber 
 
 func (p *partRecord) getVolumeIDs() []uint64 {
 	var volumeIDs []uint64
-	for d := (decoder{data: p.volumeIDs}); len(d.data) > 0 && !d.isCorrupt; {
-		volumeIDs = append(volumeIDs, d.readVarint())
+	for d := (packed.Decoder{Data: p.volumeIDs}); len(d.Data) > 0; {
+		volumeIDs = append(volumeIDs, d.ReadVarint())
 	}
 	return volumeIDs
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -64,33 +65,7 @@ type version struct {
 
 func (h *head) hasObject() bool { return h.current.sequence != 0 && !h.current.isDeleteMarker }
 
-// decoder consumes a packed record. After a read past the end it returns zeros and sets isCorrupt.
-type decoder struct {
-	data      []byte
-	isCorrupt bool
-}
-
-func (d *decoder) readVarint() uint64 {
-	value, size := binary.Uvarint(d.data)
-	if size <= 0 {
-		d.isCorrupt = true
-		return 0
-	}
-	d.data = d.data[size:]
-	return value
-}
-
-func (d *decoder) readBytes(size int) []byte {
-	if len(d.data) < size {
-		d.isCorrupt = true
-		return make([]byte, size)
-	}
-	value := d.data[:size:size]
-	d.data = d.data[size:]
-	return value
-}
-
-func (d *decoder) readTime() int64 { return int64(d.readVarint()) * microsecondsPerMillisecond }
+func readTime(d *packed.Decoder) int64 { return int64(d.ReadVarint()) * microsecondsPerMillisecond }
 
 func appendTime(destination []byte, microseconds int64) []byte {
 	return binary.AppendUvarint(destination, uint64(microseconds/microsecondsPerMillisecond))
@@ -119,18 +94,18 @@ func appendSummary(destination []byte, s *summary, flags byte) []byte {
 	return append(destination, s.etag.digest[:]...)
 }
 
-func (d *decoder) readSummary(s *summary) (flags byte) {
-	flags = d.readBytes(1)[0]
+func readSummary(d *packed.Decoder, s *summary) (flags byte) {
+	flags = d.ReadBytes(1)[0]
 	*s = summary{
 		isNull:         flags&flagNull != 0,
 		isDeleteMarker: flags&flagDeleteMarker != 0,
 		hasUniqueETag:  flags&flagUniqueETag != 0,
-		lastModified:   d.readTime(),
+		lastModified:   readTime(d),
 	}
 	if !s.isDeleteMarker {
-		s.size = int64(d.readVarint())
-		s.etag.partCount = uint32(d.readVarint())
-		copy(s.etag.digest[:], d.readBytes(md5.Size))
+		s.size = int64(d.ReadVarint())
+		s.etag.partCount = uint32(d.ReadVarint())
+		copy(s.etag.digest[:], d.ReadBytes(md5.Size))
 	}
 	return flags
 }
@@ -144,12 +119,12 @@ func appendHead(destination []byte, h *head) []byte {
 	return binary.AppendUvarint(destination, h.nullSequence)
 }
 
-func (d *decoder) readHead(h *head) {
-	h.hasConsumedETags = d.readSummary(&h.current)&flagConsumedETags != 0
-	h.current.sequence = d.readVarint()
+func readHead(d *packed.Decoder, h *head) {
+	h.hasConsumedETags = readSummary(d, &h.current)&flagConsumedETags != 0
+	h.current.sequence = d.ReadVarint()
 	h.nullSequence = h.current.sequence
 	if !h.current.isNull {
-		h.nullSequence = d.readVarint()
+		h.nullSequence = d.ReadVarint()
 	}
 }
 
@@ -162,17 +137,17 @@ func appendVersionFields(destination []byte, v *version) []byte {
 	return append(binary.AppendUvarint(destination, uint64(v.partCount)), v.contentID[:]...)
 }
 
-// readVersionFields leaves the encoded details in d.data.
-func (d *decoder) readVersionFields(v *version, suffix []byte) {
+// readVersionFields leaves the encoded details in d.Data.
+func readVersionFields(d *packed.Decoder, v *version, suffix []byte) {
 	*v = version{}
-	d.readSummary(&v.summary)
-	v.createdUptime = d.readTime()
+	readSummary(d, &v.summary)
+	v.createdUptime = readTime(d)
 	if !v.isDeleteMarker {
-		v.partCount = uint32(d.readVarint())
-		copy(v.contentID[:], d.readBytes(object.IDSize))
+		v.partCount = uint32(d.ReadVarint())
+		copy(v.contentID[:], d.ReadBytes(object.IDSize))
 	}
 	if len(suffix) != versionSuffixSize {
-		d.isCorrupt = true
+		d.IsMalformed = true
 		return
 	}
 	v.sequence = ^binary.BigEndian.Uint64(suffix)

@@ -3,6 +3,7 @@ package objectstate
 import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -12,9 +13,9 @@ func (r *reader) getHead(key keys.RangeKey) head {
 	h := head{key: key}
 	for _, column := range headColumns {
 		if value, found := r.getRecord(column, key, nil); found {
-			d := decoder{data: value}
-			d.readHead(&h)
-			r.checkDecoded(!d.isCorrupt, "head", value)
+			d := packed.Decoder{Data: value}
+			readHead(&d, &h)
+			r.checkDecoded(!d.IsMalformed, "head", value)
 			h.column = column
 			break
 		}
@@ -44,10 +45,10 @@ func (t *transaction) saveHead(h *head) {
 
 // decodeVersionFields decodes all but the details, and returns their encoding.
 func (r *reader) decodeVersionFields(v *version, suffix, value []byte) (encodedDetails []byte) {
-	d := decoder{data: value}
-	d.readVersionFields(v, suffix)
-	r.checkDecoded(!d.isCorrupt, "version", value)
-	return d.data
+	d := packed.Decoder{Data: value}
+	readVersionFields(&d, v, suffix)
+	r.checkDecoded(!d.IsMalformed, "version", value)
+	return d.Data
 }
 
 func (r *reader) decodeVersion(suffix, value []byte) *version {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -74,12 +75,12 @@ func (r *replica) applyCommands(entry *raftpb.Entry) error {
 	if len(entry.Data) == 0 {
 		return nil
 	}
-	input := decoder{data: entry.Data[1:]}
-	proposals := r.takeProposals(entry.GetTerm(), input.readVarint())
+	input := packed.Decoder{Data: entry.Data[1:]}
+	proposals := r.takeProposals(entry.GetTerm(), input.ReadVarint())
 	a.proposals = append(a.proposals, proposals...)
-	for len(input.data) > 0 {
-		key, command := input.readField(), input.readField()
-		if input.isInvalid {
+	for len(input.Data) > 0 {
+		key, command := input.ReadField(), input.ReadField()
+		if input.IsMalformed {
 			return fmt.Errorf("%w: malformed entry", errCorrupt)
 		}
 		result := commandResult{isOutside: !r.span.Contains(key)}

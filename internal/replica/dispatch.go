@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -25,9 +26,9 @@ func (s *Store) receiveBatch(batch *pb.RaftBatch) {
 	if !sender.recordBatch(batch) {
 		return
 	}
-	for input := (decoder{data: batch.Messages}); len(input.data) > 0; {
-		m := input.readMessage()
-		if input.isInvalid {
+	for input := (packed.Decoder{Data: batch.Messages}); len(input.Data) > 0; {
+		m := readMessage(&input)
+		if input.IsMalformed {
 			s.logger.Error("dropped a malformed Raft message", "peer", sender.address)
 			break
 		}

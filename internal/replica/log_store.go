@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -92,12 +93,12 @@ func (l logStore) addWrite(batch *pebble.Batch, write *logWrite) error {
 func (l logStore) readEntries(rangeID, low, high, maxSize uint64) (entries []*raftpb.Entry, err error) {
 	size := uint64(0)
 	err = scanRecords(l.db, makeEntryKey(rangeID, low), makeEntryKey(rangeID, high), func(key, value []byte) error {
-		input := decoder{data: value}
-		index, term, entryType := binary.BigEndian.Uint64(key[9:]), input.readVarint(), raftpb.EntryType(input.readVarint())
-		if input.isInvalid || index != low+uint64(len(entries)) {
+		input := packed.Decoder{Data: value}
+		index, term, entryType := binary.BigEndian.Uint64(key[9:]), input.ReadVarint(), raftpb.EntryType(input.ReadVarint())
+		if input.IsMalformed || index != low+uint64(len(entries)) {
 			return errStopScan
 		}
-		entries = append(entries, newEntry(term, index, entryType, bytes.Clone(input.data)))
+		entries = append(entries, newEntry(term, index, entryType, bytes.Clone(input.Data)))
 		if size += uint64(len(value)); size >= maxSize {
 			return errStopScan
 		}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangestore/rangestore/internal/packed"
 )
 
 type messageFlags uint8
@@ -42,13 +44,13 @@ func appendMessage(destination []byte, m message) []byte {
 	}
 	for _, entry := range m.Entries {
 		destination = binary.AppendUvarint(binary.AppendUvarint(destination, entry.GetTerm()), uint64(entry.GetType()))
-		destination = appendField(destination, entry.Data)
+		destination = packed.AppendField(destination, entry.Data)
 	}
-	return appendField(destination, m.Context)
+	return packed.AppendField(destination, m.Context)
 }
 
 // readMessage reverses appendMessage. The data of entries aliases the input.
-func (d *decoder) readMessage() message {
+func readMessage(d *packed.Decoder) message {
 	// One allocation holds the message and the targets of its pointer fields.
 	storage := &struct {
 		message     raftpb.Message
@@ -56,17 +58,17 @@ func (d *decoder) readMessage() message {
 		values      [7]uint64
 		isRejection bool
 	}{}
-	m := message{Message: &storage.message, rangeID: d.readVarint(), flags: messageFlags(d.readVarint()), progress: d.readVarint()}
-	storage.messageType, storage.isRejection = raftpb.MessageType(d.readVarint()), m.flags&flagReject != 0
+	m := message{Message: &storage.message, rangeID: d.ReadVarint(), flags: messageFlags(d.ReadVarint()), progress: d.ReadVarint()}
+	storage.messageType, storage.isRejection = raftpb.MessageType(d.ReadVarint()), m.flags&flagReject != 0
 	m.Type, m.Reject = &storage.messageType, &storage.isRejection
 	for index, field := range [...]**uint64{&m.From, &m.To, &m.Term, &m.LogTerm, &m.Index, &m.Commit, &m.RejectHint} {
-		storage.values[index] = d.readVarint()
+		storage.values[index] = d.ReadVarint()
 		*field = &storage.values[index]
 	}
-	for offset, count := uint64(0), d.readVarint(); offset < count && !d.isInvalid; offset++ {
-		m.Entries = append(m.Entries, newEntry(d.readVarint(), m.GetIndex()+1+offset, raftpb.EntryType(d.readVarint()), d.readField()))
+	for offset, count := uint64(0), d.ReadVarint(); offset < count && !d.IsMalformed; offset++ {
+		m.Entries = append(m.Entries, newEntry(d.ReadVarint(), m.GetIndex()+1+offset, raftpb.EntryType(d.ReadVarint()), d.ReadField()))
 	}
-	m.Context = d.readField()
+	m.Context = d.ReadField()
 	return m
 }
 

@@ -128,38 +128,3 @@ func clearBounds(db *pebble.DB, batch *pebble.Batch, bounds ...pebble.KeyRange) 
 	}
 	return nil
 }
-
-// appendField appends data with a varint length.
-func appendField(destination, data []byte) []byte {
-	return append(binary.AppendUvarint(destination, uint64(len(data))), data...)
-}
-
-// decoder reads varints and fields. After the first malformed value it is empty and isInvalid is set.
-type decoder struct {
-	data      []byte
-	isInvalid bool
-}
-
-func (d *decoder) readVarint() uint64 {
-	value, size := binary.Uvarint(d.data)
-	if size <= 0 {
-		d.data, d.isInvalid = nil, true
-		return 0
-	}
-	d.data = d.data[size:]
-	return value
-}
-
-// readField reverses appendField. The result aliases the input.
-func (d *decoder) readField() []byte {
-	size := d.readVarint()
-	if size > uint64(len(d.data)) {
-		d.data, d.isInvalid = nil, true
-	}
-	if size == 0 || d.isInvalid {
-		return nil
-	}
-	field := d.data[:size:size]
-	d.data = d.data[size:]
-	return field
-}

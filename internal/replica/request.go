@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
@@ -166,7 +167,7 @@ func (r *replica) proposeCommands() bool {
 	q.lastID++
 	data := binary.AppendUvarint(append(make([]byte, 0, size), entryKindCommands), q.lastID)
 	for index := range proposals {
-		data = appendField(appendField(data, proposals[index].key), proposals[index].command)
+		data = packed.AppendField(packed.AppendField(data, proposals[index].key), proposals[index].command)
 	}
 	if r.node.Propose(data) != nil {
 		return false

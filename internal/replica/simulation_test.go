@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
@@ -190,8 +191,8 @@ func (n *simulatedNode) restartStore() { n.restartFrom(n.fs) }
 func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) {
 	s, sent := n.simulation, batch.CloneVT()
 	sent.Messages = nil
-	for input := (decoder{data: batch.Messages}); len(input.data) > 0; {
-		if m := input.readMessage(); m.rangeID != s.blockedRangeID {
+	for input := (packed.Decoder{Data: batch.Messages}); len(input.Data) > 0; {
+		if m := readMessage(&input); m.rangeID != s.blockedRangeID {
 			sent.Messages = appendMessage(sent.Messages, m)
 			s.messageCount++
 			s.appendCount += min(1, len(m.Entries))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -187,12 +188,12 @@ func (v *snapshotReceiver) receiveChunk(transfer *incomingSnapshot, request *pb.
 
 func decodeSnapshotChunk(header *pb.SnapshotHeader, records []byte, put func(key, value []byte) error) error {
 	bounds := getColumnBounds(getSpan(header.Record.Range))
-	for input := (decoder{data: records}); len(input.data) > 0; {
-		key, value := input.readField(), input.readField()
+	for input := (packed.Decoder{Data: records}); len(input.Data) > 0; {
+		key, value := input.ReadField(), input.ReadField()
 		for len(bounds) > 0 && bytes.Compare(key, bounds[0].End) >= 0 {
 			bounds = bounds[1:]
 		}
-		if input.isInvalid || len(bounds) == 0 || bytes.Compare(key, bounds[0].Start) < 0 {
+		if input.IsMalformed || len(bounds) == 0 || bytes.Compare(key, bounds[0].Start) < 0 {
 			return object.NewError(object.InvalidArgument, "snapshot record %x is malformed or outside range %x", key, header.Record.Range.RangeId)
 		}
 		if err := put(key, value); err != nil {

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -124,7 +125,7 @@ func readSnapshotChunk(view pebble.Reader, chunk []byte, bounds []pebble.KeyRang
 				bounds[0].Start = bytes.Clone(key)
 				return errStopScan
 			}
-			chunk = appendField(appendField(chunk, key), value)
+			chunk = packed.AppendField(packed.AppendField(chunk, key), value)
 			return nil
 		})
 		if err != nil || isFull {
