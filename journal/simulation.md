@@ -79,6 +79,7 @@ The suspicion was right: with the third member cut off, the old disks agreed, an
 Such a comparison is now provisional, and is repeated when no member is offline (`TestOldMajorityIsCompletedFromTheMemberThatReturns`).
 If the third member was replaced meanwhile, its chunks are copied back before it is dropped. A coded shard is only kept, and its volume is degraded.
 Refusing the replacement was rejected: two restarts and one dead disk are the normal result of a power loss.
+The status between the replacement and the return is the subject of [unchecked-members.md](unchecked-members.md).
 
 ## Audit by mutation
 
@@ -95,8 +96,6 @@ To check that a hazard's test exercises it, the rule was removed with `go build 
 ## Open
 
 - The congestion collapse above.
-- If the only current member of a volume is replaced while the others are old disks, the status is healthy until that member has returned
-  and been checked. Only a scan of the metadata's references could show the missing chunks earlier.
 - A client token is stored under the bucket's ID, so a retry after the bucket was deleted and recreated runs again.
 - A lock is shorter than intended if the cluster's wall clock and the request's signed date are both ahead when it is set.
 - A healthy status tolerates followers that are 256 entries behind.

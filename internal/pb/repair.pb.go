@@ -33,9 +33,11 @@ type RepairMemberRequest struct {
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Slot       uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	// Members that are not worth contacting. They may still hold their shards.
-	OfflineSlots  uint64 `protobuf:"varint,4,opt,name=offline_slots,json=offlineSlots,proto3" json:"offline_slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OfflineSlots uint64 `protobuf:"varint,4,opt,name=offline_slots,json=offlineSlots,proto3" json:"offline_slots,omitempty"`
+	// By slot: a boot of the member's node during which the member was complete, or 0 if none is known.
+	CompleteBootIds []uint64 `protobuf:"fixed64,5,rep,packed,name=complete_boot_ids,json=completeBootIds,proto3" json:"complete_boot_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RepairMemberRequest) Reset() {
@@ -94,6 +96,13 @@ func (x *RepairMemberRequest) GetOfflineSlots() uint64 {
 		return x.OfflineSlots
 	}
 	return 0
+}
+
+func (x *RepairMemberRequest) GetCompleteBootIds() []uint64 {
+	if x != nil {
+		return x.CompleteBootIds
+	}
+	return nil
 }
 
 // SweepVolumeRequest deletes the reclaimable chunks of a volume.
@@ -172,7 +181,8 @@ type VolumeTaskResult struct {
 	NextSweepDelayUs int64 `protobuf:"varint,5,opt,name=next_sweep_delay_us,json=nextSweepDelayUs,proto3" json:"next_sweep_delay_us,omitempty"`
 	// Sweep: identifies the inventories if every chunk in them is referenced, else 0.
 	CheckedDigest uint64 `protobuf:"fixed64,6,opt,name=checked_digest,json=checkedDigest,proto3" json:"checked_digest,omitempty"`
-	// Repair: other recorded members that did not answer. They may have chunks that complete_slots lack.
+	// Repair: other recorded members that did not answer, and may have chunks that complete_slots lack.
+	// It is 0 if a member that did answer is known to be complete.
 	UnreachableSlots uint64 `protobuf:"varint,7,opt,name=unreachable_slots,json=unreachableSlots,proto3" json:"unreachable_slots,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -317,14 +327,15 @@ var File_repair_proto protoreflect.FileDescriptor
 const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"\frepair.proto\x12\n" +
-	"rangestore\x1a\rstorage.proto\"\x9c\x01\n" +
+	"rangestore\x1a\rstorage.proto\"\xc8\x01\n" +
 	"\x13RepairMemberRequest\x12,\n" +
 	"\x06target\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06target\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12#\n" +
-	"\roffline_slots\x18\x04 \x01(\x04R\fofflineSlots\"}\n" +
+	"\roffline_slots\x18\x04 \x01(\x04R\fofflineSlots\x12*\n" +
+	"\x11complete_boot_ids\x18\x05 \x03(\x06R\x0fcompleteBootIds\"}\n" +
 	"\x12SweepVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12#\n" +
 	"\roffline_slots\x18\x02 \x01(\x04R\fofflineSlots\x12%\n" +

@@ -29,6 +29,11 @@ func (m *RepairMemberRequest) CloneVT() *RepairMemberRequest {
 	r.Generation = m.Generation
 	r.Slot = m.Slot
 	r.OfflineSlots = m.OfflineSlots
+	if rhs := m.CompleteBootIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CompleteBootIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -117,6 +122,15 @@ func (this *RepairMemberRequest) EqualVT(that *RepairMemberRequest) bool {
 	}
 	if this.OfflineSlots != that.OfflineSlots {
 		return false
+	}
+	if len(this.CompleteBootIds) != len(that.CompleteBootIds) {
+		return false
+	}
+	for i, vx := range this.CompleteBootIds {
+		vy := that.CompleteBootIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -241,6 +255,15 @@ func (m *RepairMemberRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CompleteBootIds) > 0 {
+		for iNdEx := len(m.CompleteBootIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CompleteBootIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompleteBootIds)*8))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.OfflineSlots != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfflineSlots))
@@ -457,6 +480,9 @@ func (m *RepairMemberRequest) SizeVT() (n int) {
 	if m.OfflineSlots != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OfflineSlots))
 	}
+	if len(m.CompleteBootIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CompleteBootIds)*8)) + len(m.CompleteBootIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -649,6 +675,58 @@ func (m *RepairMemberRequest) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.CompleteBootIds = append(m.CompleteBootIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CompleteBootIds) == 0 {
+					m.CompleteBootIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.CompleteBootIds = append(m.CompleteBootIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteBootIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -1155,6 +1233,58 @@ func (m *RepairMemberRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.CompleteBootIds = append(m.CompleteBootIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CompleteBootIds) == 0 {
+					m.CompleteBootIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.CompleteBootIds = append(m.CompleteBootIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteBootIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -87,9 +87,12 @@ type Volume struct {
 	Members    []*VolumeMember `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	IsSealed   bool            `protobuf:"varint,5,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// The volume is sealed, and the sweeper has checked every chunk since the last repair.
-	IsSwept       bool `protobuf:"varint,6,opt,name=is_swept,json=isSwept,proto3" json:"is_swept,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSwept bool `protobuf:"varint,6,opt,name=is_swept,json=isSwept,proto3" json:"is_swept,omitempty"`
+	// Members that were replaced while unreachable, when no other member was known to be complete. Each
+	// may hold chunks that all recorded members lack, so the volume is degraded until the list is empty.
+	UncheckedMembers []*VolumeMember `protobuf:"bytes,7,rep,name=unchecked_members,json=uncheckedMembers,proto3" json:"unchecked_members,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -162,6 +165,13 @@ func (x *Volume) GetIsSwept() bool {
 		return x.IsSwept
 	}
 	return false
+}
+
+func (x *Volume) GetUncheckedMembers() []*VolumeMember {
+	if x != nil {
+		return x.UncheckedMembers
+	}
+	return nil
 }
 
 type MemberID struct {
@@ -717,8 +727,10 @@ type ListShardsResponse struct {
 	// This process created the member for client writes, so it lists every shard that it has
 	// acknowledged and not deleted. False after a restart and for the target of a repair.
 	HasFullHistory bool `protobuf:"varint,3,opt,name=has_full_history,json=hasFullHistory,proto3" json:"has_full_history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The boot of the node that answered.
+	BootId        uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListShardsResponse) Reset() {
@@ -770,6 +782,13 @@ func (x *ListShardsResponse) GetHasFullHistory() bool {
 		return x.HasFullHistory
 	}
 	return false
+}
+
+func (x *ListShardsResponse) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
 }
 
 type MemberInfo struct {
@@ -1135,7 +1154,7 @@ const file_storage_proto_rawDesc = "" +
 	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\"A\n" +
 	"\fVolumeMember\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd4\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9b\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1144,7 +1163,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x04code\x18\x03 \x01(\v2\x1a.rangestore.RedundancyCodeR\x04code\x122\n" +
 	"\amembers\x18\x04 \x03(\v2\x18.rangestore.VolumeMemberR\amembers\x12\x1b\n" +
 	"\tis_sealed\x18\x05 \x01(\bR\bisSealed\x12\x19\n" +
-	"\bis_swept\x18\x06 \x01(\bR\aisSwept\"@\n" +
+	"\bis_swept\x18\x06 \x01(\bR\aisSwept\x12E\n" +
+	"\x11unchecked_members\x18\a \x03(\v2\x18.rangestore.VolumeMemberR\x10uncheckedMembers\"@\n" +
 	"\bMemberID\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\":\n" +
@@ -1182,11 +1202,12 @@ const file_storage_proto_rawDesc = "" +
 	"\tShardInfo\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x02 \x01(\bR\tisDamaged\"\x88\x01\n" +
+	"is_damaged\x18\x02 \x01(\bR\tisDamaged\"\xa1\x01\n" +
 	"\x12ListShardsResponse\x12-\n" +
 	"\x06shards\x18\x01 \x03(\v2\x15.rangestore.ShardInfoR\x06shards\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12(\n" +
-	"\x10has_full_history\x18\x03 \x01(\bR\x0ehasFullHistory\"\xe8\x01\n" +
+	"\x10has_full_history\x18\x03 \x01(\bR\x0ehasFullHistory\x12\x17\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\xe8\x01\n" +
 	"\n" +
 	"MemberInfo\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x12\n" +
@@ -1255,24 +1276,25 @@ var file_storage_proto_goTypes = []any{
 var file_storage_proto_depIdxs = []int32{
 	17, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
 	0,  // 1: rangestore.Volume.members:type_name -> rangestore.VolumeMember
-	18, // 2: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
-	2,  // 3: rangestore.OpenMemberRequest.member:type_name -> rangestore.MemberID
-	2,  // 4: rangestore.WriteShardRequest.member:type_name -> rangestore.MemberID
-	4,  // 5: rangestore.WriteShardRequest.header:type_name -> rangestore.ShardHeader
-	2,  // 6: rangestore.ReadShardRequest.member:type_name -> rangestore.MemberID
-	3,  // 7: rangestore.ReadShardRequest.chunk:type_name -> rangestore.ChunkID
-	2,  // 8: rangestore.DeleteShardsRequest.member:type_name -> rangestore.MemberID
-	3,  // 9: rangestore.DeleteShardsRequest.chunks:type_name -> rangestore.ChunkID
-	2,  // 10: rangestore.ListShardsRequest.member:type_name -> rangestore.MemberID
-	3,  // 11: rangestore.ListShardsRequest.after:type_name -> rangestore.ChunkID
-	4,  // 12: rangestore.ShardInfo.header:type_name -> rangestore.ShardHeader
-	10, // 13: rangestore.ListShardsResponse.shards:type_name -> rangestore.ShardInfo
-	12, // 14: rangestore.ListMembersResponse.members:type_name -> rangestore.MemberInfo
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	0,  // 2: rangestore.Volume.unchecked_members:type_name -> rangestore.VolumeMember
+	18, // 3: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
+	2,  // 4: rangestore.OpenMemberRequest.member:type_name -> rangestore.MemberID
+	2,  // 5: rangestore.WriteShardRequest.member:type_name -> rangestore.MemberID
+	4,  // 6: rangestore.WriteShardRequest.header:type_name -> rangestore.ShardHeader
+	2,  // 7: rangestore.ReadShardRequest.member:type_name -> rangestore.MemberID
+	3,  // 8: rangestore.ReadShardRequest.chunk:type_name -> rangestore.ChunkID
+	2,  // 9: rangestore.DeleteShardsRequest.member:type_name -> rangestore.MemberID
+	3,  // 10: rangestore.DeleteShardsRequest.chunks:type_name -> rangestore.ChunkID
+	2,  // 11: rangestore.ListShardsRequest.member:type_name -> rangestore.MemberID
+	3,  // 12: rangestore.ListShardsRequest.after:type_name -> rangestore.ChunkID
+	4,  // 13: rangestore.ShardInfo.header:type_name -> rangestore.ShardHeader
+	10, // 14: rangestore.ListShardsResponse.shards:type_name -> rangestore.ShardInfo
+	12, // 15: rangestore.ListMembersResponse.members:type_name -> rangestore.MemberInfo
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }

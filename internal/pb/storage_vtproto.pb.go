@@ -56,6 +56,13 @@ func (m *Volume) CloneVT() *Volume {
 		}
 		r.Members = tmpContainer
 	}
+	if rhs := m.UncheckedMembers; rhs != nil {
+		tmpContainer := make([]*VolumeMember, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UncheckedMembers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -257,6 +264,7 @@ func (m *ListShardsResponse) CloneVT() *ListShardsResponse {
 	r := new(ListShardsResponse)
 	r.HasMore = m.HasMore
 	r.HasFullHistory = m.HasFullHistory
+	r.BootId = m.BootId
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardInfo, len(rhs))
 		for k, v := range rhs {
@@ -449,6 +457,23 @@ func (this *Volume) EqualVT(that *Volume) bool {
 	}
 	if this.IsSwept != that.IsSwept {
 		return false
+	}
+	if len(this.UncheckedMembers) != len(that.UncheckedMembers) {
+		return false
+	}
+	for i, vx := range this.UncheckedMembers {
+		vy := that.UncheckedMembers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &VolumeMember{}
+			}
+			if q == nil {
+				q = &VolumeMember{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -725,6 +750,9 @@ func (this *ListShardsResponse) EqualVT(that *ListShardsResponse) bool {
 	if this.HasFullHistory != that.HasFullHistory {
 		return false
 	}
+	if this.BootId != that.BootId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -978,6 +1006,18 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UncheckedMembers) > 0 {
+		for iNdEx := len(m.UncheckedMembers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UncheckedMembers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.IsSwept {
 		i--
@@ -1572,6 +1612,12 @@ func (m *ListShardsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.HasFullHistory {
 		i--
 		if m.HasFullHistory {
@@ -1984,6 +2030,12 @@ func (m *Volume) SizeVT() (n int) {
 	if m.IsSwept {
 		n += 2
 	}
+	if len(m.UncheckedMembers) > 0 {
+		for _, e := range m.UncheckedMembers {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2187,6 +2239,9 @@ func (m *ListShardsResponse) SizeVT() (n int) {
 	}
 	if m.HasFullHistory {
 		n += 2
+	}
+	if m.BootId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2596,6 +2651,40 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSwept = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedMembers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncheckedMembers = append(m.UncheckedMembers, &VolumeMember{})
+			if err := m.UncheckedMembers[len(m.UncheckedMembers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3861,6 +3950,16 @@ func (m *ListShardsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasFullHistory = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4939,6 +5038,40 @@ func (m *Volume) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSwept = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedMembers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncheckedMembers = append(m.UncheckedMembers, &VolumeMember{})
+			if err := m.UncheckedMembers[len(m.UncheckedMembers)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6201,6 +6334,16 @@ func (m *ListShardsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasFullHistory = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -230,7 +230,9 @@ func (s *Service) listShards(ctx context.Context, request *pb.ListShardsRequest)
 	}
 	limit := clampPageSize(request.Limit)
 	err = d.scheduler.runRead(ctx, priorityRepair, int64(limit)*256, func() (err error) {
-		response, err = member.ListShards(after, limit)
+		if response, err = member.ListShards(after, limit); err == nil {
+			response.BootId = s.options.BootID
+		}
 		return err
 	})
 	return response, err

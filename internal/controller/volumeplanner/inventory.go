@@ -58,6 +58,8 @@ type inventory struct {
 	isStale         map[memberKey]bool
 	// keptMembers holds the cause for each stale member with a referenced shard that a recorded member lacks.
 	keptMembers map[memberKey]string
+	// uncheckedDisks holds the disks of pb.Volume.UncheckedMembers, for the volumes that have any.
+	uncheckedDisks map[*volume][]*disk
 }
 
 // startRecordScan reads all volume records if that is due.
@@ -211,12 +213,15 @@ func (p *Planner) dispatchStaleMembers() {
 		d, v, open := p.disks[member.diskID], p.volumes[member.volumeID], p.openVolumes[member.volumeID]
 		isNamed := v != nil && slices.Contains(v.disks, d)
 		isReportedOpen := slices.Contains(d.report.GetOpenVolumeIds(), member.volumeID)
+		isGone := d.condition == conditionLost || d.condition != conditionOnline && d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED
+		isUnchecked := slices.Contains(p.uncheckedDisks[v], d)
 		switch {
-		case d.condition == conditionLost, d.condition != conditionOnline && d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED,
-			isNamed && (!v.isSealed || !isReportedOpen):
+		case !isUnchecked && (isGone || isNamed && (!v.isSealed || !isReportedOpen)):
 			p.removeStaleMember(member.memberKey)
+		case isGone && p.now >= member.dueAt && !v.isBusy:
+			p.startRelease(v, member)
 		case p.now < member.dueAt, d.condition != conditionOnline, d.node.isSaturated(),
-			open != nil && open.record == nil, v != nil && (v.isBusy || v.isDegraded && !isNamed):
+			open != nil && open.record == nil, v != nil && (v.isBusy || v.isDegraded && (!isNamed || isUnchecked)):
 			p.staleMembers = append(p.staleMembers, member)
 		default:
 			p.startDrop(d, v, member)

@@ -7,7 +7,9 @@
 //  2. A record is created after all its members exist, on distinct nodes, at least two of them.
 //  3. A member counts toward redundancy only if its disk is online and undamaged, and it was opened,
 //     rebuilt or compared with its peers during the current boot of its node.
-//  4. The planner deletes nothing. Package repair verifies each task against the current record.
+//  4. A volume is degraded while its record lists an unchecked member. The planner removes that entry
+//     only if the disk is lost or its node is decommissioned.
+//  5. The planner deletes nothing. Package repair verifies each task against the current record.
 //
 // Periodic work is proportional to the disks and open volumes. A sealed volume is evaluated only
 // when one of its disks changes, its task ends or its timer expires.
@@ -82,15 +84,17 @@ func New(options Options) *Planner {
 
 func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 	return &Planner{
-		cluster:    options.Cluster,
-		records:    options.Metadata,
-		storage:    storage,
-		clock:      options.Clock,
-		logger:     options.Logger,
-		wakeups:    make(chan struct{}, 1),
-		random:     rand.New(rand.NewPCG(seed, 0)),
-		topology:   topology{nodes: map[string]*node{}, disks: map[uint64]*disk{}},
-		inventory:  inventory{volumes: map[uint64]*volume{}, isStale: map[memberKey]bool{}, keptMembers: map[memberKey]string{}},
+		cluster:  options.Cluster,
+		records:  options.Metadata,
+		storage:  storage,
+		clock:    options.Clock,
+		logger:   options.Logger,
+		wakeups:  make(chan struct{}, 1),
+		random:   rand.New(rand.NewPCG(seed, 0)),
+		topology: topology{nodes: map[string]*node{}, disks: map[uint64]*disk{}},
+		inventory: inventory{
+			volumes: map[uint64]*volume{}, isStale: map[memberKey]bool{}, keptMembers: map[memberKey]string{}, uncheckedDisks: map[*volume][]*disk{},
+		},
 		allocator:  allocator{openVolumes: map[uint64]*openVolume{}, nextVolumeID: 1, poolChanged: make(chan struct{})},
 		scheduler:  scheduler{blockingCauses: map[*volume]string{}, sweepCancels: map[*volume]context.CancelFunc{}},
 		rebalancer: rebalancer{moves: map[*volume]move{}},

@@ -28,12 +28,22 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 			status.MemberCounts[n.address] = uint64(n.getMemberCount())
 		}
 		status.BlockingCause = p.getBlockingCause()
-		isCounted := map[uint64]bool{}
-		for key, cause := range p.keptMembers {
-			if v := p.volumes[key.volumeID]; v != nil && !v.isDegraded && !isCounted[v.id] {
-				isCounted[v.id] = true
+		isCounted := map[*volume]bool{}
+		countVolume := func(v *volume) {
+			if !v.isDegraded && !isCounted[v] {
+				isCounted[v] = true
 				status.DegradedCount++
+			}
+		}
+		for key, cause := range p.keptMembers {
+			if v := p.volumes[key.volumeID]; v != nil {
+				countVolume(v)
 				status.BlockingCause = cmp.Or(status.BlockingCause, cause)
+			}
+		}
+		for v, disks := range p.uncheckedDisks {
+			if countVolume(v); status.BlockingCause == "" {
+				status.BlockingCause = describeUncheckedMember(v, disks[0])
 			}
 		}
 	})

@@ -82,10 +82,14 @@ func (p *Planner) startRepair(v *volume, next action) {
 	p.runningRepairCount++
 	target, term := next.target, p.term
 	request := &pb.RepairMemberRequest{
-		Target:       &pb.MemberID{DiskId: target.id, VolumeId: v.id},
-		Generation:   v.generation,
-		Slot:         uint32(next.slot),
-		OfflineSlots: uint64(v.getOfflineSlots()),
+		Target:          &pb.MemberID{DiskId: target.id, VolumeId: v.id},
+		Generation:      v.generation,
+		Slot:            uint32(next.slot),
+		OfflineSlots:    uint64(v.getOfflineSlots()),
+		CompleteBootIds: make([]uint64, len(v.disks)),
+	}
+	for slot := range v.getUsableSlots().listSlots() {
+		request.CompleteBootIds[slot] = v.disks[slot].bootID
 	}
 	disks := slices.Clone(v.disks)
 	disks[next.slot] = target
@@ -93,6 +97,8 @@ func (p *Planner) startRepair(v *volume, next action) {
 	load := copyTaskLoad
 	if next.kind == actionHeal {
 		load = checkTaskLoad
+		// The disk's comparison must not be recorded while the member may be partial.
+		v.setUncompared(v.uncompared | 1<<next.slot)
 	}
 	p.startNodeTask(target.node, load, func(ctx context.Context) func() {
 		result, err := p.storage.RepairMember(ctx, target.node.address, request)
@@ -100,6 +106,10 @@ func (p *Planner) startRepair(v *volume, next action) {
 		return func() {
 			p.runningRepairCount--
 			p.finishMove(v)
+			// The task may have withdrawn the comparison, without which the next planner knows no complete member on the disk.
+			if target.inspection == inspectionRecorded {
+				target.inspection = inspectionComparing
+			}
 			p.finishTask(v, result.GetVolume(), reloaded)
 			if err != nil {
 				p.handleRepairError(v, next, err)

@@ -135,6 +135,7 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 			p.replaceMember(v, slot, d)
 		}
 	}
+	p.adoptUncheckedMembers(v, record)
 	if v.isSealed {
 		p.removeOpenVolume(v.id)
 	} else if open := p.openVolumes[v.id]; open == nil || open.record == nil {

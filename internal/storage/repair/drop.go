@@ -15,6 +15,17 @@ func findSlot(record *pb.Volume, diskID uint64) int {
 	return slices.IndexFunc(record.Members, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
 }
 
+func isUnchecked(record *pb.Volume, diskID uint64) bool {
+	return slices.ContainsFunc(record.UncheckedMembers, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
+}
+
+// markChecked raises the generation of record, and removes diskID from its unchecked members.
+func (w *Worker) markChecked(ctx context.Context, record *pb.Volume, diskID uint64) (*pb.Volume, error) {
+	return w.updateRecord(ctx, record, func(updated *pb.Volume) {
+		updated.UncheckedMembers = slices.DeleteFunc(updated.UncheckedMembers, func(member *pb.VolumeMember) bool { return member.DiskId == diskID })
+	})
+}
+
 func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.VolumeTaskResult, error) {
 	unlock, err := w.lockVolume(ctx, member.VolumeId)
 	if err != nil {
@@ -34,12 +45,14 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 		return result, nil
 	}
 	info, err := rpc.SealMember.Call(ctx, w.options.Client, w.address, member)
-	if errors.Is(err, object.NoSuchMember) || err == nil && isNamed {
-		return result, nil
-	} else if err != nil {
+	isMissing := errors.Is(err, object.NoSuchMember)
+	if err != nil && !isMissing {
 		return nil, err
 	}
-	if info.ShardCount > 0 || info.IsDamaged {
+	if (isMissing || isNamed) && !isUnchecked(record, member.DiskId) {
+		return result, nil
+	}
+	if info.GetShardCount() > 0 || info.GetIsDamaged() {
 		// Shards are surplus only if a complete set of other members exists. A missing record proves nothing.
 		members := w.surveyMembers(ctx, record, 0, rpc.GetMember)
 		if count := members.present.getCount(); count == 0 || count < len(record.Members) {
@@ -58,7 +71,11 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 			}
 		}
 	}
-	result.Volume, err = w.fenceAndDrop(ctx, record, member)
+	if isMissing || isNamed {
+		result.Volume, err = w.markChecked(ctx, record, member.DiskId)
+	} else {
+		result.Volume, err = w.fenceAndDrop(ctx, record, member)
+	}
 	return result, err
 }
 
@@ -66,7 +83,7 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 // after more failures than repair tolerates, it may have the last copy. The error is ShardDamaged if
 // such a chunk remains.
 func (w *Worker) restoreChunks(ctx context.Context, members *survey, stale *pb.MemberID, info *pb.MemberInfo) (restoredCount int, err error) {
-	if members.hasEqualInventories() && !info.IsDamaged && info.InventoryDigest == members.infos[0].InventoryDigest {
+	if members.hasEqualInventories() && !info.IsDamaged && info.InventoryDigest == members.infos[0].GetInventoryDigest() {
 		return 0, nil
 	}
 	staleIndex := len(members.infos)
@@ -135,7 +152,7 @@ func (w *Worker) restoreChunk(ctx context.Context, record *pb.Volume, stale *pb.
 // fenceAndDrop drops a local member that holds no slot of record, provided that record is current.
 // The caller holds the volume's lock.
 func (w *Worker) fenceAndDrop(ctx context.Context, record *pb.Volume, member *pb.MemberID) (*pb.Volume, error) {
-	record, err := w.updateRecord(ctx, record, nil)
+	record, err := w.markChecked(ctx, record, member.DiskId)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,10 @@ type memberRepair struct {
 	slot    int
 	target  *pb.MemberID
 	members *survey
+	// completeBootIDs is pb.RepairMemberRequest.CompleteBootIds.
+	completeBootIDs []uint64
+	// unchecked members are unreachable, and may hold chunks that the others lack. It is set after the listing.
+	unchecked slotSet
 	// writtenBytes counts the shards of finished passes.
 	writtenBytes int64
 }
@@ -39,7 +43,7 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	if err != nil {
 		return nil, err
 	}
-	r := &memberRepair{Worker: w, record: record, slot: int(request.Slot), target: request.Target}
+	r := &memberRepair{Worker: w, record: record, slot: int(request.Slot), target: request.Target, completeBootIDs: request.CompleteBootIds}
 	if err := r.checkRequest(request.Generation); err != nil {
 		return nil, err
 	}
@@ -49,12 +53,12 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 		return nil, object.NewError(object.InternalError, "the member of volume %d on disk %x is unreadable", record.Id, r.target.DiskId)
 	}
 	if r.isInPlace() && r.members.present.hasSlot(r.slot) && r.members.hasQuorum() && r.members.hasEqualInventories() {
-		result.CompleteSlots = uint64(r.members.present)
+		result.CompleteSlots, r.unchecked = uint64(r.members.present), r.findUncheckedSlots(ctx)
 	} else if err := r.completeTarget(ctx); err != nil {
 		return nil, err
 	}
 	result.Volume, result.WrittenBytes = r.record, r.writtenBytes
-	if result.UnreachableSlots = uint64(r.members.unreachable &^ (1 << r.slot)); result.UnreachableSlots != 0 {
+	if result.UnreachableSlots = uint64(r.unchecked &^ (1 << r.slot)); result.UnreachableSlots != 0 {
 		w.withdrawComparison(r.target.DiskId)
 	}
 	return result, nil
@@ -108,6 +112,23 @@ func (r *memberRepair) checkCoverage(cursors []*cursor) error {
 		r.members.present.getCount(), len(r.record.Members), r.members.unreachable.getCount())
 }
 
+// findUncheckedSlots returns the unreachable slots, or none if a present member is known to be complete.
+// It runs after the inventories were read: a member that is still in a complete boot was in it then too.
+func (r *memberRepair) findUncheckedSlots(ctx context.Context) slotSet {
+	if r.members.unreachable == 0 {
+		return 0
+	}
+	for slot, c := range r.members.openCursors() {
+		if c == nil || r.members.infos[slot].IsDamaged || c.fetchPage(ctx, r.options.Client) != nil {
+			continue
+		}
+		if c.hasFullHistory || slot < len(r.completeBootIDs) && r.completeBootIDs[slot] == c.page.BootId {
+			return 0
+		}
+	}
+	return r.members.unreachable
+}
+
 // completeTarget rebuilds what the target lacks, and then puts it into the record.
 func (r *memberRepair) completeTarget(ctx context.Context) error {
 	probes := r.members.openCursors()
@@ -138,7 +159,7 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 	if _, err := storage.ConfirmRepair.Call(ctx, r.options.Client, r.address, r.target); err != nil {
 		return err
 	}
-	if !r.isInPlace() {
+	if r.unchecked = r.findUncheckedSlots(ctx); !r.isInPlace() {
 		err := r.changeRecord(ctx, &pb.VolumeMember{DiskId: r.target.DiskId, Address: r.address})
 		if err != nil {
 			return err
@@ -154,6 +175,9 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 // just before its deletion, and an old disk brings deleted chunks back.
 func (r *memberRepair) changeRecord(ctx context.Context, member *pb.VolumeMember) (err error) {
 	r.record, err = r.updateRecord(ctx, r.record, func(updated *pb.Volume) {
+		if replaced := updated.Members[r.slot]; r.unchecked.hasSlot(r.slot) && !isUnchecked(updated, replaced.DiskId) {
+			updated.UncheckedMembers = append(updated.UncheckedMembers, replaced)
+		}
 		updated.Members[r.slot], updated.IsSealed, updated.IsSwept = member, true, false
 	})
 	return err
@@ -176,6 +200,11 @@ func (r *memberRepair) prepareTarget(ctx context.Context) error {
 		return nil
 	default:
 		// The disk once held another slot, which a complete member has taken over.
+		if isUnchecked(r.record, r.target.DiskId) {
+			if _, err := r.restoreChunks(ctx, r.members, r.target, info); err != nil {
+				return err
+			}
+		}
 		if r.record, err = r.fenceAndDrop(ctx, r.record, r.target); err != nil {
 			return err
 		}

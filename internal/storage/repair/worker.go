@@ -5,13 +5,16 @@
 //
 //  1. A member is listed for repair only after it is sealed and drained, so a chunk that it lacks
 //     can never be acknowledged afterward.
-//  2. A disk enters a record only when it holds every chunk that is or can become referenced.
+//  2. A disk enters a record only when it holds every chunk that is or can become referenced, unless
+//     a majority of the members are old disks. If no member is known to be complete, an unreachable
+//     member that it replaces stays in the record as unchecked, until its chunks have been compared.
 //  3. A chunk is deleted only after its owner range has answered that it is reclaimable.
 //  4. Only a node's own worker puts its disks into an existing record or drops their members, under
 //     one lock per volume. It raises the record's generation before a drop, so no swap that is still
 //     in flight can name the dropped member.
 //
-// A task trusts nothing in its request but what to try: a stale or repeated request is harmless.
+// A task trusts its request only for what to try, and for facts about named boots, which stay true: a
+// stale or repeated request is harmless.
 package repair
 
 import (
@@ -33,6 +36,7 @@ var (
 	RepairMember = rpc.NewMethod[pb.RepairMemberRequest, pb.VolumeTaskResult](140, rpc.LaneBackground)
 	SweepVolume  = rpc.NewMethod[pb.SweepVolumeRequest, pb.VolumeTaskResult](141, rpc.LaneBackground)
 	// DropStaleMember drops a member that its record does not name, and seals one whose record is sealed.
+	// It first copies the referenced chunks that only a stale or unchecked member has to the others.
 	DropStaleMember      = rpc.NewMethod[pb.MemberID, pb.VolumeTaskResult](142, rpc.LaneBackground)
 	ExchangeComparedBoot = rpc.NewMethod[pb.ComparedBoot, pb.ComparedBoot](143, rpc.LaneBackground)
 )
@@ -174,14 +178,11 @@ func (w *Worker) lockVolume(ctx context.Context, volumeID uint64) (unlock func()
 	}
 }
 
-// updateRecord stores a changed copy of record by compare-and-set. With a nil change it only raises
-// the generation.
+// updateRecord stores a changed copy of record by compare-and-set.
 func (w *Worker) updateRecord(ctx context.Context, record *pb.Volume, change func(*pb.Volume)) (*pb.Volume, error) {
 	updated := record.CloneVT()
 	updated.Generation++
-	if change != nil {
-		change(updated)
-	}
+	change(updated)
 	if err := w.options.Metadata.PutVolume(ctx, updated); err != nil {
 		return nil, err
 	}
