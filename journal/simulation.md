@@ -96,7 +96,6 @@ To check that a hazard's test exercises it, the rule was removed with `go build 
 ## Open
 
 - The congestion collapse above.
-- A client token is stored under the bucket's ID, so a retry after the bucket was deleted and recreated runs again.
 - A lock is shorter than intended if the cluster's wall clock and the request's signed date are both ahead when it is set.
 - A healthy status tolerates followers that are 256 entries behind.
 - The simulation exercises neither snapshots of several chunks nor requests without a client token.

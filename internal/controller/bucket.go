@@ -112,6 +112,9 @@ func (t *term) finishPendingChange(pending *pb.PendingBucketChange) {
 	for pending != nil && t.ctx.Err() == nil {
 		target := pending.Target
 		err := t.configureRanges(target)
+		if err == nil && pending.PredecessorId != 0 {
+			err = t.inheritTokens(pending.PredecessorId, target)
+		}
 		if err != nil && !errors.Is(err, object.BucketNotEmpty) {
 			return
 		}
@@ -155,10 +158,17 @@ func (t *term) configureSpan(ctx context.Context, bucket *pb.Bucket, span keys.S
 			key = outcome.RangeEndKey
 		case errors.Is(err, object.BucketNotEmpty) && bucket.Config.State == pb.BucketState_BUCKET_STATE_FROZEN:
 			return err
-		case ctx.Err() == nil:
-			t.logger.Warn("bucket change will be retried", "bucket", bucket.Name, "key", key, "error", err)
-			t.sleepFor(bucketRetryDelay)
+		default:
+			t.waitForBucketRetry(ctx, bucket, key, err)
 		}
 	}
 	return nil
+}
+
+// waitForBucketRetry logs that a request for key failed with err and sleeps, unless ctx has ended.
+func (t *term) waitForBucketRetry(ctx context.Context, bucket *pb.Bucket, key keys.RangeKey, err error) {
+	if ctx.Err() == nil {
+		t.logger.Warn("bucket change will be retried", "bucket", bucket.Name, "key", key, "error", err)
+		t.sleepFor(bucketRetryDelay)
+	}
 }

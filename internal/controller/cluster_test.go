@@ -115,7 +115,7 @@ func newUninitializedCluster(t *testing.T) *testCluster {
 		node := c.makeNode(&pb.NodeReport{Name: fmt.Sprint("metadata-", index), Role: pb.NodeRole_NODE_ROLE_METADATA, Address: replica.Address, StoreId: replica.StoreId})
 		node.index = index
 		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger})
-		node.controller.proposeObject = c.proposeObject
+		node.controller.proposeObject, node.controller.queryObject = c.proposeObject, c.queryObject
 		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }
 		node.controller.newVolumePlanner = func(volumeplanner.Cluster) volumePlanner { return emptyVolumePlanner{} }
 		c.nodes = append(c.nodes, node)

@@ -65,6 +65,7 @@ type Controller struct {
 	logger *slog.Logger
 
 	proposeObject    func(context.Context, keys.RangeKey, *pb.Command) (*pb.Outcome, error)
+	queryObject      func(context.Context, keys.RangeKey, *pb.Query) (*pb.QueryResult, error)
 	changeRange      func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error
 	newVolumePlanner func(volumeplanner.Cluster) volumePlanner
 
@@ -76,7 +77,7 @@ type Controller struct {
 func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger,
-		proposeObject: options.Metadata.Propose,
+		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)
 			return err

@@ -9,7 +9,8 @@
 //     bucket state, precondition, retention. A rejected command changes no version and no upload.
 //  3. A write ID commits at most once. Once it loses its reference, a fence or the commit floor
 //     refuses it forever, and a garbage record owns its chunks until they are deleted.
-//  4. A request token has one outcome, which is stored in the batch of its mutation.
+//  4. A request token has one outcome, which is stored in the batch of its mutation. A deleted
+//     bucket keeps its outcomes until they expire, and records no new one.
 //  5. The current version of a key never has an ETag that an If-Match write has consumed.
 //  6. removeVersion is the only function that deletes a version record, and it checks retention and
 //     legal hold. A retention ends only when both the wall time and the uptime have passed it.

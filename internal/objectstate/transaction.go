@@ -47,6 +47,8 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 		return t.checkPrecondition()
 	case *pb.Command_ConfigureBucket:
 		return t.configureBucket(operation.ConfigureBucket)
+	case *pb.Command_InheritTokens:
+		return t.inheritTokens(operation.InheritTokens)
 	case *pb.Command_AdvanceFloor:
 		return makeRejection(t.advanceFloor(operation.AdvanceFloor.GetLagUs()))
 	case *pb.Command_RemoveGarbage:

@@ -884,6 +884,7 @@ type Command struct {
 	//	*Command_ExpireRecords
 	//	*Command_ApplyLifecycle
 	//	*Command_RejectRequest
+	//	*Command_InheritTokens
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1091,6 +1092,15 @@ func (x *Command) GetRejectRequest() *Error {
 	return nil
 }
 
+func (x *Command) GetInheritTokens() *TokenRecords {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_InheritTokens); ok {
+			return x.InheritTokens
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -1166,6 +1176,12 @@ type Command_RejectRequest struct {
 	RejectRequest *Error `protobuf:"bytes,19,opt,name=reject_request,json=rejectRequest,proto3,oneof"`
 }
 
+type Command_InheritTokens struct {
+	// Stores outcomes of a deleted bucket in the bucket that takes its name. The range key is that of
+	// the first record. Records beyond the range's end, and tokens that have an outcome, are skipped.
+	InheritTokens *TokenRecords `protobuf:"bytes,20,opt,name=inherit_tokens,json=inheritTokens,proto3,oneof"`
+}
+
 func (*Command_PutObject) isCommand_Operation() {}
 
 func (*Command_CreateUpload) isCommand_Operation() {}
@@ -1197,6 +1213,8 @@ func (*Command_ExpireRecords) isCommand_Operation() {}
 func (*Command_ApplyLifecycle) isCommand_Operation() {}
 
 func (*Command_RejectRequest) isCommand_Operation() {}
+
+func (*Command_InheritTokens) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
 type PutObject struct {
@@ -2043,7 +2061,7 @@ type Outcome struct {
 	Version    *Version   `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	Versioning Versioning `protobuf:"varint,3,opt,name=versioning,proto3,enum=rangestore.Versioning" json:"versioning,omitempty"`
 	UploadId   []byte     `protobuf:"bytes,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	// configure_bucket: the end key of the range.
+	// configure_bucket and inherit_tokens: the end key of the range.
 	RangeEndKey   []byte `protobuf:"bytes,5,opt,name=range_end_key,json=rangeEndKey,proto3" json:"range_end_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2114,6 +2132,220 @@ func (x *Outcome) GetRangeEndKey() []byte {
 	return nil
 }
 
+// TokenRecord is the stored outcome of one request token.
+type TokenRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ObjectKey []byte                 `protobuf:"bytes,1,opt,name=object_key,json=objectKey,proto3" json:"object_key,omitempty"`
+	TokenId   []byte                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// An encoded OutcomeRecord.
+	Record        []byte `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRecord) Reset() {
+	*x = TokenRecord{}
+	mi := &file_object_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRecord) ProtoMessage() {}
+
+func (x *TokenRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
+func (*TokenRecord) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *TokenRecord) GetObjectKey() []byte {
+	if x != nil {
+		return x.ObjectKey
+	}
+	return nil
+}
+
+func (x *TokenRecord) GetTokenId() []byte {
+	if x != nil {
+		return x.TokenId
+	}
+	return nil
+}
+
+func (x *TokenRecord) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+// TokenRecords are in key order.
+type TokenRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*TokenRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRecords) Reset() {
+	*x = TokenRecords{}
+	mi := &file_object_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRecords) ProtoMessage() {}
+
+func (x *TokenRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRecords.ProtoReflect.Descriptor instead.
+func (*TokenRecords) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *TokenRecords) GetRecords() []*TokenRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// ScanTokens reads the unexpired outcomes of a bucket, which may be deleted, from the request's key.
+type ScanTokens struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// next_suffix of the previous page.
+	StartSuffix   []byte `protobuf:"bytes,1,opt,name=start_suffix,json=startSuffix,proto3" json:"start_suffix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanTokens) Reset() {
+	*x = ScanTokens{}
+	mi := &file_object_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanTokens) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanTokens) ProtoMessage() {}
+
+func (x *ScanTokens) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanTokens.ProtoReflect.Descriptor instead.
+func (*ScanTokens) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ScanTokens) GetStartSuffix() []byte {
+	if x != nil {
+		return x.StartSuffix
+	}
+	return nil
+}
+
+type TokenPage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*TokenRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// The range key and the record suffix at which the scan continues. Both are empty at the bucket's end.
+	NextKey       []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	NextSuffix    []byte `protobuf:"bytes,3,opt,name=next_suffix,json=nextSuffix,proto3" json:"next_suffix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenPage) Reset() {
+	*x = TokenPage{}
+	mi := &file_object_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenPage) ProtoMessage() {}
+
+func (x *TokenPage) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenPage.ProtoReflect.Descriptor instead.
+func (*TokenPage) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *TokenPage) GetRecords() []*TokenRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *TokenPage) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+func (x *TokenPage) GetNextSuffix() []byte {
+	if x != nil {
+		return x.NextSuffix
+	}
+	return nil
+}
+
 type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -2122,6 +2354,7 @@ type Query struct {
 	//	*Query_GetParts
 	//	*Query_List
 	//	*Query_CheckChunks
+	//	*Query_ScanTokens
 	Operation     isQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2129,7 +2362,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2374,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2387,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Query) GetOperation() isQuery_Operation {
@@ -2200,6 +2433,15 @@ func (x *Query) GetCheckChunks() *CheckChunks {
 	return nil
 }
 
+func (x *Query) GetScanTokens() *ScanTokens {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_ScanTokens); ok {
+			return x.ScanTokens
+		}
+	}
+	return nil
+}
+
 type isQuery_Operation interface {
 	isQuery_Operation()
 }
@@ -2220,6 +2462,10 @@ type Query_CheckChunks struct {
 	CheckChunks *CheckChunks `protobuf:"bytes,4,opt,name=check_chunks,json=checkChunks,proto3,oneof"`
 }
 
+type Query_ScanTokens struct {
+	ScanTokens *ScanTokens `protobuf:"bytes,5,opt,name=scan_tokens,json=scanTokens,proto3,oneof"`
+}
+
 func (*Query_GetObject) isQuery_Operation() {}
 
 func (*Query_GetParts) isQuery_Operation() {}
@@ -2227,6 +2473,8 @@ func (*Query_GetParts) isQuery_Operation() {}
 func (*Query_List) isQuery_Operation() {}
 
 func (*Query_CheckChunks) isQuery_Operation() {}
+
+func (*Query_ScanTokens) isQuery_Operation() {}
 
 // ByteRange is an HTTP range: first-last, first- or, without first, the final `last` bytes.
 type ByteRange struct {
@@ -2239,7 +2487,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2499,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2512,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ByteRange) GetFirst() int64 {
@@ -2297,7 +2545,7 @@ type GetObject struct {
 
 func (x *GetObject) Reset() {
 	*x = GetObject{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2557,7 @@ func (x *GetObject) String() string {
 func (*GetObject) ProtoMessage() {}
 
 func (x *GetObject) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2570,7 @@ func (x *GetObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObject.ProtoReflect.Descriptor instead.
 func (*GetObject) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetObject) GetVersion() *VersionID {
@@ -2367,7 +2615,7 @@ type GetParts struct {
 
 func (x *GetParts) Reset() {
 	*x = GetParts{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2627,7 @@ func (x *GetParts) String() string {
 func (*GetParts) ProtoMessage() {}
 
 func (x *GetParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2640,7 @@ func (x *GetParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetParts.ProtoReflect.Descriptor instead.
 func (*GetParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetParts) GetContentId() []byte {
@@ -2434,7 +2682,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2694,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2707,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Upload) GetUploadId() []byte {
@@ -2499,7 +2747,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2759,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2772,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *List) GetKind() ListKind {
@@ -2590,7 +2838,7 @@ type ListEntry struct {
 
 func (x *ListEntry) Reset() {
 	*x = ListEntry{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2850,7 @@ func (x *ListEntry) String() string {
 func (*ListEntry) ProtoMessage() {}
 
 func (x *ListEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2863,7 @@ func (x *ListEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntry.ProtoReflect.Descriptor instead.
 func (*ListEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListEntry) GetKey() []byte {
@@ -2707,7 +2955,7 @@ type ListResult struct {
 
 func (x *ListResult) Reset() {
 	*x = ListResult{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2967,7 @@ func (x *ListResult) String() string {
 func (*ListResult) ProtoMessage() {}
 
 func (x *ListResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2980,7 @@ func (x *ListResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResult.ProtoReflect.Descriptor instead.
 func (*ListResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListResult) GetEntries() []*ListEntry {
@@ -2761,7 +3009,7 @@ type ChunkOwner struct {
 
 func (x *ChunkOwner) Reset() {
 	*x = ChunkOwner{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +3021,7 @@ func (x *ChunkOwner) String() string {
 func (*ChunkOwner) ProtoMessage() {}
 
 func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +3034,7 @@ func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkOwner.ProtoReflect.Descriptor instead.
 func (*ChunkOwner) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChunkOwner) GetRangeKey() []byte {
@@ -2821,7 +3069,7 @@ type ChunkReference struct {
 
 func (x *ChunkReference) Reset() {
 	*x = ChunkReference{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +3081,7 @@ func (x *ChunkReference) String() string {
 func (*ChunkReference) ProtoMessage() {}
 
 func (x *ChunkReference) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +3094,7 @@ func (x *ChunkReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReference.ProtoReflect.Descriptor instead.
 func (*ChunkReference) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ChunkReference) GetOwner() *ChunkOwner {
@@ -2882,7 +3130,7 @@ type CheckChunks struct {
 
 func (x *CheckChunks) Reset() {
 	*x = CheckChunks{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3142,7 @@ func (x *CheckChunks) String() string {
 func (*CheckChunks) ProtoMessage() {}
 
 func (x *CheckChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3155,7 @@ func (x *CheckChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunks.ProtoReflect.Descriptor instead.
 func (*CheckChunks) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckChunks) GetVolumeId() uint64 {
@@ -2939,13 +3187,14 @@ type QueryResult struct {
 	Upload          *Upload      `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
 	List            *ListResult  `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
 	ChunkStates     []ChunkState `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
+	TokenPage       *TokenPage   `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3206,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3219,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *QueryResult) GetError() *Error {
@@ -3057,6 +3306,13 @@ func (x *QueryResult) GetChunkStates() []ChunkState {
 	return nil
 }
 
+func (x *QueryResult) GetTokenPage() *TokenPage {
+	if x != nil {
+		return x.TokenPage
+	}
+	return nil
+}
+
 var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
@@ -3114,7 +3370,7 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xb7\t\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xfa\t\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -3137,7 +3393,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0eremove_garbage\x18\x10 \x01(\v2\x19.rangestore.RemoveGarbageH\x00R\rremoveGarbage\x12B\n" +
 	"\x0eexpire_records\x18\x11 \x01(\v2\x19.rangestore.ExpireRecordsH\x00R\rexpireRecords\x12E\n" +
 	"\x0fapply_lifecycle\x18\x12 \x01(\v2\x1a.rangestore.ApplyLifecycleH\x00R\x0eapplyLifecycle\x12:\n" +
-	"\x0ereject_request\x18\x13 \x01(\v2\x11.rangestore.ErrorH\x00R\rrejectRequestB\v\n" +
+	"\x0ereject_request\x18\x13 \x01(\v2\x11.rangestore.ErrorH\x00R\rrejectRequest\x12A\n" +
+	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokensB\v\n" +
 	"\toperation\"o\n" +
 	"\tPutObject\x12<\n" +
 	"\n" +
@@ -3205,13 +3462,30 @@ const file_object_proto_rawDesc = "" +
 	"versioning\x18\x03 \x01(\x0e2\x16.rangestore.VersioningR\n" +
 	"versioning\x12\x1b\n" +
 	"\tupload_id\x18\x04 \x01(\fR\buploadId\x12\"\n" +
-	"\rrange_end_key\x18\x05 \x01(\fR\vrangeEndKey\"\xe7\x01\n" +
+	"\rrange_end_key\x18\x05 \x01(\fR\vrangeEndKey\"_\n" +
+	"\vTokenRecord\x12\x1d\n" +
+	"\n" +
+	"object_key\x18\x01 \x01(\fR\tobjectKey\x12\x19\n" +
+	"\btoken_id\x18\x02 \x01(\fR\atokenId\x12\x16\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"A\n" +
+	"\fTokenRecords\x121\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\"/\n" +
+	"\n" +
+	"ScanTokens\x12!\n" +
+	"\fstart_suffix\x18\x01 \x01(\fR\vstartSuffix\"z\n" +
+	"\tTokenPage\x121\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\x12\x19\n" +
+	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1f\n" +
+	"\vnext_suffix\x18\x03 \x01(\fR\n" +
+	"nextSuffix\"\xa2\x02\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x15.rangestore.GetObjectH\x00R\tgetObject\x123\n" +
 	"\tget_parts\x18\x02 \x01(\v2\x14.rangestore.GetPartsH\x00R\bgetParts\x12&\n" +
 	"\x04list\x18\x03 \x01(\v2\x10.rangestore.ListH\x00R\x04list\x12<\n" +
-	"\fcheck_chunks\x18\x04 \x01(\v2\x17.rangestore.CheckChunksH\x00R\vcheckChunksB\v\n" +
+	"\fcheck_chunks\x18\x04 \x01(\v2\x17.rangestore.CheckChunksH\x00R\vcheckChunks\x129\n" +
+	"\vscan_tokens\x18\x05 \x01(\v2\x16.rangestore.ScanTokensH\x00R\n" +
+	"scanTokensB\v\n" +
 	"\toperation\"R\n" +
 	"\tByteRange\x12\x19\n" +
 	"\x05first\x18\x01 \x01(\x03H\x00R\x05first\x88\x01\x01\x12\x17\n" +
@@ -3273,7 +3547,7 @@ const file_object_proto_rawDesc = "" +
 	"chunkIndex\"^\n" +
 	"\vCheckChunks\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x122\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\"\x82\x04\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\"\xb8\x04\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -3289,7 +3563,9 @@ const file_object_proto_rawDesc = "" +
 	"\x06upload\x18\n" +
 	" \x01(\v2\x12.rangestore.UploadR\x06upload\x12*\n" +
 	"\x04list\x18\v \x01(\v2\x16.rangestore.ListResultR\x04list\x129\n" +
-	"\fchunk_states\x18\f \x03(\x0e2\x16.rangestore.ChunkStateR\vchunkStates*\xcb\x01\n" +
+	"\fchunk_states\x18\f \x03(\x0e2\x16.rangestore.ChunkStateR\vchunkStates\x124\n" +
+	"\n" +
+	"token_page\x18\r \x01(\v2\x15.rangestore.TokenPageR\ttokenPage*\xcb\x01\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
 	"\x17CHECKSUM_ALGORITHM_NONE\x10\x00\x12\x1c\n" +
 	"\x18CHECKSUM_ALGORITHM_CRC32\x10\x01\x12\x1d\n" +
@@ -3324,7 +3600,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
 	(LegalHold)(0),           // 1: rangestore.LegalHold
@@ -3356,31 +3632,35 @@ var file_object_proto_goTypes = []any{
 	(*ExpireRecords)(nil),    // 27: rangestore.ExpireRecords
 	(*ApplyLifecycle)(nil),   // 28: rangestore.ApplyLifecycle
 	(*Outcome)(nil),          // 29: rangestore.Outcome
-	(*Query)(nil),            // 30: rangestore.Query
-	(*ByteRange)(nil),        // 31: rangestore.ByteRange
-	(*GetObject)(nil),        // 32: rangestore.GetObject
-	(*GetParts)(nil),         // 33: rangestore.GetParts
-	(*Upload)(nil),           // 34: rangestore.Upload
-	(*List)(nil),             // 35: rangestore.List
-	(*ListEntry)(nil),        // 36: rangestore.ListEntry
-	(*ListResult)(nil),       // 37: rangestore.ListResult
-	(*ChunkOwner)(nil),       // 38: rangestore.ChunkOwner
-	(*ChunkReference)(nil),   // 39: rangestore.ChunkReference
-	(*CheckChunks)(nil),      // 40: rangestore.CheckChunks
-	(*QueryResult)(nil),      // 41: rangestore.QueryResult
-	(RetentionMode)(0),       // 42: rangestore.RetentionMode
-	(*Attribute)(nil),        // 43: rangestore.Attribute
-	(*CommandTime)(nil),      // 44: rangestore.CommandTime
-	(*Empty)(nil),            // 45: rangestore.Empty
-	(*BucketConfig)(nil),     // 46: rangestore.BucketConfig
-	(*Error)(nil),            // 47: rangestore.Error
-	(Versioning)(0),          // 48: rangestore.Versioning
+	(*TokenRecord)(nil),      // 30: rangestore.TokenRecord
+	(*TokenRecords)(nil),     // 31: rangestore.TokenRecords
+	(*ScanTokens)(nil),       // 32: rangestore.ScanTokens
+	(*TokenPage)(nil),        // 33: rangestore.TokenPage
+	(*Query)(nil),            // 34: rangestore.Query
+	(*ByteRange)(nil),        // 35: rangestore.ByteRange
+	(*GetObject)(nil),        // 36: rangestore.GetObject
+	(*GetParts)(nil),         // 37: rangestore.GetParts
+	(*Upload)(nil),           // 38: rangestore.Upload
+	(*List)(nil),             // 39: rangestore.List
+	(*ListEntry)(nil),        // 40: rangestore.ListEntry
+	(*ListResult)(nil),       // 41: rangestore.ListResult
+	(*ChunkOwner)(nil),       // 42: rangestore.ChunkOwner
+	(*ChunkReference)(nil),   // 43: rangestore.ChunkReference
+	(*CheckChunks)(nil),      // 44: rangestore.CheckChunks
+	(*QueryResult)(nil),      // 45: rangestore.QueryResult
+	(RetentionMode)(0),       // 46: rangestore.RetentionMode
+	(*Attribute)(nil),        // 47: rangestore.Attribute
+	(*CommandTime)(nil),      // 48: rangestore.CommandTime
+	(*Empty)(nil),            // 49: rangestore.Empty
+	(*BucketConfig)(nil),     // 50: rangestore.BucketConfig
+	(*Error)(nil),            // 51: rangestore.Error
+	(Versioning)(0),          // 52: rangestore.Versioning
 }
 var file_object_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	42, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	43, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	43, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	46, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	47, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	47, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
 	6,  // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
 	1,  // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
 	4,  // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
@@ -3388,7 +3668,7 @@ var file_object_proto_depIdxs = []int32{
 	5,  // 8: rangestore.Version.etag:type_name -> rangestore.ETag
 	7,  // 9: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
 	4,  // 10: rangestore.Version.checksum:type_name -> rangestore.Checksum
-	44, // 11: rangestore.Command.time:type_name -> rangestore.CommandTime
+	48, // 11: rangestore.Command.time:type_name -> rangestore.CommandTime
 	11, // 12: rangestore.Command.token:type_name -> rangestore.RequestToken
 	12, // 13: rangestore.Command.precondition:type_name -> rangestore.Precondition
 	14, // 14: rangestore.Command.put_object:type_name -> rangestore.PutObject
@@ -3400,56 +3680,61 @@ var file_object_proto_depIdxs = []int32{
 	21, // 20: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
 	22, // 21: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
 	23, // 22: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	45, // 23: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	46, // 24: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	49, // 23: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	50, // 24: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
 	24, // 25: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
 	26, // 26: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
 	27, // 27: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
 	28, // 28: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	47, // 29: rangestore.Command.reject_request:type_name -> rangestore.Error
-	7,  // 30: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	8,  // 31: rangestore.PutObject.part:type_name -> rangestore.Part
-	7,  // 32: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	4,  // 33: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	8,  // 34: rangestore.CommitPart.part:type_name -> rangestore.Part
-	17, // 35: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	17, // 36: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	4,  // 37: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	9,  // 38: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	9,  // 39: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	6,  // 40: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	9,  // 41: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,  // 42: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	9,  // 43: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	43, // 44: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	25, // 45: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	47, // 46: rangestore.Outcome.error:type_name -> rangestore.Error
-	10, // 47: rangestore.Outcome.version:type_name -> rangestore.Version
-	48, // 48: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	32, // 49: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	33, // 50: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	35, // 51: rangestore.Query.list:type_name -> rangestore.List
-	40, // 52: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	9,  // 53: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	31, // 54: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	4,  // 55: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	2,  // 56: rangestore.List.kind:type_name -> rangestore.ListKind
-	9,  // 57: rangestore.List.after_version:type_name -> rangestore.VersionID
-	36, // 58: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	38, // 59: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	39, // 60: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	47, // 61: rangestore.QueryResult.error:type_name -> rangestore.Error
-	10, // 62: rangestore.QueryResult.version:type_name -> rangestore.Version
-	48, // 63: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	8,  // 64: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	34, // 65: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	37, // 66: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	3,  // 67: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	51, // 29: rangestore.Command.reject_request:type_name -> rangestore.Error
+	31, // 30: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
+	7,  // 31: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	8,  // 32: rangestore.PutObject.part:type_name -> rangestore.Part
+	7,  // 33: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	4,  // 34: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	8,  // 35: rangestore.CommitPart.part:type_name -> rangestore.Part
+	17, // 36: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	17, // 37: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	4,  // 38: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	9,  // 39: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	9,  // 40: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	6,  // 41: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	9,  // 42: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,  // 43: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	9,  // 44: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	47, // 45: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	25, // 46: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	51, // 47: rangestore.Outcome.error:type_name -> rangestore.Error
+	10, // 48: rangestore.Outcome.version:type_name -> rangestore.Version
+	52, // 49: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	30, // 50: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	30, // 51: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	36, // 52: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	37, // 53: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	39, // 54: rangestore.Query.list:type_name -> rangestore.List
+	44, // 55: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	32, // 56: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	9,  // 57: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	35, // 58: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	4,  // 59: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	2,  // 60: rangestore.List.kind:type_name -> rangestore.ListKind
+	9,  // 61: rangestore.List.after_version:type_name -> rangestore.VersionID
+	40, // 62: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	42, // 63: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	43, // 64: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	51, // 65: rangestore.QueryResult.error:type_name -> rangestore.Error
+	10, // 66: rangestore.QueryResult.version:type_name -> rangestore.Version
+	52, // 67: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	8,  // 68: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	38, // 69: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	41, // 70: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	3,  // 71: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	33, // 72: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3476,22 +3761,24 @@ func file_object_proto_init() {
 		(*Command_ExpireRecords)(nil),
 		(*Command_ApplyLifecycle)(nil),
 		(*Command_RejectRequest)(nil),
+		(*Command_InheritTokens)(nil),
 	}
 	file_object_proto_msgTypes[14].OneofWrappers = []any{}
-	file_object_proto_msgTypes[26].OneofWrappers = []any{
+	file_object_proto_msgTypes[30].OneofWrappers = []any{
 		(*Query_GetObject)(nil),
 		(*Query_GetParts)(nil),
 		(*Query_List)(nil),
 		(*Query_CheckChunks)(nil),
+		(*Query_ScanTokens)(nil),
 	}
-	file_object_proto_msgTypes[27].OneofWrappers = []any{}
+	file_object_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   38,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2129,7 +2129,9 @@ type PendingBucketChange struct {
 	// Its config is to be written to every range of the bucket.
 	Target *Bucket `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	// The outcome, if the change is the unfreeze of a failed DeleteBucket.
-	Error         *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// If the change creates a bucket: the last deleted bucket of that name, whose tokens it inherits, or 0.
+	PredecessorId uint64 `protobuf:"fixed64,4,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2183,6 +2185,13 @@ func (x *PendingBucketChange) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *PendingBucketChange) GetPredecessorId() uint64 {
+	if x != nil {
+		return x.PredecessorId
+	}
+	return 0
 }
 
 type BeginBucketChange struct {
@@ -3021,12 +3030,13 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\"\x89\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\"\xb0\x01\n" +
 	"\x13PendingBucketChange\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
 	"\x06target\x18\x02 \x01(\v2\x12.rangestore.BucketR\x06target\x12'\n" +
-	"\x05error\x18\x03 \x01(\v2\x11.rangestore.ErrorR\x05error\"\x96\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x11.rangestore.ErrorR\x05error\x12%\n" +
+	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\"\x96\x01\n" +
 	"\x11BeginBucketChange\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x18.rangestore.BucketChangeR\x06change\x12\"\n" +
 	"\rnew_bucket_id\x18\x02 \x01(\x06R\vnewBucketId\x12+\n" +

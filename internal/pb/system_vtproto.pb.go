@@ -726,6 +726,7 @@ func (m *PendingBucketChange) CloneVT() *PendingBucketChange {
 	r := new(PendingBucketChange)
 	r.Target = m.Target.CloneVT()
 	r.Error = m.Error.CloneVT()
+	r.PredecessorId = m.PredecessorId
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2293,6 +2294,9 @@ func (this *PendingBucketChange) EqualVT(that *PendingBucketChange) bool {
 		return false
 	}
 	if !this.Error.EqualVT(that.Error) {
+		return false
+	}
+	if this.PredecessorId != that.PredecessorId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4714,6 +4718,12 @@ func (m *PendingBucketChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PredecessorId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Error != nil {
 		size, err := m.Error.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6227,6 +6237,9 @@ func (m *PendingBucketChange) SizeVT() (n int) {
 	if m.Error != nil {
 		l = m.Error.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PredecessorId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11215,6 +11228,16 @@ func (m *PendingBucketChange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorId", wireType)
+			}
+			m.PredecessorId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PredecessorId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17413,6 +17436,16 @@ func (m *PendingBucketChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorId", wireType)
+			}
+			m.PredecessorId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PredecessorId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

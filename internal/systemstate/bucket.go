@@ -36,6 +36,10 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 			return nil, object.NewError(object.SlowDown, "create bucket %q: bucket ID %016x is not available", change.Name, target.Id)
 		}
 		t.putRecord(usedKey, &pb.Empty{})
+		if key, predecessor := makeRecordKey(kindDeletedBucket, change.Name), (&pb.Bucket{}); t.getRecord(key, predecessor) {
+			pending.PredecessorId = predecessor.Id
+			t.deleteRecord(key)
+		}
 	} else if target.Config.EqualVT(published.Config) {
 		return t.publishChange(pending), nil
 	}
@@ -75,6 +79,7 @@ func (t *transaction) putPendingStep(pending *pb.PendingBucketChange) *pb.System
 func (t *transaction) publishChange(pending *pb.PendingBucketChange) *pb.SystemResult {
 	if key := makeRecordKey(kindBucket, pending.Target.Name); pending.Target.Config.State == pb.BucketState_BUCKET_STATE_DELETED {
 		t.deleteRecord(key)
+		t.putRecord(makeRecordKey(kindDeletedBucket, pending.Target.Name), &pb.Bucket{Id: pending.Target.Id})
 	} else {
 		t.putRecord(key, pending.Target)
 	}

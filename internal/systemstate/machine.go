@@ -9,7 +9,8 @@
 //  4. A bucket has at most one pending change. A configuration is published only after the
 //     controller has reported that every range of the bucket has it, and each step of a change has
 //     a higher generation than the step before.
-//  5. A bucket ID is used once.
+//  5. A bucket ID is used once. A new bucket is published only after it has inherited the request
+//     tokens of the last bucket of its name.
 //  6. A request ID has one outcome, for at least outcomeEpochDuration of uptime.
 package systemstate
 

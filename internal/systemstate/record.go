@@ -24,6 +24,7 @@ const (
 	kindUsedBucketID                           // by ID: empty
 	kindOutcome                                // by epoch and request ID: pb.SystemResult
 	kindDeletedAccessKey                       // by ID: empty
+	kindDeletedBucket                          // by name, until the name is used again: pb.Bucket with only its ID
 )
 
 // outcomeEpochDuration groups outcomes, so that one range deletion expires a whole epoch. An

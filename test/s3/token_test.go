@@ -122,3 +122,29 @@ func TestRetriedDeleteBucketAbortsNoUpload(t *testing.T) {
 	f.completeUpload(upload)
 	f.requireContent("key", nil, "a")
 }
+
+func TestTokenKeepsItsOutcomeWhenItsBucketIsRecreated(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	original, err := f.writer.PutObject(f.ctx, f.makePut("key", "old"), withToken("put"))
+	require.NoError(t, err)
+	f.deleteObject("key", original.VersionId)
+	deletion := &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("other")}
+	marker, err := f.writer.DeleteObject(f.ctx, deletion, withToken("delete"))
+	require.NoError(t, err)
+	f.deleteObject("other", marker.VersionId)
+	f.splitRange("m")
+	for range 2 {
+		f.requireSuccess(f.writer.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: f.bucket}))
+		f.requireSuccess(f.writer.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: f.bucket}))
+	}
+	f.putObject("key", "new")
+	f.putObject("other", "new")
+
+	retried, err := f.writer.PutObject(f.ctx, f.makePut("key", "old"), withToken("put"))
+	require.NoError(t, err)
+	require.Equal(t, original.VersionId, retried.VersionId)
+	f.requireSuccess(f.writer.DeleteObject(f.ctx, deletion, withToken("delete")))
+	f.expectError(http.StatusBadRequest, "IdempotentParameterMismatch")(f.writer.PutObject(f.ctx, f.makePut("key", "different"), withToken("put")))
+	f.requireContent("key", nil, "new")
+	f.requireContent("other", nil, "new")
+}

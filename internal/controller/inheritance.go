@@ -1,0 +1,48 @@
+package controller
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// inheritTokens copies the outcomes of request tokens from a deleted bucket to the unpublished bucket
+// that takes its name, so that a retry is not executed again there. A deleted bucket records no new
+// outcome, so the copy is complete. It fails only because the term has ended.
+func (t *term) inheritTokens(predecessorID uint64, bucket *pb.Bucket) error {
+	for page := (&pb.TokenPage{NextKey: keys.GetBucketSpan(predecessorID).Start}); len(page.NextKey) > 0; {
+		if err := t.ctx.Err(); err != nil {
+			return err
+		}
+		query := &pb.Query{Operation: &pb.Query_ScanTokens{ScanTokens: &pb.ScanTokens{StartSuffix: page.NextSuffix}}}
+		result, err := t.queryObject(t.ctx, page.NextKey, query)
+		if err == nil {
+			err = t.storeTokens(bucket.Id, result.TokenPage.GetRecords())
+		}
+		if err != nil {
+			t.waitForBucketRetry(t.ctx, bucket, page.NextKey, err)
+			continue
+		}
+		page = result.TokenPage
+	}
+	return nil
+}
+
+// storeTokens continues at the end key that each range had when it applied the command.
+func (t *term) storeTokens(bucketID uint64, records []*pb.TokenRecord) error {
+	for len(records) > 0 {
+		outcome, err := t.proposeObject(t.ctx, keys.MakeObjectKey(bucketID, records[0].ObjectKey), &pb.Command{
+			Time:      t.getTime(t.confirmed.Load().sample),
+			Operation: &pb.Command_InheritTokens{InheritTokens: &pb.TokenRecords{Records: records}},
+		})
+		if err != nil {
+			return err
+		}
+		records = slices.DeleteFunc(records, func(record *pb.TokenRecord) bool {
+			return bytes.Compare(keys.MakeObjectKey(bucketID, record.ObjectKey), outcome.RangeEndKey) < 0
+		})
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package controller
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func (c *testCluster) queryObject(_ context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	view, viewErr := c.openView(key)
+	encoded, encodeErr := query.MarshalVT()
+	answer, queryErr := objectstate.RunQuery(view, key, encoded)
+	result := &pb.QueryResult{}
+	return result, errors.Join(viewErr, encodeErr, queryErr, view.Iterator.Close(), result.UnmarshalVT(answer), object.DecodeError(result.Error))
+}
+
+// proposeRejection returns the outcome of the token tokenIndex, which becomes code unless it has one.
+func (c *testCluster) proposeRejection(key keys.RangeKey, tokenIndex int, code object.Code) error {
+	now, id := c.nodes[0].GetTime(), md5.Sum(fmt.Append(nil, tokenIndex))
+	_, err := c.proposeObject(c.ctx, key, &pb.Command{
+		Time: now, Token: &pb.RequestToken{Id: id[:], WindowUs: time.Hour.Microseconds(), StartedUptimeUs: now.UptimeUs},
+		Operation: &pb.Command_RejectRequest{RejectRequest: object.EncodeError(code)},
+	})
+	return err
+}
+
+// Each key has more tokens than one page. The new bucket splits at another key than its predecessor,
+// and the controller fails over during the copy.
+func TestRecreatedBucketInheritsEveryTokenAcrossSplitsAndFailover(t *testing.T) {
+	const keyCount, tokenCount = 4, 2100
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		predecessor := c.createBucket(2)
+		for index := range keyCount * tokenCount {
+			require.ErrorIs(t, c.proposeRejection(makeTestKey(predecessor, index%keyCount), index, object.NoSuchKey), object.NoSuchKey)
+		}
+		require.NoError(t, c.deleteBucket())
+
+		var once sync.Once
+		interceptor := func(key keys.RangeKey, command *pb.Command) (err error) {
+			if command.GetInheritTokens() != nil {
+				once.Do(func() {
+					bucketID, _, _ := key.ParseObjectKey()
+					c.splitRange(makeTestKey(&pb.Bucket{Id: bucketID}, 3))
+					c.setLeader(1)
+					err = object.ServiceUnavailable
+				})
+			}
+			return err
+		}
+		c.interceptObject.Store(&interceptor)
+		bucket := c.createBucket(1)
+		for index := range keyCount * tokenCount {
+			require.ErrorIs(t, c.proposeRejection(makeTestKey(bucket, index%keyCount), index, object.InvalidRequest), object.NoSuchKey, "token %d", index)
+		}
+		require.ErrorIs(t, c.proposeRejection(makeTestKey(bucket, 0), -1, object.InvalidRequest), object.InvalidRequest)
+	})
+}

@@ -1,0 +1,58 @@
+package objectstate
+
+import (
+	"bytes"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// maxTokenScanCount bounds one TokenPage, which must fit into a command even with the longest keys.
+const maxTokenScanCount = 2048
+
+// scanTokens reads one page of the unexpired token outcomes in the bucket of key. It leaves out the
+// fences, because a write ID is proposed under one bucket ID only.
+func (r *reader) scanTokens(key keys.RangeKey, request *pb.ScanTokens) *pb.QueryResult {
+	bucketID, _, ok := key.ParseObjectKey()
+	if !ok {
+		return &pb.QueryResult{Error: object.EncodeError(object.NewError(object.InvalidArgument, "key %s is not in a bucket", key))}
+	}
+	page, span := &pb.TokenPage{}, r.getBucketSpan(bucketID)
+	if !bytes.Equal(span.End, keys.GetBucketSpan(bucketID).End) {
+		page.NextKey = span.End
+	}
+	_, upper := span.GetBounds(keys.ColumnToken)
+	scannedCount := 0
+	for recordKey, value := range r.scanRecords(makeRecordKey(keys.ColumnToken, key, request.StartSuffix), upper) {
+		owner, suffix := r.parseRecordKey(nil, recordKey)
+		if scannedCount++; scannedCount > maxTokenScanCount {
+			page.NextKey, page.NextSuffix = owner, bytes.Clone(suffix)
+			break
+		}
+		if len(suffix) > 0 && suffix[0] == kindToken && parseTokenExpiry(value) >= r.state.UptimeUs {
+			_, objectKey, _ := owner.ParseObjectKey()
+			page.Records = append(page.Records, &pb.TokenRecord{ObjectKey: objectKey, TokenId: bytes.Clone(suffix[1:]), Record: bytes.Clone(value)})
+		}
+	}
+	return &pb.QueryResult{TokenPage: page}
+}
+
+// inheritTokens replaces no outcome, so a duplicate that arrives after the bucket was published changes nothing.
+func (t *transaction) inheritTokens(request *pb.TokenRecords) *pb.Outcome {
+	bucketID, _, ok := t.key.ParseObjectKey()
+	if !ok {
+		return makeRejection(object.NewError(object.InvalidArgument, "key %s is not in a bucket", t.key))
+	}
+	for _, inherited := range request.GetRecords() {
+		record := &pb.OutcomeRecord{}
+		if err := record.UnmarshalVT(inherited.Record); err != nil {
+			return makeRejection(object.NewError(object.InvalidArgument, "decode the outcome of token %x: %v", inherited.TokenId, err))
+		}
+		key := keys.MakeObjectKey(bucketID, inherited.ObjectKey)
+		if t.span.Contains(key) && t.getOutcomeRecord(key, kindToken, inherited.TokenId) == nil {
+			t.setOutcomeRecord(key, kindToken, inherited.TokenId, record)
+		}
+	}
+	return &pb.Outcome{RangeEndKey: t.span.End}
+}

@@ -1,0 +1,29 @@
+# Request tokens of a recreated bucket
+
+## Problem
+
+Outcomes are stored under the bucket's ID, but a client names a bucket by its name. After DeleteBucket and CreateBucket, a retry found no
+outcome and executed again: a retried PUT overwrote, and a retried DELETE removed, an object of the new bucket.
+`TestTokenKeepsItsOutcomeWhenItsBucketIsRecreated` reproduced it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Scope tokens to one incarnation of the bucket | A client cannot name the incarnation, so it could not tell when a retry is safe. |
+| Reuse the ID for the same name | A delayed duplicate of a write that got `NoSuchBucket` would commit in the new bucket. Cached IDs also rely on a deleted ID staying deleted. |
+| Refuse the name until the tokens have expired | 24 hours without the name. |
+| The gateway asks the predecessor's range first | One more round trip on every write for a day after the recreation, and one for each further predecessor. |
+| **CreateBucket copies the outcomes** | Chosen. No object request changes. |
+
+A deleted bucket refuses every command that has no outcome yet, so its set of outcomes is final, and nobody can address the new bucket
+before it is published. The copy therefore races with nothing. It is part of the pending change, so a new controller repeats it, and it
+never replaces an outcome, so a deposed controller's delayed command is harmless. Inherited outcomes keep their expiry and are inherited again.
+
+## Costs and limits
+
+- The system range keeps the ID of the last deleted bucket of each name, beside the record of used IDs that it had already.
+- CreateBucket takes one read and one command per 2,048 unexpired outcomes. After the gateway's 30 s the client gets `503`, and the creation
+  continues. This was not timed with millions of outcomes.
+- While no bucket has the name, a gateway that has not cached the old ID answers a retry with `NoSuchBucket`. Nothing executes twice.
+  Returning the outcome there would need a lookup of deleted names on every write to a missing bucket.
