@@ -9,7 +9,8 @@ Raft groups. Yet aborted uploads arrive at 20,000 a minute, and one dead disk mu
 
 - The range state counts the garbage, token and lifecycle records ever written. Once a second the worker compares these
   counters with those of its last pass, and with the time at which that pass found the next record due. The counters only
-  grow, so a split needs no recount.
+  grow, so a split needs no recount. A changed interval also causes a pass where records wait: at first, garbage in a quiet range
+  kept the due time of the former `reclaim-delay`, so lowering it on a full cluster freed nothing there.
 - A lifecycle or expiry command holds a cursor, not a list of records. Apply runs the same bounded scan as the leader and acts
   on what is due then. A list would need a second evaluation per record, with a backward scan over the versions just deleted.
 - Expired tokens go under one range tombstone, with the survivors rewritten, once a third of a window has expired. Fewer than

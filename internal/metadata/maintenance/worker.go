@@ -84,8 +84,9 @@ type passResult struct {
 // task is the schedule of one job on one range.
 type task struct {
 	passResult
-	// seenWriteCount is the job's write count before the last successful pass.
+	// seenWriteCount and seenInterval are those of the job before the last successful pass.
 	seenWriteCount uint64
+	seenInterval   time.Duration
 	hasPassed      bool
 	isRunning      bool
 	// The next pass starts no sooner than delayFraction of the interval after lastEnd, nor before notBefore.
@@ -172,9 +173,10 @@ func (w *Worker) pollRanges(ctx context.Context) {
 		w.mutex.Lock()
 		for index := range w.jobs {
 			j := &w.jobs[index]
-			if writeCount := j.getWriteCount(state); tasks[index].isDue(writeCount, now.UptimeUs, j.getInterval(settings)) {
+			writeCount, interval := j.getWriteCount(state), j.getInterval(settings)
+			if tasks[index].isDue(writeCount, now.UptimeUs, interval) {
 				tasks[index].isRunning = true
-				w.passes.Go(func() { w.runTask(ctx, j, &tasks[index], startKey, writeCount) })
+				w.passes.Go(func() { w.runTask(ctx, j, &tasks[index], startKey, writeCount, interval) })
 			}
 		}
 		if reclaim := &tasks[jobReclaim]; reclaim.hasPassed {
@@ -200,14 +202,16 @@ func (w *Worker) newTasks() *[jobCount]task {
 }
 
 func (t *task) isDue(writeCount uint64, uptime int64, interval time.Duration) bool {
-	if t.isRunning || writeCount == t.seenWriteCount && uptime < t.dueUptime {
+	// Another interval means that the setting from which dueUptime was computed has changed.
+	isDueUptimeStale := t.dueUptime != noDueUptime && interval != t.seenInterval
+	if t.isRunning || writeCount == t.seenWriteCount && uptime < t.dueUptime && !isDueUptimeStale {
 		return false
 	}
 	now := time.Now()
 	return !now.Before(t.notBefore) && now.Sub(t.lastEnd) >= time.Duration(t.delayFraction*float64(interval))
 }
 
-func (w *Worker) runTask(ctx context.Context, j *job, t *task, startKey keys.RangeKey, writeCount uint64) {
+func (w *Worker) runTask(ctx context.Context, j *job, t *task, startKey keys.RangeKey, writeCount uint64, interval time.Duration) {
 	select {
 	case j.slots <- struct{}{}:
 	case <-ctx.Done():
@@ -225,7 +229,7 @@ func (w *Worker) runTask(ctx context.Context, j *job, t *task, startKey keys.Ran
 		w.logFailure(ctx, j.name, startKey, err)
 		return
 	}
-	t.passResult, t.seenWriteCount, t.hasPassed = result, writeCount, true
+	t.passResult, t.seenWriteCount, t.seenInterval, t.hasPassed = result, writeCount, interval, true
 	t.lastEnd, t.delayFraction = time.Now(), 1
 }
 

@@ -39,6 +39,8 @@ type fixture struct {
 
 	isFollower, isVolumePaused, dropsProposals atomic.Bool
 	proposalCount, deleteCallCount             atomic.Int64
+	// reclaimDelayUs is the current setting.
+	reclaimDelayUs atomic.Int64
 	// deleted has the write ID of every deleted chunk.
 	deleted sync.Map
 }
@@ -48,6 +50,7 @@ func runWithWorker(t *testing.T, lifecycle *pb.Lifecycle, test func(*testing.T, 
 		f := &fixture{Store: objectstatetest.NewStore(t), t: t, start: time.Now()}
 		require.Nil(t, f.ConfigureBucket(bucketID, &pb.BucketConfig{Generation: 1, IsLockEnabled: true, Lifecycle: lifecycle}))
 		f.SplitRange(makeKey("m"))
+		f.reclaimDelayUs.Store(reclaimDelay.Microseconds())
 		f.worker = maintenance.New(maintenance.Options{Store: f, Chunks: f, Cluster: f, Logger: slog.New(slog.DiscardHandler)})
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
@@ -87,7 +90,7 @@ func (f *fixture) GetTime() *pb.CommandTime {
 }
 
 func (f *fixture) GetSettings() *pb.Settings {
-	return &pb.Settings{ReclaimDelayUs: reclaimDelay.Microseconds(), CommitFloorUs: commitFloor.Microseconds(), LifecycleDayUs: lifecycleDay.Microseconds()}
+	return &pb.Settings{ReclaimDelayUs: f.reclaimDelayUs.Load(), CommitFloorUs: commitFloor.Microseconds(), LifecycleDayUs: lifecycleDay.Microseconds()}
 }
 
 func (f *fixture) DeleteChunks(ctx context.Context, volumeID uint64, chunks []*pb.ChunkID) error {
@@ -131,7 +134,7 @@ func (f *fixture) abortUpload(objectKey string, volumeID uint64) *pb.Part {
 	return part
 }
 
-func passTime(duration time.Duration) {
+func advanceTime(duration time.Duration) {
 	time.Sleep(duration)
 	synctest.Wait()
 }
@@ -139,19 +142,31 @@ func passTime(duration time.Duration) {
 func TestReclaimerWaitsForGracePeriod(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
 		overwritten, current := f.putObject("a"), f.putObject("a")
-		passTime(reclaimDelay / 2)
+		advanceTime(reclaimDelay / 2)
 		aborted := f.abortUpload("z", healthyVolumeID)
-		passTime(reclaimDelay/2 - time.Second)
+		advanceTime(reclaimDelay/2 - time.Second)
 		require.Zero(t, f.deleteCallCount.Load())
 		require.Equal(t, uint64(2), f.worker.GetReclaimBacklog())
-		passTime(reclaimDelay / 4)
+		advanceTime(reclaimDelay / 4)
 		require.True(t, f.isDeleted(overwritten))
 		require.False(t, f.isDeleted(aborted))
-		passTime(reclaimDelay / 2)
+		advanceTime(reclaimDelay / 2)
 		require.True(t, f.isDeleted(aborted))
 		require.False(t, f.isDeleted(current))
 		require.Zero(t, f.worker.GetReclaimBacklog())
 		require.Equal(t, 1, f.CountRecords(keys.ColumnPart))
+	})
+}
+
+func TestShorterReclaimDelayAppliesToWaitingGarbage(t *testing.T) {
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		aborted := f.abortUpload("a", healthyVolumeID)
+		advanceTime(reclaimDelay / 4)
+		require.False(t, f.isDeleted(aborted))
+
+		f.reclaimDelayUs.Store(time.Second.Microseconds())
+		advanceTime(5 * time.Second)
+		require.True(t, f.isDeleted(aborted))
 	})
 }
 
@@ -163,7 +178,7 @@ func TestPausedVolumeBlocksOnlyItsOwnGarbage(t *testing.T) {
 		for index := range uploadCount {
 			parts = append(parts, f.abortUpload(fmt.Sprintf("a%05d", index), uint64(healthyVolumeID+index%2)))
 		}
-		passTime(reclaimDelay + 20*time.Second)
+		advanceTime(reclaimDelay + 20*time.Second)
 		for _, part := range parts {
 			require.Equal(t, part.VolumeIds[0] == healthyVolumeID, f.isDeleted(part))
 		}
@@ -171,7 +186,7 @@ func TestPausedVolumeBlocksOnlyItsOwnGarbage(t *testing.T) {
 		require.Equal(t, uint64(uploadCount/2), f.worker.GetReclaimBacklog())
 
 		f.isVolumePaused.Store(false)
-		passTime(time.Minute)
+		advanceTime(time.Minute)
 		require.Zero(t, f.CountRecords(keys.ColumnGarbage))
 		require.True(t, f.isDeleted(parts[1]))
 		require.Less(t, f.deleteCallCount.Load(), int64(uploadCount/100), "deletions are not batched")
@@ -183,16 +198,16 @@ func TestReclaimingResumesAfterLeadershipChangeAndSplit(t *testing.T) {
 		f.isFollower.Store(true)
 		f.abortUpload("a", healthyVolumeID)
 		f.abortUpload("c", healthyVolumeID)
-		passTime(2 * reclaimDelay)
+		advanceTime(2 * reclaimDelay)
 		require.Zero(t, f.deleteCallCount.Load())
 
 		f.dropsProposals.Store(true)
 		f.isFollower.Store(false)
-		passTime(5 * time.Second)
+		advanceTime(5 * time.Second)
 		require.Equal(t, 2, f.CountRecords(keys.ColumnGarbage))
 		f.SplitRange(makeKey("b"))
 		f.dropsProposals.Store(false)
-		passTime(5 * time.Second)
+		advanceTime(5 * time.Second)
 		require.Zero(t, f.CountRecords(keys.ColumnGarbage))
 	})
 }
@@ -202,25 +217,25 @@ func TestLifecycleAndExpiryLeaveIdleRangesAlone(t *testing.T) {
 	runWithWorker(t, lifecycle, func(t *testing.T, f *fixture) {
 		_, abandoned := f.startUpload("z", healthyVolumeID)
 		expired, kept := f.putObject("a"), f.putObject("b")
-		passTime(lifecycleDay - time.Second)
+		advanceTime(lifecycleDay - time.Second)
 		require.Zero(t, f.proposalCount.Load())
-		passTime(lifecycleDay / 2)
+		advanceTime(lifecycleDay / 2)
 		require.True(t, f.isDeleted(abandoned))
 		require.False(t, f.isDeleted(expired))
-		passTime(lifecycleDay)
+		advanceTime(lifecycleDay)
 		require.True(t, f.isDeleted(expired))
 		require.False(t, f.isDeleted(kept))
 
 		// The overwritten write leaves a fence until the floor passes it.
 		f.putObject("b")
 		f.putObject("b")
-		passTime(commitFloor - time.Second)
+		advanceTime(commitFloor - time.Second)
 		require.Positive(t, f.CountRecords(keys.ColumnToken))
-		passTime(commitFloor)
+		advanceTime(commitFloor)
 		require.Zero(t, f.CountRecords(keys.ColumnToken))
 
 		proposalCount := f.proposalCount.Load()
-		passTime(2 * lifecycleDay)
+		advanceTime(2 * lifecycleDay)
 		require.Equal(t, proposalCount, f.proposalCount.Load())
 	})
 }
