@@ -56,23 +56,18 @@ func listSeededBugs() []seededBug {
 	}}
 }
 
-// buildWithBug builds rangestore with an overlay, so the source tree is not modified.
-func buildWithBug(t *testing.T, bug seededBug) string {
-	overlayPath := seededbug.WriteOverlay(t, filepath.Join("../..", bug.path), bug.original, bug.replacement)
-	binary, err := buildBinary(t.TempDir(), "-overlay", overlayPath)
-	require.NoError(t, err)
-	return binary
-}
-
 // Each bug must make the short run of its scenario fail with the matching violation.
 func TestSeededBugs(t *testing.T) {
-	if !*runsSeededBugs {
-		t.Skip("requires -seeded-bugs")
-	}
 	for _, bug := range listSeededBugs() {
 		t.Run(bug.name, func(t *testing.T) {
+			overlayPath := seededbug.WriteOverlay(t, filepath.Join("../..", bug.path), bug.original, bug.replacement)
+			if !*runsSeededBugs {
+				t.Skip("the substitution applies; running it requires -seeded-bugs")
+			}
 			t.Parallel()
-			output, err := exec.Command(os.Args[0], "-test.run=^"+bug.scenario+"$", "-binary="+buildWithBug(t, bug),
+			binary, err := buildBinary(t.TempDir(), "-overlay", overlayPath)
+			require.NoError(t, err)
+			output, err := exec.Command(os.Args[0], "-test.run=^"+bug.scenario+"$", "-binary="+binary,
 				"-output-directory="+t.TempDir(), fmt.Sprintf("-seed=%d", *seed)).CombinedOutput()
 			require.Error(t, err, "%s passed with -seed=%d", bug.scenario, *seed)
 			_, evidence, isReported := strings.Cut(string(output), string(bug.expected))

@@ -17,16 +17,17 @@ var runsSeededBugs = flag.Bool("seeded-bugs", false, "build the simulation with 
 
 // Each missing sync must make one seed fail with a lost version.
 func TestSeededBugs(t *testing.T) {
-	if !*runsSeededBugs {
-		t.Skip("requires -seeded-bugs")
-	}
 	for _, bug := range []struct{ name, path, original, replacement string }{
-		{"no sync of volume files", "../../internal/volumefile/append.go", "err = f.file.Sync()", "err = nil"},
+		{"no sync of volume files", "../../internal/volumefile/append.go", "return f.file.Sync()", "return nil"},
 		{"no sync of the Raft log", "../../internal/replica/log_store.go", "return batch.Commit(pebble.Sync)", "return batch.Commit(pebble.NoSync)"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
+			overlayPath := seededbug.WriteOverlay(t, bug.path, bug.original, bug.replacement)
+			if !*runsSeededBugs {
+				t.Skip("the substitution applies; running it requires -seeded-bugs")
+			}
 			t.Parallel()
-			output, err := exec.Command("go", "test", "-count=1", "-overlay", seededbug.WriteOverlay(t, bug.path, bug.original, bug.replacement),
+			output, err := exec.Command("go", "test", "-count=1", "-overlay", overlayPath,
 				"-run=^TestPromisesHoldUnderFaults$", ".", fmt.Sprintf("-seed=%d", *firstSeed), "-seed-count=1",
 				"-progress-timeout=20s", "-output-directory="+t.TempDir()).CombinedOutput()
 			require.Error(t, err, "seed %d passed", *firstSeed)
