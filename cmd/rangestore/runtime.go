@@ -1,9 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"runtime"
 	"runtime/debug"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 )
 
@@ -13,6 +15,17 @@ const (
 	memoryHeadroom           = 768 << 20
 	reservedDescriptorCount  = 4096
 )
+
+// checkMemory returns an error if the kernel would refuse the allocation in tuneRuntime, which the Go
+// runtime treats as a fatal error.
+func checkMemory(configuredMemory int64) error {
+	mapping, err := unix.Mmap(-1, 0, int(configuredMemory+memoryHeadroom), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return fmt.Errorf("--cache-size and --buffer-size total %s, and the node needs %s more; this host has less: %w",
+			humanize.IBytes(uint64(configuredMemory)), humanize.IBytes(memoryHeadroom), err)
+	}
+	return unix.Munmap(mapping)
+}
 
 // tuneRuntime prepares the process of a node. The two system calls affect only speed, so their errors
 // are ignored; journal/main-job.md has the gains.

@@ -89,6 +89,9 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	if err != nil {
 		return err
 	}
+	if err := checkMemory(int64(configuredMemory)); err != nil {
+		return err
+	}
 	tuneRuntime(int64(configuredMemory), int(f.Cores))
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})).With("node", f.Name)
 	localClock := new(clock.Local)

@@ -148,6 +148,8 @@ func TestCommandsWithoutACluster(t *testing.T) {
 	requireFailure(t, "HOST:PORT", "status", "--join", "http://"+address, "--secret-file", secretFile)
 	requireFailure(t, "--secret-file", "status", "--join", address, "--secret-file", secretFile+".missing")
 	requireFailure(t, "expected at least 16", "status", "--join", address, "--secret-file", writeSecret(t, "short"))
+	requireFailure(t, "--cache-size and --buffer-size total 1.0 PiB", "metadata", "--name", "first", "--data-dir", t.TempDir(),
+		"--listen", address, "--join", address, "--secret-file", secretFile, "--cache-size", "1PiB")
 	output := requireFailure(t, "connection refused", "status", "--json", "--join", address, "--secret-file", secretFile)
 	require.NotNil(t, findCheck(decodeJSON[admin.Status](t, output), "controller_unavailable"))
 
