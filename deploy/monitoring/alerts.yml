@@ -26,14 +26,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down or cannot reach the controller."
+      # By operation, because failing writes are slow, and so are few beside the reads that succeed.
       - alert: RangestoreServerErrors
         expr: >
-          sum(rate(rangestore_s3_requests_total{result=~"InternalError|ServiceUnavailable|SlowDown|InsufficientStorage"}[5m]))
-          / sum(rate(rangestore_s3_requests_total[5m])) > 0.01
+          sum by (operation) (rate(rangestore_s3_requests_total{result=~"InternalError|ServiceUnavailable|SlowDown|InsufficientStorage"}[5m]))
+          / sum by (operation) (rate(rangestore_s3_requests_total[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: More than 1% of S3 requests end in a server error.
+          summary: "More than 1% of {{ $labels.operation }} requests end in a server error."
       - alert: RangestoreSlowListings
         expr: histogram_quantile(0.99, sum by (le) (rate(rangestore_s3_request_duration_seconds_bucket{operation=~"ListObject.*"}[5m]))) > 0.1
         for: 15m

@@ -30,12 +30,7 @@ type program struct {
 }
 
 func findProgram(t *testing.T, name string, target *devtest.Cluster, endpoint string) *program {
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skipf("%s is not on PATH; install it to run this test", name)
-	}
-	require.NoError(t, err)
-	directory := t.TempDir()
+	path, directory := devtest.FindProgram(t, name), t.TempDir()
 	environment := []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + directory, "LC_ALL=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "AWS_PAGER=",
 		"AWS_ACCESS_KEY_ID=" + target.AccessKey, "AWS_SECRET_ACCESS_KEY=" + target.SecretKey, "AWS_DEFAULT_REGION=" + target.Region,

@@ -53,6 +53,11 @@ func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
 	}
 }
 
+func TestAlertRules(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), devtest.FindProgram(t, "promtool"), "test", "rules", "testdata/alerts-test.yml").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
 // A metadata node exits when its disk has no space left, so the fill checks need its disk too.
 func TestMetadataDiskFillIsReported(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
@@ -68,11 +73,7 @@ func TestMetadataDiskFillIsReported(t *testing.T) {
 }
 
 func startBrowser(t *testing.T) context.Context {
-	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip("chromium is not on PATH")
-	}
-	require.NoError(t, err)
+	path := devtest.FindProgram(t, "chromium")
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1400, 900),
 		chromedp.WSURLReadTimeout(testTimeout), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	for _, name := range []string{"disable-quic", "disable-background-networking", "disable-component-update", "disable-sync"} {
