@@ -12,25 +12,25 @@ func TestOnlyChangedRangesAreReported(t *testing.T) {
 	const localStoreID, otherStoreID = 1, 2
 	var tracker rangeTracker
 	node, sequence := &pb.NodeReport{StoreId: localStoreID}, uint64(0)
-	collect := func(leaderStoreID uint64, rate uint32) []*pb.RangeReport {
+	collectReports := func(leaderStoreID uint64, rate uint32) []*pb.RangeReport {
 		sequence++
 		location := &pb.RangeLocation{Range: &pb.RangeDescriptor{RangeId: refreshPeriod}, LeaderStoreId: leaderStoreID}
 		return tracker.collectChanges([]*pb.RangeReport{{Location: location, RequestsPerSecond: rate}}, node, sequence)
 	}
-	require.Empty(t, collect(otherStoreID, 0))
-	require.Len(t, collect(0, 0), 1, "no leader")
-	require.Len(t, collect(localStoreID, 1000), 1)
+	require.Empty(t, collectReports(otherStoreID, 0))
+	require.Len(t, collectReports(0, 0), 1, "no leader")
+	require.Len(t, collectReports(localStoreID, 1000), 1)
 	require.EqualValues(t, 1, node.LeaderCount)
-	require.Empty(t, collect(localStoreID, 1100))
-	require.Len(t, collect(localStoreID, 1200), 1)
+	require.Empty(t, collectReports(localStoreID, 1100))
+	require.Len(t, collectReports(localStoreID, 1200), 1)
 
-	tracker.invalidateReports(collect(otherStoreID, 0))
-	require.Len(t, collect(otherStoreID, 0), 1, "the heartbeat with the loss of leadership failed")
-	require.Empty(t, collect(otherStoreID, 0))
+	tracker.invalidateReports(collectReports(otherStoreID, 0))
+	require.Len(t, collectReports(otherStoreID, 0), 1, "the heartbeat with the loss of leadership failed")
+	require.Empty(t, collectReports(otherStoreID, 0))
 
 	reportCount := 0
 	for range 2 * refreshPeriod {
-		reportCount += len(collect(localStoreID, 0))
+		reportCount += len(collectReports(localStoreID, 0))
 	}
 	require.Equal(t, 3, reportCount)
 }

@@ -86,7 +86,7 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 		s.buckets = append(s.buckets, bucket)
 		s.publishConfig(bucket)
 	}
-	s.passTime(0)
+	s.advanceTime(0)
 	return s
 }
 
@@ -103,7 +103,7 @@ func (s *simulation) publishConfig(bucket *modelBucket) {
 	s.forEachStore(func(store *objectstatetest.Store) { require.Nil(s.t, store.ConfigureBucket(bucket.id, bucket.config)) })
 }
 
-func (s *simulation) passTime(duration int64) {
+func (s *simulation) advanceTime(duration int64) {
 	s.elapsed += duration
 	s.forEachStore(func(store *objectstatetest.Store) { advanceFloors(s.t, store, makeTime(s.elapsed), propertyFloorLag) })
 }
@@ -128,7 +128,7 @@ func (s *simulation) runStep() {
 	case choice < 90:
 		s.store.RecreateMachines()
 	case choice < 93:
-		s.passTime(hour * s.random.Int64N(14))
+		s.advanceTime(hour * s.random.Int64N(14))
 	case choice < 95:
 		s.changeConfig(bucket)
 	case choice < 97:

@@ -136,7 +136,7 @@ func (s *simulation) verifyPages(bucket *modelBucket, request *pb.List) {
 
 // verifyFinalState checks that exactly the referenced chunks and records remain after maintenance.
 func (s *simulation) verifyFinalState() {
-	s.passTime(3 * tokenWindow)
+	s.advanceTime(3 * tokenWindow)
 	s.reclaimChunks()
 	runPass(s.t, s.store, makeExpiryScan(makeTime(s.elapsed), propertyFloorLag))
 	referenced, indexCount := map[string]bool{}, 0

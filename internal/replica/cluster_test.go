@@ -40,7 +40,7 @@ func newTestLogger(address string) *slog.Logger {
 type testCluster struct {
 	t     testing.TB
 	nodes []*testNode
-	// chooseFault, if set, decides the fate of each request.
+	// chooseFault, if set, selects the fault to inject into each request.
 	chooseFault atomic.Pointer[func(from, to *testNode) rpc.Fault]
 }
 

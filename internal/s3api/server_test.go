@@ -109,7 +109,7 @@ func TestEveryOperationIsDeniedWithoutAGrant(t *testing.T) {
 		if candidate.isCopy {
 			headers = []string{"x-amz-copy-source: bucket/source"}
 		}
-		require.Equal(t, http.StatusForbidden, server.sendRequest("stranger", candidate.route, nil, headers...).status, candidate.name)
+		require.Equal(t, http.StatusForbidden, server.sendRequest("ungranted", candidate.route, nil, headers...).status, candidate.name)
 		expectedNames = append(expectedNames, candidate.name)
 	}
 	// The metrics show that each route selected its own operation.
@@ -203,7 +203,7 @@ func TestHostSelectsBucket(t *testing.T) {
 		"acmestore.test":            {"a", "<b>"},
 		"[::1]:9000":                {"a", "<b>"},
 	} {
-		response := server.sendRequest("stranger", "GET /a/%3Cb%3E", nil, "host: "+host)
+		response := server.sendRequest("ungranted", "GET /a/%3Cb%3E", nil, "host: "+host)
 		require.Equal(t, expected, []string{response.BucketName, response.Key}, host)
 	}
 }
@@ -211,11 +211,11 @@ func TestHostSelectsBucket(t *testing.T) {
 func TestRefusedDeletionIsAudited(t *testing.T) {
 	var log bytes.Buffer
 	server := startServer(t, Options{AuditLogger: slog.New(slog.NewTextHandler(&log, nil))})
-	server.sendRequest("stranger", "GET /bucket/key", nil)
-	response := server.sendRequest("stranger", "DELETE /bucket/line%0Abreak?versionId=7", nil)
+	server.sendRequest("ungranted", "GET /bucket/key", nil)
+	response := server.sendRequest("ungranted", "DELETE /bucket/line%0Abreak?versionId=7", nil)
 	require.NoError(t, server.Shutdown(t.Context()))
 	require.Regexp(t, `^[^\n]*msg=DeleteObject request_id=`+response.RequestId+
-		` access_key=stranger .* bucket=bucket key="line\\nbreak" version_id=7 bypass_governance=false result=AccessDenied .*\n$`, log.String())
+		` access_key=ungranted .* bucket=bucket key="line\\nbreak" version_id=7 bypass_governance=false result=AccessDenied .*\n$`, log.String())
 	require.NotContains(t, log.String(), testSecret)
 }
 

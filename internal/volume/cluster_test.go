@@ -30,12 +30,12 @@ type testCluster struct {
 	// requestCounts counts by method the requests of the clients from newClient.
 	requestCounts [256]atomic.Int64
 
-	mutex       sync.Mutex
-	records     map[uint64]*pb.Volume
-	offered     pb.OpenVolumes
-	isAway      bool
-	closedIDs   []uint64
-	chooseFault func(address string, method rpc.MethodID) rpc.Fault
+	mutex            sync.Mutex
+	records          map[uint64]*pb.Volume
+	offered          pb.OpenVolumes
+	isControllerDown bool
+	closedIDs        []uint64
+	chooseFault      func(address string, method rpc.MethodID) rpc.Fault
 }
 
 func startCluster(t testing.TB, nodeCount int) *testCluster {
@@ -76,7 +76,7 @@ func (c *testCluster) openVolume(dataCount int, nodeIndexes ...int) *pb.Volume {
 func (c *testCluster) Control(_ context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isAway {
+	if c.isControllerDown {
 		return nil, object.ServiceUnavailable
 	}
 	c.closedIDs = append(c.closedIDs, request.GetVolume().GetGetOpenVolumes().ClosedVolumeIds...)

@@ -137,7 +137,7 @@ func TestStaleRecordIsRefreshedAfterMembersMove(t *testing.T) {
 		cluster.repairShard(reader, record, moved, slot, kept)
 		cluster.repairShard(reader, record, moved, slot, deleted)
 	}
-	cluster.updateUnderMutex(func() { cluster.records[record.Id], cluster.isAway = moved, true })
+	cluster.updateUnderMutex(func() { cluster.records[record.Id], cluster.isControllerDown = moved, true })
 
 	// The former members still acknowledge, which is not enough.
 	require.NoError(t, deleter.DeleteChunks(t.Context(), record.Id, []*pb.ChunkID{deleted.getID()}))

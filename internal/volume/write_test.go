@@ -94,7 +94,7 @@ func TestWriteMovesToAnotherVolume(t *testing.T) {
 			client := cluster.newClient(0)
 			earlier := writeChunk(t, client, 4096)
 			require.Equal(t, local.Id, earlier.address.VolumeID)
-			cluster.updateUnderMutex(func() { cluster.isAway = true; injectFault(t, cluster) })
+			cluster.updateUnderMutex(func() { cluster.isControllerDown = true; injectFault(t, cluster) })
 			for range 20 {
 				require.Equal(t, other.Id, writeChunk(t, client, 4096).address.VolumeID)
 			}

@@ -70,7 +70,7 @@ func TestKeysSurviveEveryEncoding(t *testing.T) {
 		text, _ := readText(t, client, &s3.GetObjectInput{Bucket: bucket, Key: &key})
 		require.Equal(t, key, text)
 	}
-	decode := func(text *string) *string {
+	decodeKey := func(text *string) *string {
 		decoded, err := url.QueryUnescape(*text)
 		require.NoError(t, err)
 		return &decoded
@@ -84,9 +84,9 @@ func TestKeysSurviveEveryEncoding(t *testing.T) {
 		})
 		require.NoError(t, err)
 		hasMore := index < len(keys)-1
-		require.Equal(t, []any{key, key, hasMore, hasMore}, []any{*decode(objects.Contents[0].Key), *decode(versions.Versions[0].Key), *objects.IsTruncated, *versions.IsTruncated})
+		require.Equal(t, []any{key, key, hasMore, hasMore}, []any{*decodeKey(objects.Contents[0].Key), *decodeKey(versions.Versions[0].Key), *objects.IsTruncated, *versions.IsTruncated})
 		if hasMore {
-			objectMarker, keyMarker, versionMarker = decode(objects.NextMarker), decode(versions.NextKeyMarker), versions.NextVersionIdMarker
+			objectMarker, keyMarker, versionMarker = decodeKey(objects.NextMarker), decodeKey(versions.NextKeyMarker), versions.NextVersionIdMarker
 		}
 	}
 }

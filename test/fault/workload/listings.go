@@ -64,8 +64,8 @@ func (l *Listings) writeKey(w *worker) {
 	request := history.Request{Kind: history.DeleteObject, Key: getListingKey(index)}
 	switch choice := w.random.IntN(10); {
 	case len(versions) == maxVersionsPerKey || len(versions) > 0 && choice < 2:
-		victim := w.random.IntN(len(versions))
-		request.VersionID, l.versions[index] = versions[victim], slices.Delete(slices.Clone(versions), victim, victim+1)
+		deletedIndex := w.random.IntN(len(versions))
+		request.VersionID, l.versions[index] = versions[deletedIndex], slices.Delete(slices.Clone(versions), deletedIndex, deletedIndex+1)
 		w.sendRequest(request)
 		return
 	case choice >= 5:
