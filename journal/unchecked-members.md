@@ -25,12 +25,14 @@ complete one. The planner sends those boot IDs with a repair. After the listing 
 learns of a restart a heartbeat late. Without such a member, the compare-and-set that swaps an unreachable member also lists it as
 unchecked, so a controller failover cannot forget it.
 
-Two changes keep false alarms rare:
+Three changes keep false alarms rare:
 
 - A comparison with a complete member is final, even if others are offline. It used to be provisional, so a rolling restart beside a dead
   node would have left no complete member.
 - The planner records a disk's comparison again after a repair. A repair in place withdraws it, and it stayed withdrawn for up to 24 hours,
   so the next controller knew no complete member on that disk.
+- A new controller replaces an offline member only after it has asked the other disks for their comparisons. The first version did not
+  wait, and `TestHealedMembersAreKnownToBeCompleteAfterFailover` found a single failure that never became healthy.
 
 The cost: when a node stays down after a restart of the whole cluster, the status is unhealthy until the node is started or decommissioned.
 

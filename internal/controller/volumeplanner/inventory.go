@@ -120,6 +120,12 @@ func (p *Planner) startInspection(d *disk, step func(ctx context.Context, d *dis
 			if err != nil {
 				p.logger.Debug("disk inspection failed", "address", d.node.address, "disk_id", d.id, "error", err)
 				d.inspectAt = p.now + inspectionRetryDelay
+				if d.isAwaitingInspection() {
+					d.hasInspectionFailed = true
+					for _, v := range d.volumes {
+						p.evaluateVolume(v)
+					}
+				}
 			}
 		}
 	})

@@ -143,6 +143,10 @@ func (p *Planner) listRepairs(v *volume) []action {
 	if spareCount <= 0 {
 		replaced |= v.getOfflineSlots()
 	}
+	// A member that is replaced now would stay unchecked, although an inspection may be about to show a complete one.
+	if v.getUsableSlots() == 0 && v.selectSlots((*disk).isAwaitingInspection) != 0 {
+		replaced &^= v.getOfflineSlots()
+	}
 	replaced |= online & (v.uncompared | v.damaged) & v.unhealable
 	// Lost and vacant slots come first: an offline member may return.
 	for _, slots := range []slotSet{replaced &^ v.getOfflineSlots(), replaced & v.getOfflineSlots()} {

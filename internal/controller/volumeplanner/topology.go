@@ -83,6 +83,13 @@ type disk struct {
 	inspection      inspectionState
 	inspectAt       time.Duration
 	isInspecting    bool
+	// hasInspectionFailed keeps a disk that cannot be inspected from delaying repairs.
+	hasInspectionFailed bool
+}
+
+// isAwaitingInspection reports whether the first inspection of the current boot is about to end. d may be nil.
+func (d *disk) isAwaitingInspection() bool {
+	return d != nil && d.condition == conditionOnline && d.inspection == inspectionPending && !d.hasInspectionFailed
 }
 
 func (n *node) getMemberCount() (memberCount int) {
@@ -203,7 +210,7 @@ func (p *Planner) observeDisk(d *disk, isStateChanged bool) {
 	d.condition, p.topologyChangedAt = current, p.now
 	isRestart := isNewBoot && d.bootID != 0
 	if isNewBoot {
-		d.bootID, d.inspection, d.inspectAt = d.node.report.BootId, inspectionPending, 0
+		d.bootID, d.inspection, d.inspectAt, d.hasInspectionFailed = d.node.report.BootId, inspectionPending, 0, false
 	}
 	for _, v := range d.volumes {
 		if isNewBoot {

@@ -8,8 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/storage/repair"
 )
 
@@ -172,4 +175,39 @@ func TestRollingRestartBesideAnAbsentNodeKeepsACompleteMember(t *testing.T) {
 		c.restartNode(index, n.directory)
 	}
 	require.Len(t, repairSlot(absentIndex, absentIndex).Volume.UncheckedMembers, 1, "the boots in the request have ended")
+}
+
+// A repair in place withdraws the comparison of its disk. Unless that is recorded again, the next
+// controller knows no complete member.
+func TestHealedMembersAreKnownToBeCompleteAfterFailover(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(3, smallSize)
+	for index, n := range c.nodes {
+		c.restartNode(index, n.directory)
+	}
+	view := &overdueNodeView{cluster: c}
+	planner, stop := c.startPlanner(view)
+	for index, n := range c.nodes[:2] {
+		isComparisonRecorded := func() bool {
+			compared, err := repair.ExchangeComparedBoot.Call(t.Context(), c.client, n.address, &pb.ComparedBoot{DiskId: n.diskID})
+			return err == nil && compared.BootId == n.bootID
+		}
+		c.waitUntil("the comparison is recorded", isComparisonRecorded)
+		repairedBytes := planner.GetStatus().RepairedBytes
+		c.flipBit(index, chunks[index].content)
+		request := &pb.ReadShardRequest{Member: c.getMemberID(index), Chunk: chunks[index].getID()}
+		_, _, err := rpc.ReadShard.CallWithPayload(t.Context(), c.client, n.address, request, buffer.Slice{})
+		require.ErrorIs(t, err, object.ShardDamaged)
+		c.waitUntil("the shard is rewritten", func() bool { return planner.GetStatus().RepairedBytes > repairedBytes })
+		c.waitUntil("the comparison is recorded again", isComparisonRecorded)
+	}
+	stop()
+
+	view.disconnectNode()
+	planner, _ = c.startPlanner(view)
+	view.waitUntilReplaced(planner)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(chunks...)
 }
