@@ -55,3 +55,18 @@ Real processes, at a load average of 170 to 250, with ranges of at most 256 KiB:
 
 In that last run the controller's own code took 10% of the profile. The rest is one read, one write and the
 scheduler's wake-ups per heartbeat.
+
+## Stores that refuse leadership
+
+Under sustained bulk load, a store with a compaction backlog led the fewest ranges, so the planner kept choosing it, and about 1,200
+transfers a minute failed ([scale.md](scale.md#saturation-with-flow-control)). The retry delay was per range, and such a store has a hundred others.
+
+| Option | Verdict |
+|---|---|
+| Report a follower as lagging by its applied index | That also makes the range unhealthy and stops its balancing, during every burst. |
+| The node reports its L0 depth | Needs a threshold, and misses a store that is behind for another reason. |
+| **Count the refusals per target store** | Chosen. The refusal is the leader's own test of the applied index, and needs no new report. |
+
+The suspension grows with the square of the count, so the occasional refusal of a busy store does not hold up balancing. In the planner's
+simulation, with 6 nodes and 600 ranges, refusals in 10 minutes fell from 10,611 to at most 160, one round per minute
+(`TestStoreThatIsBehindIsRarelyOfferedLeadership`). It has not been measured on a saturated cluster. The slow store is still not throttled.

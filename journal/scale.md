@@ -124,8 +124,9 @@ The runs also differ in size and in their machines, so they do not isolate the e
   1,400 to 1,700 tables at 710 s. One led almost no range after the first minute. In profiles of two of them, apply had 53% of the CPU time
   and compaction 21% to 30%, against 46% and 36% to 39% on two other nodes. A range with two such replicas presumably waits for them;
   we did not trace a stalled batch.
-- **The controller still sends leadership to those nodes**, and about 1,200 transfers a minute failed. A leader reports a follower as
-  lagging by its log position, not by its applied index.
+- **The controller still sent leadership to those nodes**, and about 1,200 transfers a minute failed. A leader reports a follower as
+  lagging by its log position, not by its applied index. The planner has since learned to suspend a store that refuses transfers; see
+  [range-planning.md](range-planning.md#stores-that-refuse-leadership).
 - **Not measured:** a node failure during the backlog. A slow follower then joins the majority, so its ranges should hold bursts until it
   has caught up.
 

@@ -18,9 +18,6 @@ const (
 	IDSize = 16
 )
 
-// FullDiskPercent is the fill at which a disk refuses client writes and gets no new volume members.
-const FullDiskPercent = 95
-
 // WriteID names one attempt to store a part: its start uptime in milliseconds (48 bits, big-endian)
 // followed by 80 random bits. Write IDs therefore sort by start time.
 type WriteID [IDSize]byte

@@ -57,7 +57,7 @@ func (p *pass) spreadOverDomains(placed *placement) bool {
 
 func (p *pass) canMoveReplica(placed *placement, source, target *store) bool {
 	weight := placed.getWeight()
-	return target.isStable && max(placed.leader.sentWeight, target.receivedWeight)+weight <= balanceWeightLimit &&
+	return target.isStable && !target.isFull && max(placed.leader.sentWeight, target.receivedWeight)+weight <= balanceWeightLimit &&
 		!slices.Contains(placed.voters, target) &&
 		countInDomain(placed.voters, target.domain, source) <= countInDomain(placed.voters, source.domain, source)
 }
@@ -67,6 +67,8 @@ type balancer struct {
 	*pass
 	name          string
 	getAssignment func(*store) *assignment
+	// isIncluded selects the stores that are evened out.
+	isIncluded func(*store) bool
 	// listTargets may return stores that canMove refuses.
 	listTargets func(placed *placement, leastAssigned []*store) []*store
 	canMove     func(placed *placement, source, target *store) bool
@@ -85,15 +87,17 @@ func (p *pass) planBalancing() {
 	for _, b := range []*balancer{{
 		name: "replica", loadTolerance: 0.25, loadCooldown: 5 * time.Minute,
 		getAssignment: func(s *store) *assignment { return &s.replicas },
+		isIncluded:    func(s *store) bool { return s.isStable },
 		listTargets:   func(_ *placement, leastAssigned []*store) []*store { return leastAssigned },
 		canMove:       p.canMoveReplica,
 		move:          p.startReplacement,
 	}, {
 		name: "leader", loadTolerance: 0.12, loadCooldown: 30 * time.Second,
 		getAssignment: func(s *store) *assignment { return &s.leaders },
+		isIncluded:    (*store).canBalanceLeaders,
 		listTargets:   func(placed *placement, _ []*store) []*store { return placed.voters },
 		canMove: func(placed *placement, source, target *store) bool {
-			return target.isStable && max(source.transferCount, target.transferCount) < maxTransfersPerStore && slices.Contains(placed.voters, target)
+			return target.canBalanceLeaders() && max(source.transferCount, target.transferCount) < maxTransfersPerStore && slices.Contains(placed.voters, target)
 		},
 		move: func(placed *placement, _, target *store, reason string) { p.startTransfer(placed, target, reason) },
 	}} {
@@ -105,7 +109,7 @@ func (p *pass) planBalancing() {
 func (b *balancer) balanceStores() {
 	totalCount, totalLoad := 0, 0.0
 	for _, candidate := range b.stores {
-		if assigned := b.getAssignment(candidate); candidate.isStable {
+		if assigned := b.getAssignment(candidate); b.isIncluded(candidate) {
 			b.stableStores, totalCount, totalLoad = append(b.stableStores, candidate), totalCount+assigned.count, totalLoad+assigned.load
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -28,8 +29,10 @@ const (
 type store struct {
 	node *pb.NodeStatus
 	// domain is equal for the stores of one failure domain.
-	domain                                    int
-	isStable                                  bool
+	domain           int
+	isStable, isFull bool
+	// acceptsLeadership means eligible, not full, and not suspended after refused transfers.
+	acceptsLeadership                         bool
 	replicas, leaders                         assignment
 	sentWeight, receivedWeight, transferCount int
 }
@@ -89,7 +92,8 @@ func (p *pass) loadStores() {
 	responsiveSince := make(map[uint64]time.Duration, len(p.topology.nodes))
 	for index, node := range p.topology.nodes {
 		report := node.Report
-		loaded := &store{node: node, domain: index + 1}
+		loaded := &store{node: node, domain: index + 1, isFull: slices.ContainsFunc(report.Disks, object.IsMetadataDiskFull)}
+		loaded.acceptsLeadership = isEligible(node) && !loaded.isFull && !p.refusals[report.StoreId].isSuspended(p.now)
 		if report.FailureDomain != "" {
 			loaded.domain = cmp.Or(domains[report.FailureDomain], loaded.domain)
 			domains[report.FailureDomain] = loaded.domain

@@ -9,6 +9,8 @@
 //  3. Repairs come before balancing, and only ranges whose replicas are all current are balanced.
 //  4. Balancing moves only from a store to one that has less, by less than the difference, and never
 //     spreads a range over fewer failure domains. With constant load it therefore ends.
+//  5. Balancing gives no leadership to a store that has recently refused transfers, and neither
+//     leadership nor replicas to one with a full disk.
 package rangeplanner
 
 import (
@@ -82,13 +84,17 @@ type Planner struct {
 	histories map[uint64]*history
 	// responsiveSince holds, by boot ID, since when a store has sent heartbeats without a gap.
 	responsiveSince map[uint64]time.Duration
-	startedAt       time.Duration
-	hasStarted      bool
-	runningCount    int
+	// refusals is keyed by store ID.
+	refusals     map[uint64]refusalHistory
+	startedAt    time.Duration
+	hasStarted   bool
+	runningCount int
 }
 
 // New returns a Planner without history.
-func New() *Planner { return &Planner{histories: make(map[uint64]*history)} }
+func New() *Planner {
+	return &Planner{histories: make(map[uint64]*history), refusals: make(map[uint64]refusalHistory)}
+}
 
 // PlanChanges returns the changes to start now. It balances only if isComplete says that the
 // topology has every range.
@@ -103,6 +109,7 @@ func (p *Planner) PlanChanges(topology *Topology, now time.Duration, isComplete 
 	if isComplete {
 		pass.planBalancing()
 		maps.DeleteFunc(p.histories, func(_ uint64, known *history) bool { return known.seenAt != now && known.change == nil })
+		maps.DeleteFunc(p.refusals, func(storeID uint64, _ refusalHistory) bool { return topology.byStoreID[storeID] == nil })
 	}
 	return pass.changes
 }
@@ -114,6 +121,9 @@ func (p *Planner) FinishChange(change *Change, err error, now time.Duration) {
 	known := p.histories[change.Request.RangeId]
 	change.isRunning = false
 	p.runningCount--
+	if storeID := change.Request.TransferToStoreId; storeID != 0 {
+		p.recordTransfer(storeID, err, now)
+	}
 	if known.lastFailure = err; err == nil {
 		known.failureCount, known.idleAt = 0, now+reportDelay
 		return

@@ -69,7 +69,7 @@ func (p *pass) planRepairs() {
 		case worst >= conditionLeaving || isChanging || !isEligible(placed.leader.node) ||
 			len(replicas) != p.topology.getRequiredCount(len(replicas), p.topology.memberCount):
 			repairs = append(repairs, repair{placed, currentCount})
-		case worst == conditionCurrent:
+		case worst == conditionCurrent && !p.evacuateFullLeader(placed):
 			p.listAsMovable(placed)
 		}
 	}
@@ -108,12 +108,13 @@ func (p *pass) repairRange(placed *placement) {
 // evacuateLeader reports whether one of candidates can lead. It starts the transfer if the limits allow.
 func (p *pass) evacuateLeader(placed *placement, candidates []*pb.ReplicaDescriptor, reason string) bool {
 	var best *store
+	getRank := func(target *store) []int { return []int{convertBool(!target.acceptsLeadership), target.leaders.count} }
 	for _, replica := range placed.report.Location.Range.Replicas {
 		if replica.Role != pb.ReplicaRole_REPLICA_ROLE_VOTER {
 			return false
 		}
 		if findReplica(candidates, replica.StoreId) != nil && p.topology.canLead(placed.report, replica) {
-			if target := p.byStoreID[replica.StoreId]; best == nil || target.leaders.count < best.leaders.count {
+			if target := p.byStoreID[replica.StoreId]; best == nil || slices.Compare(getRank(target), getRank(best)) < 0 {
 				best = target
 			}
 		}
@@ -207,8 +208,8 @@ func (p *pass) removeSurplusVoter(placed *placement, voters []*pb.ReplicaDescrip
 	return slices.Delete(voters, worstIndex, worstIndex+1)
 }
 
-// chooseTarget returns the best store to join kept, or nil. A draining store is the last resort for
-// a replica that is gone.
+// chooseTarget returns the best store to join kept, or nil. A full store is the last resort, and so is
+// a draining one for a replica that is gone.
 func (p *pass) chooseTarget(placed *placement, kept []*store, allowsDraining bool) *store {
 	var best *store
 	var bestRank [5]int
@@ -221,7 +222,7 @@ func (p *pass) chooseTarget(placed *placement, kept []*store, allowsDraining boo
 		}
 		hasNoLearner := findReplica(placed.report.Location.Range.Replicas, node.Report.StoreId) == nil
 		rank := [5]int{
-			convertBool(isDraining), countInDomain(kept, candidate.domain, nil), convertBool(hasNoLearner),
+			convertBool(isDraining || candidate.isFull), countInDomain(kept, candidate.domain, nil), convertBool(hasNoLearner),
 			convertBool(candidate.receivedWeight+weight > repairWeightLimit), candidate.replicas.count,
 		}
 		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -32,6 +33,9 @@ type simulation struct {
 	failurePercent           int
 	moveCount, transferCount int
 	nextID                   uint64
+	// slowStoreID has not applied its logs, so every transfer to it is refused. No report shows that.
+	slowStoreID          uint64
+	refusedTransferCount int
 }
 
 func newSimulation(t testing.TB, seed uint64, nodeCount, rangeCount int) *simulation {
@@ -175,6 +179,10 @@ func (s *simulation) applyChange(topology *Topology, change *Change, report *pb.
 		}
 	}
 	if request.TransferToStoreId != 0 {
+		if request.TransferToStoreId == s.slowStoreID {
+			s.refusedTransferCount++
+			return object.NewError(object.ServiceUnavailable, "store %x has not applied the log", s.slowStoreID)
+		}
 		s.transferCount++
 		report.Location.LeaderStoreId = request.TransferToStoreId
 		return nil

@@ -1,0 +1,48 @@
+package rangeplanner
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+const (
+	// A store is offered no leadership for refusalUnit times the square of its refusal count: a few
+	// refusals cost almost nothing, and about 80 without a success reach maxRefusalDelay.
+	refusalUnit     = 10 * time.Millisecond
+	maxRefusalDelay = time.Minute
+	maxRefusalCount = 128
+)
+
+// refusalHistory counts the transfers that failed because their target had not applied the log.
+// Reports do not show that: they compare log positions, and a store's backlog spans all its ranges.
+type refusalHistory struct {
+	count  int
+	lastAt time.Duration
+}
+
+func (h refusalHistory) isSuspended(now time.Duration) bool {
+	return h.count > 0 && now < h.lastAt+min(maxRefusalDelay, refusalUnit*time.Duration(h.count*h.count))
+}
+
+// recordTransfer updates the history of the target storeID. A success halves its count.
+func (p *Planner) recordTransfer(storeID uint64, err error, now time.Duration) {
+	switch known := p.refusals[storeID]; {
+	case errors.Is(err, object.ServiceUnavailable):
+		p.refusals[storeID] = refusalHistory{count: min(known.count+1, maxRefusalCount), lastAt: now}
+	case err == nil:
+		p.refusals[storeID] = refusalHistory{count: known.count / 2, lastAt: known.lastAt}
+	}
+}
+
+// evacuateFullLeader reports whether the range's leader refuses writes for lack of space, and another
+// voter can take over. It starts the transfer if the limits allow.
+func (p *pass) evacuateFullLeader(placed *placement) bool {
+	return placed.leader.isFull && !placed.isSystemRange() &&
+		slices.ContainsFunc(placed.voters, func(voter *store) bool { return voter.acceptsLeadership }) &&
+		p.evacuateLeader(placed, placed.report.Location.Range.Replicas, "full disk")
+}
+
+func (s *store) canBalanceLeaders() bool { return s.isStable && s.acceptsLeadership }

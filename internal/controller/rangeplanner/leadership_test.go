@@ -1,0 +1,60 @@
+package rangeplanner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func fillDisk(node *pb.NodeStatus) {
+	node.Report.Disks = []*pb.DiskReport{{CapacityBytes: 100 << 30, AvailableBytes: 4 << 30}}
+}
+
+func TestStoreThatIsBehindIsRarelyOfferedLeadership(t *testing.T) {
+	s := newSimulation(t, 1, 6, 600)
+	s.runUntilIdle()
+	slow := s.nodes[1]
+	slow.State = pb.NodeState_NODE_STATE_DRAINING
+	s.runUntilIdle()
+	slow.State, s.slowStoreID = pb.NodeState_NODE_STATE_ACTIVE, slow.Report.StoreId
+	s.runFor(2 * time.Minute)
+
+	s.refusedTransferCount = 0
+	s.runFor(10 * time.Minute)
+	require.LessOrEqual(t, s.refusedTransferCount, 10*maxTransfersPerStore, "one round of transfers per minute")
+
+	s.slowStoreID = 0
+	s.runFor(time.Minute)
+	s.runUntilIdle()
+	s.requireEvenCounts()
+}
+
+func TestFullStoreGivesUpLeadershipAndGetsNoReplica(t *testing.T) {
+	s := newSimulation(t, 2, 4, 120)
+	s.runUntilIdle()
+	replicaCount := s.getTotals(s.nodes[0]).replicaCount
+	fillDisk(s.nodes[0])
+	s.runUntilIdle()
+	require.Zero(t, s.getTotals(s.nodes[0]).leaderCount)
+	require.LessOrEqual(t, s.getTotals(s.nodes[0]).replicaCount, replicaCount)
+
+	s.nodes[0].Report.Disks = nil
+	s.runUntilIdle()
+	s.requireEvenCounts()
+}
+
+func TestAddedNodesTakeReplicasFromFullStores(t *testing.T) {
+	s := newSimulation(t, 3, 3, 120)
+	s.runUntilIdle()
+	for _, node := range s.nodes {
+		fillDisk(node)
+	}
+	require.Zero(t, s.runUntilIdle(), "no store can take over")
+	s.addNodes(3)
+	s.runUntilIdle()
+	s.requireFullReplication(3)
+	s.requireEven(func(totals nodeTotals) float64 { return totals.replicaCount })
+}

@@ -1,0 +1,17 @@
+package object
+
+import "github.com/rangestore/rangestore/internal/pb"
+
+const (
+	// FullDiskPercent is the fill at which a disk refuses client writes and gets no new volume members.
+	FullDiskPercent = 95
+	// metadataReserveSize is the least space that a small metadata disk keeps for deletions and compactions.
+	metadataReserveSize = 256 << 20
+)
+
+// IsMetadataDiskFull reports whether a metadata node with this disk refuses new objects, uploads and
+// parts. It is false for a disk that is nil or has an unknown capacity.
+func IsMetadataDiskFull(disk *pb.DiskReport) bool {
+	capacity := disk.GetCapacityBytes()
+	return capacity > 0 && disk.AvailableBytes <= max(metadataReserveSize, capacity/100*(100-FullDiskPercent))
+}
