@@ -109,11 +109,17 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	if err != nil {
 		return err
 	}
+	// A node whose disk has failed or filled cannot be closed, so a failure also ends a graceful stop.
+	stopped := make(chan error, 1)
+	defer context.AfterFunc(ctx, func() { stopped <- f.stopNode(running, logger) })()
 	select {
-	case err := <-running.GetFailure():
-		return err
-	case <-ctx.Done():
+	case err = <-running.GetFailure():
+	case err = <-stopped:
 	}
+	return err
+}
+
+func (f *nodeFlags) stopNode(running *node.Node, logger *slog.Logger) error {
 	logger.Info("node is stopping")
 	drainContext, cancel := context.WithTimeout(context.Background(), f.StopDelay+drainTimeout)
 	defer cancel()

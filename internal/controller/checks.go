@@ -71,7 +71,7 @@ func getCheckDefinition(code string) checkDefinition {
 		checkDisksFailed: {warning, false, "Failed disks",
 			"Replace the disk and restart the node with an empty directory in its place."},
 		checkDisksFull: {critical, false, "Disks that are full",
-			"Add disks, or nodes of the same role. A storage disk refuses writes now; a metadata node exits when it has no space left."},
+			"Add disks, or nodes of the same role. These disks refuse new objects and parts; a metadata node also exits when it has no space left."},
 		checkDisksFilling: {warning, false, "Disks that are nearly full",
 			"Add disks, or nodes of the same role."},
 		checkClockSkew: {warning, false, "Nodes whose clock differs from the cluster time",
@@ -181,15 +181,16 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 		l.addFinding(checkReclaimBacklog, report.ReclaimBacklog, "%s: %d records", report.Name, report.ReclaimBacklog)
 	}
 	for _, disk := range report.Disks {
-		l.checkDisk(report.Name, disk)
+		l.checkDisk(report, disk)
 	}
 }
 
-func (l *checkList) checkDisk(nodeName string, disk *pb.DiskReport) {
+func (l *checkList) checkDisk(report *pb.NodeReport, disk *pb.DiskReport) {
+	nodeName := report.Name
 	switch fillPercent := 100 * (disk.CapacityBytes - disk.AvailableBytes) / max(1, disk.CapacityBytes); {
 	case disk.IsFailed:
 		l.addFinding(checkDisksFailed, 1, "%s: %s", nodeName, disk.Path)
-	case fillPercent >= object.FullDiskPercent:
+	case fillPercent >= object.FullDiskPercent, report.Role == pb.NodeRole_NODE_ROLE_METADATA && object.IsMetadataDiskFull(disk):
 		l.addFinding(checkDisksFull, 1, "%s: %s is %d%% full", nodeName, disk.Path, fillPercent)
 	case fillPercent >= diskFillingPercent:
 		l.addFinding(checkDisksFilling, 1, "%s: %s is %d%% full", nodeName, disk.Path, fillPercent)

@@ -3,7 +3,8 @@
 //
 // Invariants:
 //
-//  1. Commands reach the log as the bytes that the caller sent; only apply evaluates them.
+//  1. Commands reach the log as the bytes that the caller sent; only apply evaluates them. A leader
+//     with a full disk refuses some before that, with a code that leaves the outcome unknown.
 //  2. A precondition check answers "proceed" from unconfirmed state, but rejects only through the log.
 //  3. A cluster has one bootstrap plan, which every store in it persists with its first replicas.
 package metadata
@@ -34,6 +35,8 @@ type Options struct {
 	HandleControl func(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error)
 	// GetSystemLocation returns a hint for callers that look for the system range here, or nil.
 	GetSystemLocation func() *pb.RangeLocation
+	// GetDisk, if set, returns the last measurement of the store's disk, or nil. Every command calls it.
+	GetDisk func() *pb.DiskReport
 	// AuditLogger receives the operator's splits and disk confirmations.
 	AuditLogger *slog.Logger
 }
@@ -65,6 +68,12 @@ func (s *service) executeRequest(request *pb.RangeRequest, _ buffer.Slice, reply
 	key := keys.RangeKey(request.Key)
 	switch request.Kind {
 	case pb.RequestKind_REQUEST_KIND_COMMAND:
+		if refusal := s.checkSpace(key, request.Body); refusal != nil {
+			// As an outcome, because callers retry errors.
+			result, err := (&pb.Outcome{Error: object.EncodeError(refusal)}).MarshalVT()
+			reply.Send(s.makeResponse(key, result, err))
+			return
+		}
 		s.Store.Propose(key, request.Body, func(result []byte, err error) {
 			reply.Send(s.makeResponse(key, result, err))
 			s.contention.endTurn(key)

@@ -64,19 +64,21 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	n.credentials.SetClusterID(identity.ClusterId)
 
 	var maintainer *maintenance.Worker
+	var disk atomic.Pointer[pb.DiskReport]
 	n.joinCluster(membership.Options{
 		ListRanges: store.ListReplicas,
 		OnConfig:   func(config *pb.ClusterConfig) { store.SetRangeMaxSize(config.Settings.RangeMaxSize) },
 	}, func(report *pb.NodeReport) {
 		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), maintainer.GetReclaimBacklog()
 		report.Disks = []*pb.DiskReport{store.DescribeDisk()}
+		disk.Store(report.Disks[0])
 	}, store.SetClusterID)
 	maintainer = maintenance.New(maintenance.Options{Store: store, Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger})
 	startedController.Store(control)
 	control.NotifyLeadershipChange()
 	metadata.RegisterService(metadata.Options{Server: n.server, Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
-		AuditLogger: logger.With("log", "audit"), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation})
+		AuditLogger: logger.With("log", "audit"), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
 	admin.RegisterService(n.server, n.options.Name, store)
 	n.startWorker(control.Run)
 	n.startWorker(n.member.Run)

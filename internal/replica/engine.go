@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -43,12 +44,18 @@ type engine struct {
 	fs        vfs.FS
 	directory string
 	lock      io.Closer
+
+	fail func(error)
+	// halted is closed by haltEngine, after it has set haltCause.
+	halted    chan struct{}
+	haltCause error
+	haltOnce  sync.Once
 }
 
 // pebbleLogger adapts slog to Pebble.
 type pebbleLogger struct {
 	logger *slog.Logger
-	fail   func(error)
+	halt   func(error)
 }
 
 func (l pebbleLogger) Infof(format string, arguments ...any) {
@@ -61,25 +68,31 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 
 // Fatalf must not return: Pebble would continue as if the failed write had succeeded.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	err := fmt.Errorf("pebble: %s", fmt.Sprintf(format, arguments...))
-	l.fail(err)
-	panic(err)
+	for _, argument := range arguments {
+		if err, isError := argument.(error); isError && errors.Is(err, syscall.ENOSPC) {
+			l.halt(err)
+		}
+	}
+	l.halt(fmt.Errorf("pebble: %s", fmt.Sprintf(format, arguments...)))
 }
 
 // lockEngine creates and locks the directory. It does not open Pebble.
 func lockEngine(options Options, fail func(error)) (*engine, error) {
-	e := &engine{fs: options.FS, directory: options.Directory}
+	e := &engine{fs: options.FS, directory: options.Directory, fail: fail, halted: make(chan struct{})}
 	if err := e.fs.MkdirAll(e.directory, 0o700); err != nil {
-		return nil, err
+		return nil, e.explainFailure(err)
 	}
 	var err error
-	if e.lock, err = e.fs.Lock(e.getPath("LOCK")); err != nil {
+	if e.lock, err = e.fs.Lock(e.getPath("LOCK")); errors.Is(err, syscall.ENOSPC) {
+		return nil, e.explainFailure(err)
+	} else if err != nil {
 		return nil, fmt.Errorf("lock directory (is another node using it?): %w", err)
 	}
 	e.options = &pebble.Options{
-		FS:                 e.fs,
+		// This misses a failed fdatasync, which Pebble passes to Fatalf or BackgroundError.
+		FS:                 vfs.OnDiskFull(e.fs, func() { e.haltEngine(syscall.ENOSPC) }),
 		FormatMajorVersion: pebbleFormat,
-		Logger:             pebbleLogger{options.Logger, fail},
+		Logger:             pebbleLogger{options.Logger, e.haltEngine},
 		// Pebble charges memtables to the cache: normally the active one and one recycled.
 		CacheSize:                   options.CacheSize + 2*memTableSize,
 		MemTableSize:                memTableSize,
@@ -92,7 +105,12 @@ func lockEngine(options Options, fail func(error)) (*engine, error) {
 		FlushDelayDeleteRange:      10 * time.Second,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(6, max(2, runtime.GOMAXPROCS(0))) },
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { options.Logger.Error("pebble background error", "error", err) },
+			BackgroundError: func(err error) {
+				if errors.Is(err, syscall.ENOSPC) {
+					e.haltEngine(err)
+				}
+				options.Logger.Error("pebble background error", "error", err)
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				fail(fmt.Errorf("%w: file %s: %w", errCorrupt, info.Path, info.Details))
 			},
@@ -130,6 +148,9 @@ func (e *engine) openDatabase() error {
 	if err := e.fs.RemoveAll(e.getPath(snapshotDirectory)); err != nil {
 		return err
 	}
+	if err := e.checkOpenSpace(); err != nil {
+		return err
+	}
 	for _, name := range []string{snapshotDirectory, pebbleDirectory} {
 		if err := e.fs.MkdirAll(e.getPath(name), 0o700); err != nil {
 			return err
@@ -157,8 +178,8 @@ func (e *engine) openDatabase() error {
 	case !description.Exists && slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") }):
 		return fmt.Errorf("%w: data files without a manifest", errCorrupt)
 	}
-	e.db, err = pebble.Open(path, e.options.Clone())
-	return classifyOpenError(err)
+	e.db, err = e.openPebble(path)
+	return err
 }
 
 // classifyOpenError treats every failure as damage, except those of the operating system. Pebble

@@ -1,0 +1,28 @@
+package metadata
+
+import (
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// checkSpace returns object.StorageFull for a command that adds an object, an upload or a part to a range
+// that this node leads on a full disk. The remaining space is for deletions, completions and locks.
+func (s *service) checkSpace(key keys.RangeKey, body []byte) error {
+	if s.GetDisk == nil {
+		return nil
+	}
+	disk := s.GetDisk()
+	if !object.IsMetadataDiskFull(disk) || key.GetSpace() != keys.SpaceObject {
+		return nil
+	}
+	if _, isLeader := s.Store.Locate(key); !isLeader {
+		return nil
+	}
+	// Apply rejects a command that cannot be decoded.
+	if command := new(pb.Command); command.UnmarshalVT(body) == nil &&
+		(command.GetPutObject() != nil || command.GetCreateUpload() != nil || command.GetCommitPart() != nil) {
+		return object.NewError(object.StorageFull, "the metadata disk of %s has %d of %d bytes available", s.Server.GetAddress(), disk.AvailableBytes, disk.CapacityBytes)
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// minOpenSpace covers the tables that replaying the WAL writes, and the next WAL.
+const minOpenSpace = 2 * memTableSize
+
+// explainFailure adds the directory and the remedy to an ENOSPC error.
+func (e *engine) explainFailure(err error) error {
+	if !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return fmt.Errorf("the file system of %s is full (%w). No acknowledged write is lost. Enlarge the file system, or delete files outside that directory, "+
+		"until at least %d MiB are free, and start the node again", e.directory, err, minOpenSpace>>20)
+}
+
+// checkOpenSpace keeps repeated starts on a full disk from leaving more files behind. It passes if the
+// file system reports no usage.
+func (e *engine) checkOpenSpace() error {
+	if usage, err := e.fs.GetDiskUsage(e.directory); err == nil && usage.AvailBytes < minOpenSpace {
+		return e.explainFailure(fmt.Errorf("%w: %d bytes available", syscall.ENOSPC, usage.AvailBytes))
+	}
+	return nil
+}
+
+// haltEngine reports a failed write of Pebble, and never returns: Pebble would panic, retry without a
+// delay, or continue as if the write had succeeded. The files are then as after a crash. The engine
+// can no longer be closed, so the process must exit.
+func (e *engine) haltEngine(cause error) {
+	e.haltOnce.Do(func() {
+		e.haltCause = e.explainFailure(cause)
+		close(e.halted)
+	})
+	// The report is repeated because a store ignores it until it has started.
+	for ; ; time.Sleep(tickInterval) {
+		e.fail(e.haltCause)
+	}
+}
+
+// openPebble is pebble.Open that also returns if the engine halts. Damage is reported as errCorrupt.
+func (e *engine) openPebble(path string) (*pebble.DB, error) {
+	var db *pebble.DB
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		db, err = pebble.Open(path, e.options.Clone())
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		return db, classifyOpenError(err)
+	case <-e.halted:
+		return nil, e.haltCause
+	}
+}

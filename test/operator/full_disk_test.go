@@ -1,0 +1,97 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+)
+
+// mountSmallFileSystem mounts a tmpfs of 1 GiB at directory, or skips the test.
+func mountSmallFileSystem(t *testing.T, directory string) {
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=1g"); err != nil {
+		t.Skipf("mount a tmpfs at %s: %v", directory, err)
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+}
+
+// fillFileSystem grows the file at path until its file system has availableBytes left.
+func fillFileSystem(t *testing.T, path string, availableBytes int64) {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+	require.NoError(t, err)
+	defer file.Close()
+	waitUntil(t, "the file system is filled", func() bool {
+		var usage syscall.Statfs_t
+		require.NoError(t, syscall.Statfs(path, &usage))
+		info, err := file.Stat()
+		require.NoError(t, err)
+		excess := int64(usage.Bavail)*usage.Bsize - availableBytes
+		return excess <= 0 || syscall.Fallocate(int(file.Fd()), 0, info.Size(), excess) == nil
+	})
+}
+
+func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
+	directory := t.TempDir()
+	cluster := devtest.Start(t, devtest.Options{Directory: directory, MetadataNodeCount: 1, StorageNodeCount: 3})
+	node := cluster.GetNode("metadata-0")
+	node.Kill()
+	image := node.DataDirectory + "-image"
+	require.NoError(t, os.Rename(node.DataDirectory, image))
+	mountSmallFileSystem(t, node.DataDirectory)
+	require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(image)))
+	require.NoError(t, node.Start())
+	cluster.WaitUntilHealthy(t)
+	client := cluster.NewS3Client(0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
+	createBucket(t, client)
+	require.NoError(t, putObject(t.Context(), client, "kept", "content"))
+	require.NoError(t, putObject(t.Context(), client, "deleted", "content"))
+
+	filler := filepath.Join(node.DataDirectory, "filler")
+	fillFileSystem(t, filler, 40<<20)
+	waitUntil(t, "status reports the disk", func() bool { return findCheck(runJSON[admin.Status](t, cluster, "status"), "disks_full") != nil })
+	t.Run("nearly full", func(t *testing.T) {
+		require.ErrorContains(t, putObject(t.Context(), client, "refused", "content"), "InsufficientStorage")
+		requireObject(t, client, "kept", "content")
+		_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted")})
+		require.NoError(t, err)
+	})
+
+	// Tags are still accepted, and make Pebble create files.
+	fillFileSystem(t, filler, 0)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { node.WaitForExit(); cancel() }()
+	tagging := &types.Tagging{}
+	for index := range 10 {
+		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: new(fmt.Sprint("tag-", index)), Value: new(strings.Repeat("v", 256))})
+	}
+	for ctx.Err() == nil {
+		_, _ = client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: new(bucket), Key: new("kept"), Tagging: tagging})
+	}
+	log := string(readFile(t, node.LogFile))
+	require.NotContains(t, log, "goroutine ")
+	require.Contains(t, log, "the file system of "+node.DataDirectory+" is full")
+
+	require.NoError(t, node.Start())
+	node.WaitForExit()
+	restartLog := strings.TrimPrefix(string(readFile(t, node.LogFile)), log)
+	require.Contains(t, restartLog, "the file system of "+node.DataDirectory+" is full")
+	require.Equal(t, 1, strings.Count(restartLog, "\n"), restartLog)
+
+	require.NoError(t, os.Remove(filler))
+	require.NoError(t, node.Start())
+	cluster.WaitUntilHealthy(t)
+	requireObject(t, client, "kept", "content")
+	require.NoError(t, putObject(t.Context(), client, "accepted", "content"))
+}
