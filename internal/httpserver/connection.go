@@ -11,6 +11,8 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/rawsocket"
 )
 
 // readBufferSize lets one system call read a header together with a 4 KiB body.
@@ -19,9 +21,10 @@ const readBufferSize = 8 << 10
 type connection struct {
 	server *Server
 	// socket is the TCP connection, and stream is either the same or TLS over it.
-	socket, stream net.Conn
-	reader         *bufio.Reader
-	cancel         context.CancelFunc
+	socket *rawsocket.Conn
+	stream net.Conn
+	reader *bufio.Reader
+	cancel context.CancelFunc
 	// isIdle is true between requests. Whoever resets it owns the connection: a request, or Shutdown.
 	isIdle atomic.Bool
 
@@ -36,7 +39,8 @@ type connection struct {
 	response response
 }
 
-func newConnection(server *Server, socket net.Conn) *connection {
+func newConnection(server *Server, accepted net.Conn) *connection {
+	socket := rawsocket.Wrap(accepted)
 	c := &connection{server: server, socket: socket, stream: socket}
 	if server.options.TLS != nil {
 		c.stream = tls.Server(socket, server.options.TLS)
@@ -156,24 +160,22 @@ func (c *connection) Read(destination []byte) (int, error) {
 func (c *connection) writeBuffers(head, tail []byte) error {
 	for len(head)+len(tail) > 0 {
 		_ = c.socket.SetWriteDeadline(time.Now().Add(c.server.options.Timeout))
-		var count int64
+		var count int
 		var err error
 		switch {
-		case len(tail) == 0:
-			var written int
-			written, err = c.stream.Write(head)
-			count = int64(written)
 		case c.stream == c.socket:
-			count, err = (&net.Buffers{head, tail}).WriteTo(c.stream)
+			count, err = c.socket.WritePair(head, tail)
+		case len(head) > 0:
+			count, err = c.stream.Write(head)
 		default:
 			// A TLS stream cannot continue after a timeout, so each piece gets its own deadline.
-			count, err = (&net.Buffers{head, tail[:min(len(tail), progressSize)]}).WriteTo(c.stream)
+			count, err = c.stream.Write(tail[:min(len(tail), progressSize)])
 		}
 		if err != nil && (count < progressSize || c.stream != c.socket || !isTimeout(err)) {
 			return err
 		}
-		headCount := min(int(count), len(head))
-		head, tail = head[headCount:], tail[int(count)-headCount:]
+		headCount := min(count, len(head))
+		head, tail = head[headCount:], tail[count-headCount:]
 	}
 	return nil
 }

@@ -5,9 +5,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/rawsocket"
 )
 
 const (
@@ -19,9 +19,8 @@ const (
 
 // socket buffers beneath TLS, which would otherwise make a system call for each 16 KiB record.
 type socket struct {
-	net.Conn
-	descriptor syscall.RawConn
-	reader     *bufio.Reader
+	*rawsocket.Conn
+	reader *bufio.Reader
 	// hasReceived is set by each read and cleared by the liveness check.
 	hasReceived *atomic.Bool
 
@@ -33,9 +32,8 @@ type socket struct {
 }
 
 func newSocket(connection net.Conn, hasReceived *atomic.Bool) *socket {
-	// SyscallConn fails only for a nil connection.
-	descriptor, _ := connection.(syscall.Conn).SyscallConn()
-	return &socket{Conn: connection, descriptor: descriptor, reader: bufio.NewReaderSize(connection, socketReadSize), hasReceived: hasReceived}
+	raw := rawsocket.Wrap(connection)
+	return &socket{Conn: raw, reader: bufio.NewReaderSize(raw, socketReadSize), hasReceived: hasReceived}
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
@@ -102,11 +100,7 @@ func (s *socket) flushWithoutBlocking() bool {
 	defer s.mutex.Unlock()
 	s.isBatching = false
 	// After an error the bytes remain, and the next blocking flush reports it.
-	_ = s.descriptor.Write(func(descriptor uintptr) bool {
-		if count, err := syscall.Write(int(descriptor), s.output); err == nil {
-			s.discardOutput(count)
-		}
-		return true
-	})
+	count, _ := s.TryWrite(s.output)
+	s.discardOutput(count)
 	return len(s.output) == 0
 }

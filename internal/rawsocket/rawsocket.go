@@ -1,0 +1,121 @@
+// Package rawsocket reads and writes sockets without telling the Go scheduler of each system call.
+//
+// The sockets of package net never block, yet each call wakes the runtime's monitor thread, which
+// then polls every 20 µs and hands the caller's processor to another thread. On a virtual machine
+// those wake-ups cost as much as the call; see journal/wake-ups.md. Waiting, deadlines and Close
+// remain those of package net.
+package rawsocket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+// Conn is a net.Conn that is safe for concurrent use.
+type Conn struct {
+	*net.TCPConn
+	descriptor       syscall.RawConn
+	reading, writing transfer
+}
+
+// transfer is the state of one direction. run is bound once, so that a call allocates nothing.
+type transfer struct {
+	mutex      sync.Mutex
+	run        func(descriptor uintptr) (isDone bool)
+	head, tail []byte
+	shouldWait bool
+	count      int
+	errno      syscall.Errno
+}
+
+// Wrap takes over a TCP connection.
+func Wrap(connection net.Conn) *Conn {
+	c := &Conn{TCPConn: connection.(*net.TCPConn)}
+	c.descriptor, _ = c.SyscallConn() // It fails only for a nil connection.
+	c.reading.run, c.writing.run = c.reading.readOnce, c.writing.writeRest
+	return c
+}
+
+func (t *transfer) readOnce(descriptor uintptr) (isDone bool) {
+	for {
+		count, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&t.head[0])), uintptr(len(t.head)))
+		switch errno {
+		case 0:
+			t.count = int(count)
+		case syscall.EINTR:
+			continue
+		case syscall.EAGAIN:
+			return false
+		}
+		t.errno = errno
+		return true
+	}
+}
+
+func (t *transfer) writeRest(descriptor uintptr) (isDone bool) {
+	for len(t.head)+len(t.tail) > 0 {
+		vectors := [2]syscall.Iovec{{Base: unsafe.SliceData(t.head)}, {Base: unsafe.SliceData(t.tail)}}
+		vectors[0].SetLen(len(t.head))
+		vectors[1].SetLen(len(t.tail))
+		count, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors)), uintptr(len(vectors)))
+		switch errno {
+		case 0:
+			headCount := min(int(count), len(t.head))
+			t.head, t.tail, t.count = t.head[headCount:], t.tail[int(count)-headCount:], t.count+int(count)
+		case syscall.EINTR:
+		case syscall.EAGAIN:
+			return !t.shouldWait
+		default:
+			t.errno = errno
+			return true
+		}
+	}
+	return true
+}
+
+// takeResult resets the transfer. waitErr is a timeout, or the use of a closed connection.
+func (t *transfer) takeResult(operation string, waitErr error) (int, error) {
+	count, errno := t.count, t.errno
+	t.head, t.tail, t.count, t.errno = nil, nil, 0, 0
+	if errno != 0 {
+		return count, os.NewSyscallError(operation, errno)
+	}
+	return count, waitErr
+}
+
+// Read implements io.Reader.
+func (c *Conn) Read(destination []byte) (int, error) {
+	if len(destination) == 0 {
+		return 0, nil
+	}
+	t := &c.reading
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.head = destination
+	count, err := t.takeResult("read", c.descriptor.Read(t.run))
+	if count == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return count, err
+}
+
+// Write implements io.Writer.
+func (c *Conn) Write(source []byte) (int, error) { return c.writeBuffers(source, nil, true) }
+
+// WritePair writes head and then tail, in one system call if the socket takes them.
+func (c *Conn) WritePair(head, tail []byte) (int, error) { return c.writeBuffers(head, tail, true) }
+
+// TryWrite writes as much of source as the socket takes without waiting.
+func (c *Conn) TryWrite(source []byte) (int, error) { return c.writeBuffers(source, nil, false) }
+
+func (c *Conn) writeBuffers(head, tail []byte, shouldWait bool) (int, error) {
+	t := &c.writing
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.head, t.tail, t.shouldWait = head, tail, shouldWait
+	return t.takeResult("write", c.descriptor.Write(t.run))
+}
