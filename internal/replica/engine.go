@@ -90,9 +90,8 @@ func lockEngine(options Options, fail func(error)) (*engine, error) {
 	}
 	e.options = &pebble.Options{
 		// This misses a failed fdatasync, which Pebble passes to Fatalf or BackgroundError.
-		FS:                 vfs.OnDiskFull(e.fs, func() { e.haltEngine(syscall.ENOSPC) }),
-		FormatMajorVersion: pebbleFormat,
-		Logger:             pebbleLogger{options.Logger, e.haltEngine},
+		FS:     vfs.OnDiskFull(zeroFillingFS{e.fs}, func() { e.haltEngine(syscall.ENOSPC) }),
+		Logger: pebbleLogger{options.Logger, e.haltEngine},
 		// Pebble charges memtables to the cache: normally the active one and one recycled.
 		CacheSize:                   options.CacheSize + 2*memTableSize,
 		MemTableSize:                memTableSize,
@@ -120,17 +119,24 @@ func lockEngine(options Options, fail func(error)) (*engine, error) {
 	// so that sustained writes settle above that; see journal/listing-at-scale.md.
 	e.options.Experimental.L0CompactionConcurrency = 2
 	e.options.Experimental.CompactionDebtConcurrency = 256 << 20
-	e.options.Experimental.SpanPolicyFunc = endTableAtColumn
-	e.options.TargetFileSizes[0] = 8 << 20
-	for level := range e.options.Levels {
-		e.options.Levels[level] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	SetTableOptions(e.options)
+	return e, nil
+}
+
+// SetTableOptions sets the boundaries, sizes, filters and compression of a store's tables, which
+// decide its size on disk.
+func SetTableOptions(options *pebble.Options) {
+	options.FormatMajorVersion = pebbleFormat
+	options.Experimental.SpanPolicyFunc = endTableAtColumn
+	options.TargetFileSizes[0] = 8 << 20
+	for level := range options.Levels {
+		options.Levels[level] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 		if level > 0 {
-			e.options.TargetFileSizes[level] = min(128<<20, 2*e.options.TargetFileSizes[level-1])
+			options.TargetFileSizes[level] = min(128<<20, 2*options.TargetFileSizes[level-1])
 		}
 	}
-	e.options.Levels[len(e.options.Levels)-1].BlockSize = 16 << 10
-	e.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionBalanced })
-	return e, nil
+	options.Levels[len(options.Levels)-1].BlockSize = 16 << 10
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionBalanced })
 }
 
 // endTableAtColumn keeps each table within one column or local prefix, so that the columns compact

@@ -223,6 +223,11 @@ func (s *Store) startWorkers() {
 	s.readQueue.startWorkers(&s.workers, min(32, max(16, 2*processorCount)))
 	s.snapshotQueue.startWorkers(&s.workers, maxOutgoingSnapshots)
 	s.measurementQueue.startWorkers(&s.workers, 2)
+	s.workers.Go(func() {
+		if err := growMemtable(s.db); err != nil {
+			s.failStore(err)
+		}
+	})
 	s.workers.Go(func() { runOnEvent(s.ctx, s.logWriter.wakeup, func() { s.logWriter.flushWrites() }) })
 	s.workers.Go(func() { runOnEvent(s.ctx, s.transport.wakeup, s.transport.flushOutboxes) })
 	s.workers.Go(func() {

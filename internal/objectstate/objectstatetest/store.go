@@ -8,13 +8,13 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
@@ -69,16 +69,13 @@ type silentLogger struct{ pebble.Logger }
 func (silentLogger) Infof(string, ...any) {}
 
 func (s *Store) openDB() {
-	options := &pebble.Options{FS: s.fs, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: silentLogger{pebble.DefaultLogger}}
+	options := &pebble.Options{FS: s.fs, Logger: silentLogger{pebble.DefaultLogger}}
 	if s.directory != "" {
 		options.CacheSize, options.MemTableSize = 256<<20, 64<<20
-		options.TargetFileSizes[0], options.LBaseMaxBytes, options.L0StopWritesThreshold = 8<<20, 256<<20, 200
+		options.LBaseMaxBytes, options.L0StopWritesThreshold = 256<<20, 200
 		options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 4 }
 	}
-	// The table options are those of a metadata node, because they decide the size on disk.
-	options.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
-	options.Levels[len(options.Levels)-1].BlockSize = 16 << 10
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionBalanced })
+	replica.SetTableOptions(options)
 	var err error
 	s.DB, err = pebble.Open(s.directory, options)
 	require.NoError(s.t, err)
