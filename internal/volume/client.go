@@ -37,6 +37,7 @@ const (
 	// lengthen the disks' queues.
 	maxLargeWriteBytes = 96 << 20
 	maxCachedRecords   = 1 << 16
+	maxTrackedChunks   = 1 << 12
 )
 
 // ProbeDisk asks whether a disk makes progress. Only the disk ID of the request is used.
@@ -82,7 +83,9 @@ type Client struct {
 	openVolumes     atomic.Pointer[openVolumeSet]
 	refreshRequests chan struct{}
 	// writtenBytes counts the chunks passed to WriteChunk.
-	writtenBytes            atomic.Int64
+	writtenBytes atomic.Int64
+	// writeCount is the number of chunks that are being written.
+	writeCount              atomic.Int64
 	largeWrites             *semaphore.Weighted
 	writeHedges, readHedges hedgeBudget
 	// codedOutageStart is nil unless the last search for a coded volume failed.
@@ -91,7 +94,9 @@ type Client struct {
 	records       *cache[uint64, *volumeRecord]
 	recordLookups singleflight.Group
 	chunks        *cache[ChunkAddress, []byte]
-	reads         readCoalescer
+	// readSizes estimates the bytes recently read from each large replicated chunk.
+	readSizes *cache[ChunkAddress, int64]
+	reads     readCoalescer
 }
 
 // NewClient returns a client and starts its background work.
@@ -99,9 +104,10 @@ func NewClient(options Options) *Client {
 	c := &Client{
 		options:         options,
 		refreshRequests: make(chan struct{}, 1), largeWrites: semaphore.NewWeighted(maxLargeWriteBytes),
-		records: newCache[uint64](maxCachedRecords, func(*volumeRecord) int64 { return 1 }),
-		chunks:  newCache[ChunkAddress](options.CacheSize, func(content []byte) int64 { return int64(cap(content)) + 128 }),
-		reads:   readCoalescer{flights: map[readKey]*readFlight{}},
+		records:   newCache[uint64](maxCachedRecords, func(*volumeRecord) int64 { return 1 }),
+		chunks:    newCache[ChunkAddress](options.CacheSize, func(content []byte) int64 { return int64(cap(content)) + 128 }),
+		readSizes: newCache[ChunkAddress](maxTrackedChunks, func(int64) int64 { return 1 }),
+		reads:     readCoalescer{flights: map[readKey]*readFlight{}},
 	}
 	c.writeHedges.maxDebt, c.readHedges.maxDebt = maxWriteHedgeDebt, maxReadHedgeDebt
 	c.health = newHealthMonitor(options.Client, options.Logger, c.listOpenDisks)

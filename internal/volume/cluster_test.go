@@ -106,6 +106,7 @@ func (c *testCluster) newClient(cacheSize int64) *volume.Client {
 	client := volume.NewClient(volume.Options{
 		Client: transport, Metadata: c, LocalAddress: c.nodes[0].Address, CacheSize: cacheSize, Logger: slog.New(slog.DiscardHandler),
 	})
+	client.SimulateLoad(true)
 	c.t.Cleanup(func() { client.Close(); transport.Close() })
 	return client
 }

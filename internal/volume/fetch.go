@@ -41,6 +41,8 @@ type shardFetch struct {
 	record   *volumeRecord
 	chunk    *pb.ChunkID
 	isRepair bool
+	// prefersLocal is false if the fetch should use the copy that other gateways use too.
+	prefersLocal bool
 
 	pieces                 []shardRange
 	columnStart, columnEnd int
@@ -101,7 +103,7 @@ func (f *shardFetch) selectSlot() int {
 			rank = 3
 		case disk.isNodeRecovering():
 			rank = 2
-		case disk.address == f.client.options.LocalAddress:
+		case f.prefersLocal && disk.address == f.client.options.LocalAddress:
 			rank = 0
 		}
 		if best < 0 || rank < bestRank {

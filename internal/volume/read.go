@@ -13,8 +13,12 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// readRetryTimeout is how long a read retries while too few members are reachable.
-const readRetryTimeout = 10 * time.Second
+const (
+	// readRetryTimeout is how long a read retries while too few members are reachable.
+	readRetryTimeout = 10 * time.Second
+	// After hotReadCount whole reads of a chunk, a gateway uses its local copy.
+	hotReadCount = 2
+)
 
 // ReadChunk returns length bytes of a chunk from offset, in order. The caller releases the slices
 // and must not change their bytes. A chunk that is lost or reclaimed is object.InternalError.
@@ -68,8 +72,10 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 		return nil, err
 	}
 	chunk := &pb.ChunkID{WriteId: key.address.WriteID[:], Index: key.address.Index}
+	prefersLocal := key.address.Size < smallChunkLimit || record.Code.DataCount == 1 && c.recordLargeRead(key)
 	for startedAt := time.Now(); ; {
 		fetch := c.newFetch(record, chunk, false)
+		fetch.prefersLocal = prefersLocal
 		fetch.addChunkRange(key.address.Size, key.offset, key.length)
 		pieces, readErr := fetch.runFetch(ctx)
 		if fetch.isDegraded && readErr == nil {
@@ -95,6 +101,14 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 			}
 		}
 	}
+}
+
+// recordLargeRead reports whether this gateway reads the chunk so often that the local copy should be
+// cached too. Until then all gateways read one copy, which the disks then have to deliver only once.
+func (c *Client) recordLargeRead(key readKey) (isHot bool) {
+	readSize, _ := c.readSizes.getValue(key.address)
+	c.readSizes.putValue(key.address, readSize+int64(key.length))
+	return readSize >= hotReadCount*int64(key.address.Size)
 }
 
 // RebuildShard computes the shard in slot from the other members of volume, at repair priority.

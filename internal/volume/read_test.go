@@ -238,3 +238,32 @@ func TestConcurrentReadsShareRequestsAndSurviveACanceledLeader(t *testing.T) {
 	readers.Wait()
 	require.Less(t, cluster.requestCounts[rpc.ReadShard.ID].Load(), int64(10))
 }
+
+func TestLargeChunkIsReadFromOneCopyUntilItIsHot(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	cluster.openVolume(1, 0, 1, 2)
+	var addresses []string
+	cluster.chooseFault = func(address string, method rpc.MethodID) rpc.Fault {
+		if method == rpc.ReadShard.ID {
+			addresses = append(addresses, address)
+		}
+		return rpc.Fault{}
+	}
+	readFirstAddress := func(client *volume.Client, chunk testChunk) (address string) {
+		require.NoError(t, readRange(t, client, chunk, 0, chunk.address.Size))
+		cluster.updateUnderMutex(func() { address, addresses = addresses[0], nil })
+		return address
+	}
+	first, second := cluster.newClient(0), cluster.newClient(0)
+	coldAddresses := map[string]bool{}
+	for range 40 {
+		chunk := writeChunk(t, first, 200_000)
+		address := readFirstAddress(first, chunk)
+		coldAddresses[address] = true
+		require.Equal(t, address, readFirstAddress(second, chunk))
+		require.Equal(t, address, readFirstAddress(first, chunk))
+		require.Equal(t, cluster.nodes[0].Address, readFirstAddress(first, chunk))
+	}
+	require.Greater(t, len(coldAddresses), 1)
+}

@@ -58,7 +58,9 @@ func (c *Client) WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data 
 		client: c, header: pb.ShardHeader{Chunk: chunk, ChunkSize: uint32(size)}, data: data,
 		turn: c.writtenBytes.Add(max(size, 1024)) / rotationSize, startedAt: time.Now(), finished: make(chan struct{}, 1),
 	}
+	c.writeCount.Add(1)
 	volumeID, err = w.runAttempts(ctx)
+	c.writeCount.Add(-1)
 	if size >= smallChunkLimit {
 		if err == nil {
 			c.writeHedges.addCredit(size)
@@ -188,7 +190,7 @@ func (w *chunkWrite) selectVolume(now time.Time) *openVolume {
 	}
 	volumes := w.client.openVolumes.Load()
 	if w.header.ChunkSize >= smallChunkLimit && len(volumes.coded) > 0 {
-		if volume := chooseVolume(volumes.coded, w.turn, isExcluded); volume != nil {
+		if volume := chooseVolume(volumes.coded, w.turn, (*openVolume).getTransferCost, isExcluded); volume != nil {
 			w.client.codedOutageStart.Store(nil)
 			return volume
 		}
@@ -196,7 +198,10 @@ func (w *chunkWrite) selectVolume(now time.Time) *openVolume {
 			return nil
 		}
 	}
-	return chooseVolume(volumes.replicated, w.turn, isExcluded)
+	if w.header.ChunkSize < smallChunkLimit && w.client.writeCount.Load() <= maxSparseWriteCount {
+		return chooseVolume(volumes.replicated, w.turn, func(volume *openVolume) int64 { return volume.getSharedCost(now) }, isExcluded)
+	}
+	return chooseVolume(volumes.replicated, w.turn, (*openVolume).getTransferCost, isExcluded)
 }
 
 // isReplicationDue records that no coded volume is usable, and reports whether that has lasted long

@@ -39,6 +39,9 @@ type File interface {
 	// ReadAt reads through the page cache.
 	io.ReaderAt
 	io.Closer
+	// Prefetch starts loading a range into the page cache. ReadAt then triggers no read-ahead, which
+	// would load the neighboring shards of other objects.
+	Prefetch(offset, length int64)
 	// ReadDirectAt reads aligned blocks from the device. It returns a short count at the end of the file.
 	ReadDirectAt(destination []byte, offset int64) (int, error)
 	// WriteAt writes the concatenation of aligned segments.
@@ -166,6 +169,10 @@ func (f *osFile) callDirect(operation string, call func(descriptor int) error) e
 			return &fs.PathError{Op: operation, Path: f.Name(), Err: err}
 		}
 	}
+}
+
+func (f *osFile) Prefetch(offset, length int64) {
+	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_WILLNEED) // It is only advice.
 }
 
 func (f *osFile) ReadDirectAt(destination []byte, offset int64) (count int, err error) {

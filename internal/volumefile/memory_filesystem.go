@@ -322,6 +322,8 @@ func (f *memoryFile) ReadAt(destination []byte, offset int64) (int, error) {
 	return count, err
 }
 
+func (*memoryFile) Prefetch(_, _ int64) {}
+
 func (f *memoryFile) ReadDirectAt(destination []byte, offset int64) (int, error) {
 	if !isAligned(destination, offset) {
 		return 0, syscall.EINVAL

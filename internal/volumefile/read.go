@@ -107,6 +107,8 @@ func (f *memberFile) readRange(found entry, offset, length int) (buffer.Slice, e
 	} else {
 		owner = buffer.Get(end - start)
 		head, blocks = make([]byte, found.headerSize), owner.Bytes
+		f.file.Prefetch(found.offset, int64(found.headerSize))
+		f.file.Prefetch(found.getPayloadOffset()+int64(start), int64(end-start))
 	}
 	header, err := f.readEntryHeader(head, found)
 	// Each step is verified while it is still in the CPU cache.
