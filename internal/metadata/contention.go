@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/replica"
 )
 
 const (
@@ -13,11 +14,16 @@ const (
 	// A loser is answered after backoffPerContender for each other contender, up to turnTimeout.
 	// Losers retry at once, and their retries would otherwise slow the winners down.
 	backoffPerContender = 400 * time.Microsecond
+	// maxDelayedReadCount bounds the reads that wait for one turn.
+	maxDelayedReadCount = 64
 )
 
 // contentionTable lets one conditional writer per key store its bytes at a time. It affects only
 // cost: apply evaluates every precondition again.
 type contentionTable struct {
+	// read is replica.Store.Read.
+	read func(keys.RangeKey, replica.Reader)
+
 	mutex    sync.Mutex
 	contests map[string]*contest
 }
@@ -34,6 +40,8 @@ type contest struct {
 type turn struct {
 	ended chan struct{}
 	timer *time.Timer
+	// readers wait for the holder's command.
+	readers []replica.Reader
 }
 
 // changeContest calls change under the table's mutex.
@@ -97,15 +105,46 @@ func (t *contentionTable) proposeRejections(key keys.RangeKey) {
 	}
 }
 
-// endTurn runs for every command, and allocates nothing for an uncontested key.
-func (t *contentionTable) endTurn(key keys.RangeKey) {
+// visitTurn calls visit, under the table's mutex, if key has a turn. It runs for every request, and
+// allocates nothing.
+func (t *contentionTable) visitTurn(key keys.RangeKey, visit func(*contest)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if c := t.contests[string(key)]; c != nil && c.turn != nil {
+		visit(c)
+	}
+}
+
+// startRead delays a read of a key with waiting writers until the holder of the turn has committed.
+// The reader is probably the next writer, and would lose with the current ETag.
+func (t *contentionTable) startRead(key keys.RangeKey, done replica.Reader) {
+	isDelayed := false
+	t.visitTurn(key, func(c *contest) {
+		if isDelayed = c.contenderCount > 0 && len(c.turn.readers) < maxDelayedReadCount; isDelayed {
+			c.turn.readers = append(c.turn.readers, done)
+		}
+	})
+	if !isDelayed {
+		t.read(key, done)
+	}
+}
+
+// takeReaders returns the delayed reads of key, which the caller must then start.
+func (t *contentionTable) takeReaders(key keys.RangeKey) (readers []replica.Reader) {
+	t.visitTurn(key, func(c *contest) { readers, c.turn.readers = c.turn.readers, nil })
+	return readers
+}
+
+func (t *contentionTable) endTurn(key keys.RangeKey) {
+	var readers []replica.Reader
+	t.visitTurn(key, func(c *contest) {
 		c.turn.timer.Stop()
 		close(c.turn.ended)
-		if c.turn = nil; c.contenderCount == 0 {
+		if readers, c.turn = c.turn.readers, nil; c.contenderCount == 0 {
 			delete(t.contests, string(key))
 		}
+	})
+	for _, done := range readers {
+		t.read(key, done)
 	}
 }

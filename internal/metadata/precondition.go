@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/keys"
@@ -30,7 +31,8 @@ func (s *service) checkPrecondition(ctx context.Context, key keys.RangeKey, body
 		case !wouldProceed:
 			result, err := s.logRejection(ctx, key, body, backoff/2)
 			if err == nil {
-				time.Sleep(backoff - time.Since(start))
+				// The jitter keeps the losers of one round from returning together.
+				time.Sleep(backoff - rand.N(backoff/4+1) - time.Since(start))
 			}
 			return result, err
 		case hasTurn || time.Since(start) >= turnTimeout:

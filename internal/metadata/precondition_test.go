@@ -124,3 +124,41 @@ func TestCheckInAMissingBucketIsRejected(t *testing.T) {
 		require.ErrorIs(t, n.checkCreation(keys.MakeObjectKey(testBucketID+1, "key"), "token"), object.NoSuchBucket)
 	})
 }
+
+func (n *singleNode) readObject() error {
+	body, err := (&pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}}).MarshalVT()
+	assert.NoError(n.t, err)
+	request := &pb.RangeRequest{Kind: pb.RequestKind_REQUEST_KIND_QUERY, Key: testKey, Body: body}
+	response, err := rpc.ExecuteRange.Call(n.t.Context(), n.endpoint.Client, n.endpoint.Address, request)
+	assert.NoError(n.t, err)
+	result := new(pb.QueryResult)
+	assert.NoError(n.t, result.UnmarshalVT(response.GetBody()))
+	return object.DecodeError(result.Error)
+}
+
+func TestReadOfAContestedKeyWaitsForTheWinnerOrTheTimeout(t *testing.T) {
+	for _, commits := range []bool{true, false} {
+		runWithSingleNode(t, func(t *testing.T, n *singleNode) {
+			start := time.Now()
+			require.NoError(t, n.checkCreation(testKey, "winner"))
+			require.ErrorIs(t, n.readObject(), object.NoSuchKey)
+			require.Zero(t, time.Since(start), "one writer delays no read")
+
+			checked, read := make(chan error, 1), make(chan error, 1)
+			go func() { checked <- n.checkCreation(testKey, "contender") }()
+			synctest.Wait()
+			go func() { read <- n.readObject() }()
+			synctest.Wait()
+			require.Empty(t, read)
+			if commits {
+				require.NoError(t, n.createObject("winner"))
+				require.NoError(t, <-read)
+				require.Zero(t, time.Since(start))
+			} else {
+				require.ErrorIs(t, <-read, object.NoSuchKey)
+				require.Equal(t, turnTimeout, time.Since(start))
+			}
+			require.Equal(t, commits, <-checked != nil)
+		})
+	}
+}

@@ -58,7 +58,7 @@ func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
 
 // RegisterService adds the methods of a metadata node to options.Server.
 func RegisterService(options Options) {
-	s := &service{Options: options}
+	s := &service{Options: options, contention: contentionTable{read: options.Store.Read}}
 	rpc.ExecuteRange.HandleAsync(s.Server, s.executeRequest)
 	rpc.ChangeRange.Handle(s.Server, s.changeRange)
 	rpc.ManageStore.Handle(s.Server, s.manageStore)
@@ -74,12 +74,17 @@ func (s *service) executeRequest(request *pb.RangeRequest, _ buffer.Slice, reply
 			reply.Send(s.makeResponse(key, result, err))
 			return
 		}
-		s.Store.Propose(key, request.Body, func(result []byte, err error) {
+		done := func(result []byte, err error) {
 			reply.Send(s.makeResponse(key, result, err))
 			s.contention.endTurn(key)
-		})
+		}
+		if readers := s.contention.takeReaders(key); readers != nil {
+			s.Store.ProposeAndRead(key, request.Body, readers, done)
+		} else {
+			s.Store.Propose(key, request.Body, done)
+		}
 	case pb.RequestKind_REQUEST_KIND_QUERY:
-		s.Store.Read(key, func(view statemachine.View, err error) {
+		s.contention.startRead(key, func(view statemachine.View, err error) {
 			var result []byte
 			if err == nil {
 				result, err = runQuery(view, key, request.Body)

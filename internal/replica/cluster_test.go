@@ -191,24 +191,32 @@ type listResult struct {
 	err    error
 }
 
-func startProposal(s *Store, key keys.RangeKey, command []byte, done func(listResult)) {
-	s.Propose(key, command, func(result []byte, err error) {
+func makeProposalCallback(done func(listResult)) func([]byte, error) {
+	return func(result []byte, err error) {
 		if err != nil {
 			done(listResult{err: err})
 		} else {
 			done(listResult{length: binary.BigEndian.Uint64(result)})
 		}
-	})
+	}
 }
 
-func startRead(s *Store, key keys.RangeKey, done func(listResult)) {
-	s.Read(key, func(view statemachine.View, err error) {
+func makeReader(key keys.RangeKey, done func(listResult)) Reader {
+	return func(view statemachine.View, err error) {
 		result := listResult{err: err}
 		if err == nil {
 			result.length, result.err = readListLength(view, key)
 		}
 		done(result)
-	})
+	}
+}
+
+func startProposal(s *Store, key keys.RangeKey, command []byte, done func(listResult)) {
+	s.Propose(key, command, makeProposalCallback(done))
+}
+
+func startRead(s *Store, key keys.RangeKey, done func(listResult)) {
+	s.Read(key, makeReader(key, done))
 }
 
 func proposeCommand(s *Store, key keys.RangeKey, command []byte) (uint64, error) {

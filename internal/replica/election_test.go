@@ -248,3 +248,51 @@ func TestReplicaWithBacklogYieldsItsWorker(t *testing.T) {
 		require.EqualValues(t, 1, maxEntryCount)
 	})
 }
+
+// resetConnections makes each of senders fail to reach target once.
+func (s *simulation) resetConnections(target int, senders ...int) {
+	s.isConnectionReset = func(from, to int) bool { return to == target && slices.Contains(senders, from) }
+	for _, sender := range senders {
+		s.nodes[sender].transport.sendHeartbeats()
+		s.nodes[sender].runUntilIdle()
+	}
+	s.isConnectionReset = nil
+}
+
+func TestResetConnectionsFailOverWithoutATimeout(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess())
+		s.resetConnections(1, 0, 2)
+		require.True(t, s.writeAmong(key, 2, 0).isSuccess())
+	})
+}
+
+func TestOneResetConnectionDeposesNoLeader(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		term := s.nodes[1].findReplica(key).log.term
+		s.resetConnections(1, 2)
+		s.writeAmong(key, 2, 0, 1)
+		s.runTicks(4*silenceTicks, 0, 1, 2)
+		require.True(t, s.nodes[1].isLeaderOf(key))
+		require.Equal(t, term, s.nodes[1].findReplica(key).log.term)
+	})
+}
+
+func TestCommittedCommandConfirmsTheReadsThatPrecedeIt(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		messageCount := s.messageCount
+		outcome := s.nodes[1].startWriteAndRead(key)
+		s.deliverAll(0, 1, 2)
+		require.Equal(t, listResult{length: 1}, outcome.listResult)
+		require.Equal(t, messageCount+4, s.messageCount, "one append and one response per follower")
+
+		s.electLeader(key, 2, 0)
+		require.True(t, s.writeAmong(key, 2, 0).isSuccess())
+		outcome = s.nodes[1].startWriteAndRead(key)
+		s.deliverAll(1)
+		require.False(t, outcome.isAnswered, "a deposed leader commits nothing")
+		s.runTicks(2*checkQuorumTicks, 0, 1, 2)
+		require.True(t, outcome.isAnswered)
+		require.Zero(t, s.nodes[1].requestSize.Load())
+	})
+}

@@ -43,6 +43,9 @@ func runSchedule(seed uint64, skipsRecovery bool, coverage *modelCoverage) any {
 	voterCount := 3 + 2*int(seed%2)
 	m := &modelRun{simulation: newSimulation(seed, voterCount+1), voterCount: voterCount}
 	m.skipsRecovery = skipsRecovery
+	if seed%3 == 0 {
+		m.isConnectionReset = func(from, to int) bool { return !m.areConnected(from, to) }
+	}
 	for index := range modelKeyCount {
 		m.keys = append(m.keys, makeTestKey(index))
 	}
@@ -110,7 +113,13 @@ func (m *modelRun) chooseGroup(first int) []int {
 	return group
 }
 
-func (*modelRun) writeKey(node *simulatedNode, key keys.RangeKey) { node.startWrite(key) }
+func (m *modelRun) writeKey(node *simulatedNode, key keys.RangeKey) {
+	if m.commandCount%2 == 0 {
+		node.startWrite(key)
+	} else {
+		node.startWriteAndRead(key)
+	}
+}
 
 func (*modelRun) readKey(node *simulatedNode, key keys.RangeKey) { node.startRead(key) }
 

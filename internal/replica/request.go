@@ -22,12 +22,11 @@ const (
 	requestOverhead = 512
 
 	// maxInflightEntries is small, so that commands accumulate into large entries under load.
-	maxInflightEntries = 2
+	maxInflightEntries = 4
 	targetEntrySize    = 256 << 10
-	// A read waits until the entries in flight are applied, so their commands are limited too. One
-	// more entry, if it is full, keeps the pipeline busy. See journal/listing-at-scale.md.
-	maxEntryCommandCount   = 256
-	maxInflightFullEntries = 3
+	// A read waits until the entries in flight are applied, so their commands are limited too. See
+	// journal/listing-at-scale.md.
+	maxEntryCommandCount = 192
 )
 
 type proposal struct {
@@ -37,9 +36,12 @@ type proposal struct {
 	tick    uint64
 }
 
+// Reader receives the view of a read, or its error.
+type Reader = func(statemachine.View, error)
+
 type read struct {
 	key  keys.RangeKey
-	done func(statemachine.View, error)
+	done Reader
 	tick uint64
 }
 
@@ -91,11 +93,28 @@ func (s *Store) Propose(key keys.RangeKey, command []byte, done func(result []by
 // Read calls done, exactly once, with a view that reflects every command acknowledged before the
 // call. It does not block, and retains key until then. With a view, done runs on a goroutine where
 // it may scan for milliseconds, and must close the iterator.
-func (s *Store) Read(key keys.RangeKey, done func(statemachine.View, error)) {
+func (s *Store) Read(key keys.RangeKey, done Reader) {
 	request := read{key, done, s.getTick()}
 	if err := s.admitRequest(key, 0, func(in *inbox) { in.reads = append(in.reads, request) }); err != nil {
 		done(statemachine.View{}, err)
 	}
+}
+
+// ProposeAndRead is Propose, and a Read for each of readers. They need no round of their own: the
+// quorum that commits the command confirms the leadership after they have arrived.
+func (s *Store) ProposeAndRead(key keys.RangeKey, command []byte, readers []Reader, done func(result []byte, err error)) {
+	s.Propose(key, command, func(result []byte, err error) {
+		r := s.registry.findByKey(key)
+		for _, reader := range readers {
+			if err != nil || r == nil {
+				s.Read(key, reader)
+				continue
+			}
+			r.chargeRequests(1, 0)
+			s.readQueue.pushItem(confirmedRead{read: read{key: key, done: reader}, replica: r})
+		}
+		done(result, err)
+	})
 }
 
 func (s *Store) admitRequest(key keys.RangeKey, size int, add func(*inbox)) error {
@@ -104,7 +123,7 @@ func (s *Store) admitRequest(key keys.RangeKey, size int, add func(*inbox)) erro
 		return &RedirectError{}
 	}
 	var err error
-	count, totalSize := r.requestCount.Add(1), s.requestSize.Add(int64(size+requestOverhead))
+	count, totalSize := r.chargeRequests(1, size)
 	if count > maxRangeRequestCount || totalSize > maxStoreRequestSize {
 		err = object.NewError(object.SlowDown, "range %x has %d waiting requests, and its store %d waiting bytes", r.rangeID, count, totalSize)
 	} else {
@@ -123,10 +142,12 @@ func (s *Store) admitRequest(key keys.RangeKey, size int, add func(*inbox)) erro
 	return err
 }
 
-func (r *replica) releaseRequests(count, size int) {
-	r.requestCount.Add(int32(-count))
-	r.store.requestSize.Add(int64(-size - count*requestOverhead))
+// chargeRequests returns the range's new count of waiting requests, and the store's new size of them.
+func (r *replica) chargeRequests(count, size int) (rangeCount int32, storeSize int64) {
+	return r.requestCount.Add(int32(count)), r.store.requestSize.Add(int64(size + count*requestOverhead))
 }
+
+func (r *replica) releaseRequests(count, size int) { r.chargeRequests(-count, -size) }
 
 func (r *replica) releaseProposals(proposals []proposal) {
 	size := 0
@@ -152,11 +173,7 @@ func (q *requestState) isIdle() bool { return !q.hasQueued() && len(q.entries)+l
 // proposeCommands puts the queued commands into one entry, and reports whether it proposed one.
 func (r *replica) proposeCommands() bool {
 	q := &r.requests
-	maxEntryCount := maxInflightEntries
-	if len(q.queuedProposals) >= maxEntryCommandCount {
-		maxEntryCount = maxInflightFullEntries
-	}
-	if len(q.queuedProposals) == 0 || len(q.entries) >= maxEntryCount {
+	if len(q.queuedProposals) == 0 || len(q.entries) >= maxInflightEntries {
 		return false
 	}
 	count, size := 0, 1+binary.MaxVarintLen64

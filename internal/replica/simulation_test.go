@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
@@ -30,6 +31,8 @@ type simulation struct {
 	connected []int
 	// The Raft messages of blockedRangeID are lost.
 	blockedRangeID uint64
+	// isConnectionReset, if set, selects the batches whose sender gets an error. They may still arrive.
+	isConnectionReset func(from, to int) bool
 	// onSnapshotRequest, if set, runs before each delivery of one.
 	onSnapshotRequest func(*pb.SnapshotRequest)
 	// Counts of what was sent, for assertions.
@@ -188,7 +191,7 @@ func (n *simulatedNode) restartFrom(image *vfs.MemFS) {
 
 func (n *simulatedNode) restartStore() { n.restartFrom(n.fs) }
 
-func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) {
+func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) error {
 	s, sent := n.simulation, batch.CloneVT()
 	sent.Messages = nil
 	for input := (packed.Decoder{Data: batch.Messages}); len(input.Data) > 0; {
@@ -202,6 +205,10 @@ func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) {
 		}
 	}
 	s.inFlight = append(s.inFlight, simulatedBatch{n.index, s.findNode(address).index, sent})
+	if s.isConnectionReset != nil && s.isConnectionReset(n.index, s.findNode(address).index) {
+		return rpc.ErrUnreachable
+	}
+	return nil
 }
 
 func (n *simulatedNode) sendSnapshotRequest(_ context.Context, address string, request *pb.SnapshotRequest) (*pb.SnapshotResponse, error) {
@@ -376,6 +383,16 @@ func (n *simulatedNode) startWrite(key keys.RangeKey) *requestOutcome {
 func (n *simulatedNode) startRead(key keys.RangeKey) *requestOutcome {
 	outcome := &requestOutcome{}
 	startRead(n.Store, key, n.simulation.makeResultCheck(key, n.simulation.acknowledged[string(key)], outcome))
+	return outcome
+}
+
+// startWriteAndRead checks both requests, and returns the outcome of the read.
+func (n *simulatedNode) startWriteAndRead(key keys.RangeKey) *requestOutcome {
+	s := n.simulation
+	s.commandCount++
+	outcome, length := &requestOutcome{}, s.acknowledged[string(key)]
+	n.ProposeAndRead(key, fmt.Append(nil, s.commandCount), []Reader{makeReader(key, s.makeResultCheck(key, length, outcome))},
+		makeProposalCallback(s.makeResultCheck(key, length+1, &requestOutcome{})))
 	return outcome
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -25,15 +26,16 @@ const (
 
 // network reaches other stores. The model check replaces it.
 type network interface {
-	// sendBatch does not block, may lose the batch, and does not retain it.
-	sendBatch(address string, batch *pb.RaftBatch)
+	// sendBatch does not block, may lose the batch, and does not retain it. It returns
+	// rpc.ErrUnreachable if the connection has just failed.
+	sendBatch(address string, batch *pb.RaftBatch) error
 	sendSnapshotRequest(ctx context.Context, address string, request *pb.SnapshotRequest) (*pb.SnapshotResponse, error)
 }
 
 type rpcNetwork struct{ client *rpc.Client }
 
-func (n rpcNetwork) sendBatch(address string, batch *pb.RaftBatch) {
-	_ = methodRaftBatch.Send(n.client, address, batch) // A failure is a lost batch.
+func (n rpcNetwork) sendBatch(address string, batch *pb.RaftBatch) error {
+	return methodRaftBatch.Send(n.client, address, batch)
 }
 
 func (n rpcNetwork) sendSnapshotRequest(ctx context.Context, address string, request *pb.SnapshotRequest) (*pb.SnapshotResponse, error) {
@@ -105,6 +107,16 @@ func (p *peer) isFailed() bool { return p != nil && (p.isSilent() || p.isDiskSta
 // isSuspect reports whether the peer is silent enough for a range with waiting requests to fail over.
 func (p *peer) isSuspect() bool { return p != nil && p.silentTicks.Load() >= suspicionTicks }
 
+// markSuspect skips the wait for suspicionTicks: a process that dies resets its connections. A
+// mistake deposes no leader, because a quorum must suspect it, and the next echo corrects it.
+func (p *peer) markSuspect() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.hasNewEcho = false; !p.isSuspect() {
+		p.silentTicks.Store(suspicionTicks)
+	}
+}
+
 // addToOutbox changes the outbox, unless it is full, and schedules a batch.
 func (p *peer) addToOutbox(add func(*pb.RaftBatch)) {
 	p.mutex.Lock()
@@ -158,7 +170,9 @@ func (t *transport) flushOutboxes() {
 		batch.FromBootId, batch.FromAddress = s.bootID, s.options.Address
 		batch.Tick, batch.SharesRange = s.getTick(), p.referenceCount.Load() > 0
 		batch.IsHandingOver, batch.IsDiskStalled = s.isHandingOver.Load(), s.logWriter.isStalled()
-		s.network.sendBatch(p.address, batch)
+		if errors.Is(s.network.sendBatch(p.address, batch), rpc.ErrUnreachable) {
+			p.markSuspect()
+		}
 
 		buffer := batch.Messages[:0]
 		batch.Reset()
