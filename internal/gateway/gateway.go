@@ -20,6 +20,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"log/slog"
 	"runtime"
 
@@ -75,6 +76,7 @@ type Gateway struct {
 	budget    budget
 	hasher    chunkHasher
 	bucketIDs bucketCache
+	etags     recentETags
 }
 
 // New returns a Gateway. It starts no goroutine.
@@ -86,6 +88,7 @@ func New(options Options) *Gateway {
 		cluster:  options.Cluster,
 		logger:   options.Logger,
 		budget:   newBudget(options.BufferSize),
+		etags:    recentETags{seed: maphash.MakeSeed()},
 	}
 }
 
