@@ -20,7 +20,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"hash/maphash"
 	"log/slog"
 	"runtime"
 
@@ -76,7 +75,6 @@ type Gateway struct {
 	budget    budget
 	hasher    chunkHasher
 	bucketIDs bucketCache
-	etags     recentETags
 }
 
 // New returns a Gateway. It starts no goroutine.
@@ -88,7 +86,6 @@ func New(options Options) *Gateway {
 		cluster:  options.Cluster,
 		logger:   options.Logger,
 		budget:   newBudget(options.BufferSize),
-		etags:    recentETags{seed: maphash.MakeSeed()},
 	}
 }
 

@@ -109,9 +109,5 @@ func (c *ReadConditions) evaluateVersion(version *pb.Version) (isNotModified boo
 }
 
 func matchesETag(candidates []string, etag *pb.ETag) bool {
-	return slices.Contains(candidates, "*") || slices.Contains(candidates, formatETag(etag))
-}
-
-func formatETag(etag *pb.ETag) string {
-	return string(object.AppendETag(nil, etag.GetDigest(), etag.GetPartCount()))
+	return slices.Contains(candidates, "*") || slices.Contains(candidates, string(object.AppendETag(nil, etag.GetDigest(), etag.GetPartCount())))
 }

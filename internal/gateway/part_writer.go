@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
@@ -28,8 +27,6 @@ type partWrite struct {
 	// command points to part, of which the caller sets only the number.
 	command pb.Command
 	part    pb.Part
-	// check is a precondition check that runs while a single chunk is stored.
-	check sync.WaitGroup
 	// probe receives the byte that shows a body to be longer than declared.
 	probe [1]byte
 }
@@ -103,7 +100,6 @@ func (w *partWrite) writeSingleChunk(ctx context.Context) (outcome *pb.Outcome, 
 				return err
 			}
 		}
-		w.check.Wait()
 		outcome, err = g.proposeCommand(ctx, &w.caller, owner.RangeKey, &w.command)
 		return err
 	})

@@ -22,28 +22,18 @@ func makePutCommand(attributes *pb.ObjectAttributes, precondition *pb.Preconditi
 }
 
 func (g *Gateway) putObject(ctx context.Context, request *PutObjectRequest, token *pb.RequestToken) (VersionResult, error) {
-	write := &partWrite{gateway: g, caller: request.Caller, name: request.ObjectName, body: request.Body}
-	ifMatch, isSmall := request.Precondition.GetIfMatch(), request.Body.Size != UnknownSize && request.Body.Size <= maxSmallSize
-	isConditional := len(ifMatch)+len(request.Precondition.GetIfNoneMatch()) > 0
-	if isSmall && len(ifMatch) == 1 && g.etags.claimETag(request.ObjectName, ifMatch[0]) {
-		// A probable winner stores its bytes during the check. If it loses after all, apply rejects
-		// its command too, and records the bytes as garbage.
-		write.check.Go(func() { _ = g.checkPrecondition(ctx, request, token) })
-		defer write.check.Wait()
-	} else if isConditional {
+	if len(request.Precondition.GetIfMatch())+len(request.Precondition.GetIfNoneMatch()) > 0 {
 		if err := g.checkPrecondition(ctx, request, token); err != nil {
 			return VersionResult{}, err
 		}
 	}
+	write := &partWrite{gateway: g, caller: request.Caller, name: request.ObjectName, body: request.Body}
 	write.part.Number = 1
 	write.command.Token, write.command.Precondition = token, request.Precondition
 	write.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: request.Attributes, Part: &write.part}}
 	outcome, err := write.storeAndCommitPart(ctx)
 	if err != nil {
 		return VersionResult{}, err
-	}
-	if isConditional {
-		g.etags.addETag(request.ObjectName, formatETag(outcome.Version.GetEtag()))
 	}
 	return describeNewVersion(outcome), nil
 }
