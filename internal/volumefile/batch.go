@@ -14,8 +14,9 @@ type batch struct {
 	staging []byte
 	splices []splice
 	// size counts staging and the spliced payloads.
-	size    int64
-	records []stagedRecord
+	size            int64
+	records         []stagedRecord
+	hasClientWrites bool
 }
 
 // splice is a payload that belongs before staging[position].

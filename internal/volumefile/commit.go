@@ -28,11 +28,10 @@ const (
 // marks. Keeping them apart means that no batch frees the block with its own trailer. A group with
 // neither is a barrier.
 type commitGroup struct {
-	shards          batch
-	hasClientWrites bool
-	deletedIDs      []ChunkID
-	damagedEntries  []entry
-	callbacks       []func(error)
+	shards         batch
+	deletedIDs     []ChunkID
+	damagedEntries []entry
+	callbacks      []func(error)
 	// queuedSize is the group's share of Store.queuedBytes.
 	queuedSize int64
 }
@@ -97,7 +96,7 @@ func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, isRepa
 	}
 	group.shards.addRecord(kindShard, id, descriptor, checksums, payload)
 	if !isRepair {
-		group.hasClientWrites = true
+		group.shards.hasClientWrites = true
 		m.acceptedBytes += size
 		m.acceptedCount++
 		m.isSealed = m.acceptedCount >= maxShardCount || m.acceptedBytes >= m.store.getClientWriteLimit()
@@ -250,7 +249,7 @@ func (m *Member) discardTail(cause error) error {
 	m.mutex.Lock()
 	m.isSealed = true
 	m.mutex.Unlock()
-	if err := m.file.file.Truncate(m.file.end); err != nil {
+	if err := m.file.truncateTail(); err != nil {
 		return m.store.FailDisk(err)
 	}
 	return m.store.convertWriteError(cause)
