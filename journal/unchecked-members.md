@@ -36,6 +36,17 @@ Three changes keep false alarms rare:
 
 The cost: when a node stays down after a restart of the whole cluster, the status is unhealthy until the node is started or decommissioned.
 
+## Drops that lost a last copy
+
+A review found three, and a test reproduced each:
+
+- Any listing error on a damaged stale member counted as "no shard can be read". A member whose load fails with `EMFILE` is reported as damaged,
+  so it was dropped unread. Separating permanent from transient errors left no permanent one: corrupt content loads and lists as damaged shards,
+  a missing file is `NoSuchMember`, a device error fails the disk, and a newer format is readable after an upgrade. Every error now keeps the member.
+- A shard that was marked as damaged was never copied, although one `EIO` sets the mark. It is now read again.
+- A repair dropped its target's member of another slot without a comparison unless it was unchecked. When the member that had taken over that
+  slot was lost too, the drop removed a shard that a chunk needed.
+
 ## What remains undecidable
 
 If every member is old, erased, failed or decommissioned, no disk can contradict the others, and the status is healthy. That is a failure

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -26,6 +28,7 @@ import (
 	"github.com/rangestore/rangestore/internal/storage"
 	"github.com/rangestore/rangestore/internal/storage/repair"
 	"github.com/rangestore/rangestore/internal/volume"
+	"github.com/rangestore/rangestore/internal/volumefile"
 )
 
 const (
@@ -47,6 +50,21 @@ type storageNode struct {
 	diskID    uint64
 	service   *storage.Service
 	stop      func()
+	// fileSystem outlives restarts.
+	fileSystem faultyFS
+}
+
+// faultyFS fails every open of an existing member file while isOutOfDescriptors is set.
+type faultyFS struct {
+	volumefile.OSFS
+	isOutOfDescriptors atomic.Bool
+}
+
+func (f *faultyFS) OpenFile(path string) (volumefile.File, error) {
+	if f.isOutOfDescriptors.Load() && filepath.Ext(path) == ".member" {
+		return nil, syscall.EMFILE
+	}
+	return f.OSFS.OpenFile(path)
 }
 
 // sharedListener hands the connections of one socket to the server of the current boot, if any.
@@ -95,6 +113,8 @@ type cluster struct {
 	client      *rpc.Client
 	gateway     *volume.Client
 	nodes       []*storageNode
+	// repairRequestCount counts the RepairMember requests of the test and its planners.
+	repairRequestCount atomic.Int64
 
 	// nodeMutex guards the nodes against a planner's reads, and unreachable against the workers'.
 	nodeMutex sync.Mutex
@@ -109,9 +129,14 @@ func newCluster(t *testing.T, nodeCount int) *cluster {
 		metadata:    &metadata{uptime: 100 * time.Hour, records: map[uint64]*pb.Volume{}, referenced: map[object.WriteID]uint64{}},
 		t:           t,
 		credentials: credentials,
-		client:      rpc.NewClient(rpc.ClientOptions{Credentials: credentials}),
 		unreachable: map[string]bool{},
 	}
+	c.client = rpc.NewClient(rpc.ClientOptions{Credentials: credentials, ChooseFault: func(_ string, method rpc.MethodID) rpc.Fault {
+		if method == repair.RepairMember.ID {
+			c.repairRequestCount.Add(1)
+		}
+		return rpc.Fault{}
+	}})
 	t.Cleanup(c.client.Close)
 	for index := range nodeCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -139,7 +164,7 @@ func (c *cluster) startNode(index int) {
 	}})
 	bootID := object.NewRandomID()
 	service, err := storage.Open(storage.Options{
-		Directories: []string{n.directory}, Address: n.address, Server: server, BootID: bootID,
+		Directories: []string{n.directory}, FS: &n.fileSystem, Address: n.address, Server: server, BootID: bootID,
 		Clock: &clock.Local{}, GetSettings: c.GetSettings, Logger: discardLogger,
 	})
 	require.NoError(c.t, err)

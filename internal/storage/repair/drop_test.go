@@ -1,12 +1,17 @@
 package repair_test
 
 import (
+	"fmt"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/storage/repair"
 )
 
@@ -33,23 +38,72 @@ func TestMemberIsDroppedOnlyWhenReplacedAndAllOthersAnswer(t *testing.T) {
 	c.requireComplete(chunks...)
 }
 
-// Two of three disks are old, so their majority lacks a chunk, and so does the member that replaces
-// the third while it is away. That is more than repair tolerates, but the last copy must survive it.
+// startWithLastCopyOnStaleMember replaces the member at absentIndex from a majority of old disks, which
+// lack the last chunk. That is more than repair tolerates, but the last copy must survive it.
+func startWithLastCopyOnStaleMember(t *testing.T) (*cluster, []*testChunk) {
+	view, chunks := startWithOldMajority(t)
+	view.requireRepair(absentIndex, 3)
+	view.reconnectNode()
+	return view.cluster, chunks
+}
+
 func TestLastCopyOnReplacedMemberIsCopiedBack(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
-	c.openVolume(1, 2)
-	chunks := c.storeChunks(3, smallSize)
-	firstImage, secondImage := c.saveImage(0), c.saveImage(1)
-	chunks = append(chunks, c.storeChunks(1, smallSize)...)
-	c.restartNode(0, firstImage)
-	c.restartNode(1, secondImage)
-	c.setUnreachable(2)
-	c.requireRepair(2, 3)
-	c.setUnreachable()
-
-	require.NoError(t, c.dropStaleMember(2))
+	c, chunks := startWithLastCopyOnStaleMember(t)
+	require.NoError(t, c.dropStaleMember(absentIndex))
 	c.requireComplete(chunks...)
+}
+
+func TestStaleMemberThatCannotBeListedIsKept(t *testing.T) {
+	t.Parallel()
+	c, chunks := startWithLastCopyOnStaleMember(t)
+	stale := c.nodes[absentIndex]
+	stale.fileSystem.isOutOfDescriptors.Store(true)
+	c.restartNode(absentIndex, stale.directory)
+	require.ErrorContains(t, c.dropStaleMember(absentIndex), syscall.EMFILE.Error())
+	require.Len(t, c.getRecord().UncheckedMembers, 1)
+
+	stale.fileSystem.isOutOfDescriptors.Store(false)
+	require.NoError(t, c.dropStaleMember(absentIndex))
+	c.requireComplete(chunks...)
+}
+
+// One failed read marks a shard as damaged, although the next read may succeed.
+func TestDamagedShardOfStaleMemberIsReadAgainBeforeTheDrop(t *testing.T) {
+	t.Parallel()
+	for _, isTransient := range []bool{false, true} {
+		t.Run(fmt.Sprintf("transient=%t", isTransient), func(t *testing.T) {
+			t.Parallel()
+			c, chunks := startWithLastCopyOnStaleMember(t)
+			last := chunks[len(chunks)-1]
+			c.flipBit(absentIndex, last.content)
+			request := &pb.ReadShardRequest{Member: c.getMemberID(absentIndex), Chunk: last.getID()}
+			_, _, err := rpc.ReadShard.CallWithPayload(t.Context(), c.client, c.nodes[absentIndex].address, request, buffer.Slice{})
+			require.ErrorIs(t, err, object.ShardDamaged)
+			if isTransient {
+				c.flipBit(absentIndex, slices.Concat([]byte{last.content[0] ^ 1}, last.content[1:]))
+			} else {
+				chunks = chunks[:len(chunks)-1]
+			}
+			require.NoError(t, c.dropStaleMember(absentIndex))
+			c.requireComplete(chunks...)
+		})
+	}
+}
+
+// The target of the repair holds slot 0 from before its replacement, and that replacement is lost too.
+func TestRepairKeepsTheTargetsMemberOfAnotherSlotWhileAChunkNeedsIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(2, 1)
+	chunks := c.storeChunks(4, codedSize)
+	c.requireRepair(0, 3)
+	c.restartNode(3, "")
+	c.restartNode(1, "")
+
+	_, err := c.repairSlot(1, 0)
+	require.ErrorIs(t, err, object.ShardDamaged)
+	require.Equal(t, len(chunks), c.countShards(0))
 }
 
 // One shard of a coded chunk cannot complete the recorded members, but it may be needed to read it.

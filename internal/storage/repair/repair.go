@@ -52,7 +52,8 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	if r.isInPlace() && r.members.unreachable.hasSlot(r.slot) {
 		return nil, object.NewError(object.InternalError, "the member of volume %d on disk %x is unreadable", record.Id, r.target.DiskId)
 	}
-	if r.isInPlace() && r.members.present.hasSlot(r.slot) && r.members.hasQuorum() && r.members.hasEqualInventories() {
+	if r.isInPlace() && r.members.present.hasSlot(r.slot) && r.members.hasQuorum() &&
+		r.members.countEqualInventories(r.members.infos[r.slot]) == r.members.present.getCount() {
 		result.CompleteSlots, r.unchecked = uint64(r.members.present), r.findUncheckedSlots(ctx)
 	} else if err := r.completeTarget(ctx); err != nil {
 		return nil, err
@@ -86,20 +87,15 @@ func (s *survey) hasQuorum() bool {
 	return s.present.getCount() > (s.lost|s.unreachable).getCount() || s.present != 0 && s.unreachable == 0
 }
 
-func (s *survey) hasEqualInventories() bool {
-	var first *pb.MemberInfo
+// countEqualInventories returns the number of present members with the same shards as reference, all intact.
+func (s *survey) countEqualInventories(reference *pb.MemberInfo) (equalCount int) {
 	for slot, info := range s.infos {
-		if !s.present.hasSlot(slot) {
-			continue
-		}
-		if first == nil {
-			first = info
-		}
-		if info.IsDamaged || info.InventoryDigest != first.InventoryDigest || info.ShardCount != first.ShardCount {
-			return false
+		if s.present.hasSlot(slot) && !info.IsDamaged && !reference.IsDamaged &&
+			info.InventoryDigest == reference.InventoryDigest && info.ShardCount == reference.ShardCount {
+			equalCount++
 		}
 	}
-	return true
+	return equalCount
 }
 
 // checkCoverage returns an error unless the union of the sealed inventories that cursors list holds
@@ -199,11 +195,13 @@ func (r *memberRepair) prepareTarget(ctx context.Context) error {
 	case holdsSlot(r.record, r.slot, info):
 		return nil
 	default:
-		// The disk once held another slot, which a complete member has taken over.
+		// The disk once held another slot, whose shards are surplus only while the present members can rebuild them.
+		requiredCount := int(r.record.Code.GetDataCount())
 		if isUnchecked(r.record, r.target.DiskId) {
-			if _, err := r.restoreChunks(ctx, r.members, r.target, info); err != nil {
-				return err
-			}
+			requiredCount = max(requiredCount, r.members.present.getCount())
+		}
+		if _, err := r.restoreChunks(ctx, r.members, r.target, info, requiredCount); err != nil {
+			return err
 		}
 		if r.record, err = r.fenceAndDrop(ctx, r.record, r.target); err != nil {
 			return err

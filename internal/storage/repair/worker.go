@@ -8,7 +8,8 @@
 //  2. A disk enters a record only when it holds every chunk that is or can become referenced, unless
 //     a majority of the members are old disks. If no member is known to be complete, an unreachable
 //     member that it replaces stays in the record as unchecked, until its chunks have been compared.
-//  3. A chunk is deleted only after its owner range has answered that it is reclaimable.
+//  3. A chunk is deleted only after its owner range has answered that it is reclaimable. A member is
+//     dropped only after its shards have been compared with the recorded members; an error keeps it.
 //  4. Only a node's own worker puts its disks into an existing record or drops their members, under
 //     one lock per volume. It raises the record's generation before a drop, so no swap that is still
 //     in flight can name the dropped member.
