@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/storage/repair"
 )
 
 // ListStorageNodes implements volumeplanner.Cluster with heartbeats that never lag.
@@ -91,17 +92,19 @@ func TestPlannerRestoresRedundancyAfterFaultsUnderLoad(t *testing.T) {
 	c.requireComplete(committed...)
 }
 
-// hiddenNodeView is a cluster whose node at index sends no heartbeats while isHidden is set.
+// hiddenNodeView is a cluster in which some nodes send no heartbeats.
 type hiddenNodeView struct {
 	*cluster
-	index    int
-	isHidden atomic.Bool
+	hiddenIndexes atomic.Value
 }
+
+func (v *hiddenNodeView) setHidden(indexes ...int) { v.hiddenIndexes.Store(indexes) }
 
 func (v *hiddenNodeView) ListStorageNodes() []*pb.NodeStatus {
 	statuses := v.cluster.ListStorageNodes()
-	if v.isHidden.Load() {
-		statuses[v.index].IsLive, statuses[v.index].SilenceUs = false, (10 * time.Second).Microseconds()
+	indexes, _ := v.hiddenIndexes.Load().([]int)
+	for _, index := range indexes {
+		statuses[index].IsLive, statuses[index].SilenceUs = false, (10 * time.Second).Microseconds()
 	}
 	return statuses
 }
@@ -126,6 +129,13 @@ func (c *cluster) waitUntilHealthy(planner *volumeplanner.Planner) {
 	})
 }
 
+// isComparisonRecorded reports whether the node at index tells a planner that its disk was compared in this boot.
+func (c *cluster) isComparisonRecorded(index int) bool {
+	n := c.nodes[index]
+	compared, err := repair.ExchangeComparedBoot.Call(c.t.Context(), c.client, n.address, &pb.ComparedBoot{DiskId: n.diskID})
+	return err == nil && compared.BootId == n.bootID
+}
+
 // Two of three disks are old and agree with each other while the third is cut off. Their comparison
 // must be repeated when it returns, also by the next controller.
 func TestOldMajorityIsCompletedFromTheMemberThatReturns(t *testing.T) {
@@ -138,20 +148,30 @@ func TestOldMajorityIsCompletedFromTheMemberThatReturns(t *testing.T) {
 			chunks := c.storeChunks(3, smallSize)
 			firstImage, secondImage := c.saveImage(0), c.saveImage(1)
 			chunks = append(chunks, c.storeChunks(1, smallSize)...)
-			view := &hiddenNodeView{cluster: c, index: 2}
+			view := &hiddenNodeView{cluster: c}
 			planner, stop := c.startPlanner(view)
 			c.waitUntilHealthy(planner)
 
-			view.isHidden.Store(true)
+			// Otherwise the planner could complete the first old disk from the second before that is replaced.
+			view.setHidden(0, 1, 2)
 			c.setUnreachable(2)
 			c.restartNode(0, firstImage)
 			c.restartNode(1, secondImage)
-			time.Sleep(2 * time.Second) // The planner compares the two old disks, which changes nothing observable.
+			c.repairRequestCount.Store(0)
+			view.setHidden(2)
+			c.waitUntil("the old disks are compared with each other", func() bool {
+				// The cause names the offline node only if no repair has failed.
+				hasStarted, status := c.repairRequestCount.Load() > 0, planner.GetStatus()
+				return hasStarted && status.RunningRepairCount == 0 && strings.Contains(status.BlockingCause, c.nodes[2].address+" is offline")
+			})
+			require.Equal(t, []int{3, 3, 4}, []int{c.countShards(0), c.countShards(1), c.countShards(2)})
+			require.ErrorContains(t, planner.CheckStop(c.nodes[2].address), "would have 0 of 3 members", "the comparison is provisional")
+			require.Never(t, func() bool { return c.isComparisonRecorded(0) || c.isComparisonRecorded(1) }, 2*time.Second, 20*time.Millisecond)
 			if hasFailover {
 				stop()
 			}
 			c.setUnreachable()
-			view.isHidden.Store(false)
+			view.setHidden()
 			if hasFailover {
 				planner, _ = c.startPlanner(view)
 			}

@@ -190,10 +190,7 @@ func TestHealedMembersAreKnownToBeCompleteAfterFailover(t *testing.T) {
 	view := &overdueNodeView{cluster: c}
 	planner, stop := c.startPlanner(view)
 	for index, n := range c.nodes[:2] {
-		isComparisonRecorded := func() bool {
-			compared, err := repair.ExchangeComparedBoot.Call(t.Context(), c.client, n.address, &pb.ComparedBoot{DiskId: n.diskID})
-			return err == nil && compared.BootId == n.bootID
-		}
+		isComparisonRecorded := func() bool { return c.isComparisonRecorded(index) }
 		c.waitUntil("the comparison is recorded", isComparisonRecorded)
 		repairedBytes := planner.GetStatus().RepairedBytes
 		c.flipBit(index, chunks[index].content)
