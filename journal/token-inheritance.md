@@ -24,6 +24,14 @@ never replaces an outcome, so a deposed controller's delayed command is harmless
 
 - The system range keeps the ID of the last deleted bucket of each name, beside the record of used IDs that it had already.
 - CreateBucket takes one read and one command per 2,048 unexpired outcomes. After the gateway's 30 s the client gets `503`, and the creation
-  continues. This was not timed with millions of outcomes.
+  continues. A development cluster on 4 shared cores and tmpfs, filled by DeleteObjects with 1,000 keys each, took 3.3, 4.7 and 3.8 s
+  for 500,000 outcomes, and 20.3 s for 2 million (one run). The copy is sequential, and a new controller starts it from the first page.
 - While no bucket has the name, a gateway that has not cached the old ID answers a retry with `NoSuchBucket`. Nothing executes twice.
   Returning the outcome there would need a lookup of deleted names on every write to a missing bucket.
+
+## Faults that a review found
+
+- A page was bounded only by its count. The rejection of a copy quotes its source key, so 2,048 outcomes reached 10.7 MB, above the 8 MiB of a
+  command. The controller would have repeated that command until the outcomes expired. A page now also ends at 1 MiB.
+- A version ID is a sequence number of its range, and the new bucket is usually in another range. A retry could return an ID that the new
+  bucket had given to another version of the key. The range's sequence now starts above each inherited ID.

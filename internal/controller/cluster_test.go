@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
@@ -213,6 +214,7 @@ func (c *testCluster) openView(key keys.RangeKey) (statemachine.View, error) {
 }
 
 func (c *testCluster) proposeObject(_ context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	assert.LessOrEqual(c.T, command.SizeVT(), replica.MaxCommandSize)
 	if intercept := c.interceptObject.Load(); intercept != nil {
 		if err := (*intercept)(key, command); err != nil {
 			return nil, err

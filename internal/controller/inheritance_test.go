@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -28,12 +29,12 @@ func (c *testCluster) queryObject(_ context.Context, key keys.RangeKey, query *p
 	return result, errors.Join(viewErr, encodeErr, queryErr, view.Iterator.Close(), result.UnmarshalVT(answer), object.DecodeError(result.Error))
 }
 
-// proposeRejection returns the outcome of the token tokenIndex, which becomes code unless it has one.
-func (c *testCluster) proposeRejection(key keys.RangeKey, tokenIndex int, code object.Code) error {
+// proposeRejection returns the outcome of the token tokenIndex, which becomes rejection unless it has one.
+func (c *testCluster) proposeRejection(key keys.RangeKey, tokenIndex int, rejection error) error {
 	now, id := c.nodes[0].GetTime(), md5.Sum(fmt.Append(nil, tokenIndex))
 	_, err := c.proposeObject(c.ctx, key, &pb.Command{
 		Time: now, Token: &pb.RequestToken{Id: id[:], WindowUs: time.Hour.Microseconds(), StartedUptimeUs: now.UptimeUs},
-		Operation: &pb.Command_RejectRequest{RejectRequest: object.EncodeError(code)},
+		Operation: &pb.Command_RejectRequest{RejectRequest: object.EncodeError(rejection)},
 	})
 	return err
 }
@@ -68,5 +69,25 @@ func TestRecreatedBucketInheritsEveryTokenAcrossSplitsAndFailover(t *testing.T) 
 			require.ErrorIs(t, c.proposeRejection(makeTestKey(bucket, index%keyCount), index, object.InvalidRequest), object.NoSuchKey, "token %d", index)
 		}
 		require.ErrorIs(t, c.proposeRejection(makeTestKey(bucket, 0), -1, object.InvalidRequest), object.InvalidRequest)
+	})
+}
+
+// The rejection of a copy quotes its source key, so that 2,048 outcomes can exceed the size of a command.
+func TestLargeOutcomesAreInheritedWithinTheCommandSizeLimit(t *testing.T) {
+	const tokenCount = 2100
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		objectKey := strings.Repeat("\x01", 1024)
+		predecessor := c.createBucket(1)
+		for index := range tokenCount {
+			rejection := object.NewError(object.PreconditionFailed, "source key %q is not modified", objectKey)
+			require.ErrorIs(t, c.proposeRejection(keys.MakeObjectKey(predecessor.Id, objectKey), index, rejection), object.PreconditionFailed)
+		}
+		require.NoError(t, c.deleteBucket())
+
+		bucket := c.createBucket(1)
+		for index := range tokenCount {
+			require.ErrorIs(t, c.proposeRejection(keys.MakeObjectKey(bucket.Id, objectKey), index, object.InvalidRequest), object.PreconditionFailed)
+		}
 	})
 }

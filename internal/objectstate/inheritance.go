@@ -8,8 +8,11 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// maxTokenScanCount bounds one TokenPage, which must fit into a command even with the longest keys.
-const maxTokenScanCount = 2048
+const (
+	maxTokenScanCount = 2048
+	// maxTokenPageSize ends a TokenPage early, because it must fit into a command.
+	maxTokenPageSize = 1 << 20
+)
 
 // scanTokens reads one page of the unexpired token outcomes in the bucket of key. It leaves out the
 // fences, because a write ID is proposed under one bucket ID only.
@@ -23,16 +26,17 @@ func (r *reader) scanTokens(key keys.RangeKey, request *pb.ScanTokens) *pb.Query
 		page.NextKey = span.End
 	}
 	_, upper := span.GetBounds(keys.ColumnToken)
-	scannedCount := 0
+	scannedCount, pageSize := 0, 0
 	for recordKey, value := range r.scanRecords(makeRecordKey(keys.ColumnToken, key, request.StartSuffix), upper) {
 		owner, suffix := r.parseRecordKey(nil, recordKey)
-		if scannedCount++; scannedCount > maxTokenScanCount {
+		if scannedCount++; scannedCount > maxTokenScanCount || pageSize >= maxTokenPageSize {
 			page.NextKey, page.NextSuffix = owner, bytes.Clone(suffix)
 			break
 		}
 		if len(suffix) > 0 && suffix[0] == kindToken && parseTokenExpiry(value) >= r.state.UptimeUs {
 			_, objectKey, _ := owner.ParseObjectKey()
 			page.Records = append(page.Records, &pb.TokenRecord{ObjectKey: objectKey, TokenId: bytes.Clone(suffix[1:]), Record: bytes.Clone(value)})
+			pageSize += len(recordKey) + len(value)
 		}
 	}
 	return &pb.QueryResult{TokenPage: page}
@@ -52,6 +56,8 @@ func (t *transaction) inheritTokens(request *pb.TokenRecords) *pb.Outcome {
 		key := keys.MakeObjectKey(bucketID, inherited.ObjectKey)
 		if t.span.Contains(key) && t.getOutcomeRecord(key, kindToken, inherited.TokenId) == nil {
 			t.setOutcomeRecord(key, kindToken, inherited.TokenId, record)
+			// The version ID that a retry returns must never name a version of the new bucket.
+			t.state.Sequence = max(t.state.Sequence, record.Outcome.GetVersion().GetId().GetSequence())
 		}
 	}
 	return &pb.Outcome{RangeEndKey: t.span.End}
