@@ -6,16 +6,8 @@ import (
 	"slices"
 )
 
-const (
-	// maxIDsPerRecord bounds the deletions that one damaged record can lose.
-	maxIDsPerRecord = 1024
-	// A sync of overwritten blocks needs no file system metadata, and takes half as long as that of an
-	// append. So while client batches average under maxFilledBatchSize, zeros are written ahead of them.
-	maxFilledBatchSize = 64 << 10
-	maxFillSize        = 1 << 20
-)
-
-var zeroBlocks = AllocateBlocks(maxFillSize)
+// maxIDsPerRecord bounds the deletions that one damaged record can lose.
+const maxIDsPerRecord = 1024
 
 func (f *memberFile) writeDurably(segments [][]byte, offset int64) error {
 	if err := f.file.WriteAt(segments, offset); err != nil {
@@ -28,23 +20,11 @@ func (f *memberFile) writeDurably(segments [][]byte, offset int64) error {
 // after they are applied.
 func (f *memberFile) appendBatch(records *batch, digest uint64) error {
 	segments, end := records.encodeSegments(f.seed, f.end, &trailer{f.end, f.footer.offset, f.totals.PresentDigest, digest})
-	fillSize := int64(0)
-	f.meanBatchSize += (end - f.end - f.meanBatchSize) / 8
-	if records.hasClientWrites && end > f.filledEnd && f.meanBatchSize < maxFilledBatchSize {
-		// In proportion to the file, so that a member with few writes takes little space.
-		fillSize = min(alignDown(end/2), maxFillSize)
-	}
-	err := f.writeDurably(append(segments, zeroBlocks[:fillSize]), f.end)
+	err := f.writeDurably(segments, f.end)
 	if err == nil {
-		f.end, f.filledEnd = end, max(f.filledEnd, end+fillSize)
+		f.end = end
 	}
 	return err
-}
-
-// truncateTail removes the zeros, or the remains of a failed append, that follow the last batch.
-func (f *memberFile) truncateTail() error {
-	f.filledEnd = f.end
-	return f.file.Truncate(f.end)
 }
 
 // appendShards makes a batch of shard records durable, and then indexes them. It is idempotent.

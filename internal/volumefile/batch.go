@@ -14,9 +14,8 @@ type batch struct {
 	staging []byte
 	splices []splice
 	// size counts staging and the spliced payloads.
-	size            int64
-	records         []stagedRecord
-	hasClientWrites bool
+	size    int64
+	records []stagedRecord
 }
 
 // splice is a payload that belongs before staging[position].

@@ -28,10 +28,11 @@ const (
 // marks. Keeping them apart means that no batch frees the block with its own trailer. A group with
 // neither is a barrier.
 type commitGroup struct {
-	shards         batch
-	deletedIDs     []ChunkID
-	damagedEntries []entry
-	callbacks      []func(error)
+	shards          batch
+	hasClientWrites bool
+	deletedIDs      []ChunkID
+	damagedEntries  []entry
+	callbacks       []func(error)
 	// queuedSize is the group's share of Store.queuedBytes.
 	queuedSize int64
 }
@@ -96,7 +97,7 @@ func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, isRepa
 	}
 	group.shards.addRecord(kindShard, id, descriptor, checksums, payload)
 	if !isRepair {
-		group.shards.hasClientWrites = true
+		group.hasClientWrites = true
 		m.acceptedBytes += size
 		m.acceptedCount++
 		m.isSealed = m.acceptedCount >= maxShardCount || m.acceptedBytes >= m.store.getClientWriteLimit()
@@ -249,7 +250,7 @@ func (m *Member) discardTail(cause error) error {
 	m.mutex.Lock()
 	m.isSealed = true
 	m.mutex.Unlock()
-	if err := m.file.truncateTail(); err != nil {
+	if err := m.file.file.Truncate(m.file.end); err != nil {
 		return m.store.FailDisk(err)
 	}
 	return m.store.convertWriteError(cause)

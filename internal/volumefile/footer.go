@@ -98,11 +98,6 @@ func (f *memberFile) isFooterDue() bool {
 
 // appendFooter durably appends the whole index. The caller passes the result to installFooter.
 func (f *memberFile) appendFooter() (footer, error) {
-	if f.filledEnd > f.end {
-		if err := f.truncateTail(); err != nil {
-			return footer{}, err
-		}
-	}
 	next := footer{pagesOffset: f.end, offset: f.end}
 	pages := AllocateBlocks(min(256, len(f.footer.firstIDs)+f.delta.Len()/entriesPerPage+1) * BlockSize)[:0]
 	var pending []entry

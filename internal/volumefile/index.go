@@ -46,13 +46,9 @@ type memberFile struct {
 	file File
 	seed checksumSeed
 	// end is the offset of the next batch.
-	end int64
-	// If filledEnd is above end, the file has that size and holds zeros from end on.
-	filledEnd int64
-	// meanBatchSize is a moving average.
-	meanBatchSize int64
-	footer        footer
-	totals        totals
+	end    int64
+	footer footer
+	totals totals
 	// isTailTorn means that recovery found an incomplete batch, and that no footer follows it yet.
 	isTailTorn bool
 	holes      holeTracker

@@ -216,7 +216,7 @@ func (m *Member) replaceFile(next *memberFile) {
 // writeFooterIfDue needs commitMutex. After a failure the index stays in memory and remains valid.
 func (m *Member) writeFooterIfDue() {
 	m.mutex.Lock()
-	isDrained := m.isSealed && !slices.ContainsFunc(m.queue, func(group *commitGroup) bool { return group.shards.hasClientWrites })
+	isDrained := m.isSealed && !slices.ContainsFunc(m.queue, func(group *commitGroup) bool { return group.hasClientWrites })
 	m.mutex.Unlock()
 	if !isDrained || m.file == nil || !m.file.isFooterDue() || m.store.GetFailure() != nil {
 		return

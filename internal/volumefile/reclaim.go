@@ -77,7 +77,6 @@ func (m *Member) isRewriteDue() (bool, error) {
 	var size, allocated int64
 	err := m.useFile(func(f *memberFile) (err error) {
 		size, allocated, err = f.file.GetSize()
-		allocated -= max(0, f.filledEnd-f.end)
 		return err
 	})
 	if err != nil {
