@@ -2,6 +2,61 @@
 
 The checks were written and run from the documentation, apart from the system's code.
 
+## Commit f7796e6
+
+No run returned a wrong answer or lost a write. **The write gap of 2 s was exceeded in one run, with a distant follower**, and the check stopped there.
+
+### Method
+
+Separate machines: 3 metadata nodes of 4 cores, 4 storage nodes of 3 cores and one client, with round trips of about 2 ms. Local runs shared
+32 cores with the long fault suite. Besides `promisecheck`, a scratch client pins each writer to one gateway, so that a healthy gateway cannot hide
+a stall, and counts errors by gateway. On keys with 4, 24 and 120 `If-Match` writers it also checks that each GET, HEAD and LIST returns at least
+the newest generation that any client had seen before the request.
+
+### Results
+
+| Promise | Faults | Requests | Result |
+|---|---|---|---|
+| P1 to P5, power loss on separate machines | One metadata node 3 times, once with a storage node; two of them twice; all three 4 times, once 1 s after a restart; all nodes 3 times | 347,832 operations of `promisecheck`, 898,216 scratch requests | Passed |
+| P1 to P5, partitions on separate machines | 11 of 7 s: 6 two-way, 5 one-way; one pause | 389,637 and 1,053,323 | Passed. Longest gap 1.07 s on the gateway that was never cut off, with no error there. |
+| P3, P4 for contested keys, local | 13 pauses and 12 kills of the leader, each during a split | 684,639 | No stale read and no second winner. Longest gap 0.96 s. |
+| Write gap, separate machines | Each metadata node paused for 15 s, together with a storage node | 990,783; 256 keys in 17 of the 19 object ranges | Longest gap of any key 1.05 s on the other gateways, with no error there |
+| Catch-up, separate machines | 5 pauses of 10 to 15 s, the last 0.5 s after the previous one ended | 910,372, with 23 completions of 10,000 parts and 136,449 tag sets of 3.8 KB | Longest gap 1.65 s, no error |
+| Catch-up, 12 ms between all metadata nodes | 4 pauses of 8 to 15 s | 481,184 | Longest gap 1.02 s, no error |
+| Catch-up, 42 ms to one metadata node | 2 pauses of 15 s of the other nodes | 397,408 | **Gaps of 11.2 s and 10.3 s**, see below. No error. |
+| Bodies up to 20 MiB over HTTPS, slow clients, ranges; local | 4 kills and a pause of storage nodes | 155 PUTs, 1,640 GETs | Every byte was right |
+| P3, tokens after 3 recreations of a bucket; local | Splits, a killed metadata node, a kill of all nodes | 1,806 retries | All returned the original outcome and changed nothing |
+| Full metadata disks; local | Nearly full on one and on all nodes; `ENOSPC` on one and on two | 333,642 | No loss and no panic; see the `507` below |
+| Status after replaced members; local | Two of three members return as old images while the third is away | 900 versions | Degraded until the third returned; then all were intact, also without it |
+| Main job, 3,000 agents, 25 s; local | A metadata and a storage node killed for 8 s | 21,902 parts/s | No wrong answer. Longest write gap 1.75 s; p99 of listings 180 ms and of restores 206 ms. |
+| Six real clients; reported cases | None; HTTP and HTTPS | 11 and 10 for each scheme | Passed |
+| 220 selected ceph/s3-tests | None | | 217 passed (one with a teardown error), 2 failed as documented, 1 skipped |
+
+### Findings
+
+- **Paced appends starve a distant follower.** 8ce04bf limits a range to 256 KiB per round trip to each follower: 6 MB/s at 42 ms. One range
+  received about 11 MB/s of tag sets, completions and parts, and the distant node was drained, so that it led nothing. It fell behind without any
+  fault, and the status said `Degraded`. When another node was paused, every key of that range stalled until the backlog had been sent.
+  With the earlier limits (512 KiB per append, 2 MiB in flight) and the same faults, the status stayed `Healthy` between the pauses and the longest gap
+  was 0.76 s. Each build ran once.
+- **One nearly full metadata disk causes `507` for a moment.** Its ranges refuse writes until their leadership has moved: 16 requests, and a gap
+  of 0.5 s. The guarantees named that error only for ranges whose replicas are all full, and now name this case.
+
+### Runs that were repeated
+
+- The first ceph/s3-tests run passed 215. Two more tests failed inside the client's `awscrt` package, before they sent their request.
+  The run in the table has that package disabled.
+- The first old-image run restored four of five storage nodes. It lost 206 of 1,200 versions and ended `Healthy`. That is the documented outcome
+  for a volume whose members are all old images, but the members were not recorded. The run in the table has a current member in every volume.
+- The first full-disk run did not reach `ENOSPC`, because its writes fit in the allocated WAL files. The second added tag sets.
+
+### Not checked
+
+Clock jumps; the main job with a paused node; the benchmark's manifest load; erasure-coded volumes; 5 replicas; the commands in the README; the
+figures in the performance pages; access control. The [limits of the simulated power loss](separate-machine-faults.md#not-covered) apply.
+
+## Earlier checks
+
 | Check | Commit | Result |
 |---|---|---|
 | Long fault suite | 78000be | Passed. Longest manifest write gap 1.03 s; stored bytes 1.012 times the live data. |

@@ -46,7 +46,7 @@ Every run is listed. None found a violation.
 
 ## Not covered
 
-No commit after ef7ba41 has run on separate machines.
+Later runs on separate machines are in [final-promise-check.md](final-promise-check.md).
 
 A power loss here never tears a 4 KiB block, keeps writes made with `O_DIRECT`, and saves all pending creates and renames with any
 `fsync`. A missing directory sync, or a missing `fsync` after a direct write, can therefore pass. The tests with crashable in-memory
