@@ -17,10 +17,10 @@ import (
 )
 
 const (
-	maxAppendSize      = 128 << 10
+	maxAppendSize      = 512 << 10
 	maxInflightAppends = 256
-	// maxInflightSize paces a follower that catches up, whose appends would otherwise delay requests.
-	maxInflightSize   = 256 << 10
+	// maxInflightSize per round trip must exceed a range's write rate; see journal/wake-ups.md.
+	maxInflightSize   = 2 << 20
 	maxApplyBatchSize = 128 << 10
 	// A replica yields its worker at either limit. The other replicas of a store with a backlog wait
 	// for it, and their votes and acknowledgments must arrive within the election timeouts.

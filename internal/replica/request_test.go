@@ -62,3 +62,17 @@ func TestBurstWaitsOnlyWhileQuorumLagsInApply(t *testing.T) {
 		})
 	}
 }
+
+// A follower that cannot keep up stalls the range as soon as the majority needs it. At a round trip of
+// 50 ms, 2 MB is 40 MB/s, which is more than a range applies.
+func TestDistantFollowerIsSentMegabytesPerRoundTrip(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess())
+		for range 125 {
+			startProposal(s.nodes[1].Store, key, make([]byte, 16_000), func(result listResult) { require.NoError(t, result.err) })
+			s.deliverAll(0, 1)
+		}
+		s.deliverOneWay(1, 2)
+		require.Equal(t, s.nodes[1].findReplica(key).log.last, s.nodes[2].findReplica(key).log.last)
+	})
+}
