@@ -82,3 +82,18 @@ far more than it reads, so the best overall is direct writes with a local read, 
 
 A read-ahead of 2 MiB with verification in steps of 256 KiB gave 45 against 51 ms, and 4 MiB gave 96 against 87, so both stay as they were. Not built: `sendfile`
 after verifying a mapping, which would save two copies, but could send other bytes than those verified.
+
+### One copy for cold reads
+
+With direct writes and local reads, 16 readers got 1,000 to 3,900 MiB/s, and the disks delivered each object up to three times. Medians of 3 runs:
+
+| Variant | MiB/s | MiB read from disk |
+|---|---|---|
+| Local copy | 2,453 | 4,221 |
+| One copy for all gateways | 3,755 | 3,439 |
+| That, with the kernel's read-ahead off | 4,149 | 2,358 |
+| That, prefetching exactly the requested range instead | 4,693 | 2,359 |
+| **That, and the local copy once a chunk is hot** | 4,875 | 2,896 |
+
+The read-ahead of 8 MiB had loaded neighboring shards that this node would never be asked for, which is probably why the preferred copy lost above. On a quiet
+machine, 1, 2, 4 and 8 reads before the switch to the local copy gave 4,395, 4,299, 4,139 and 4,256 MiB/s; it is 2, because 1 had a run of 3,125.

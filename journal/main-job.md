@@ -3,7 +3,7 @@
 All figures are from a 32-vCPU AMD EPYC virtual machine that ran nothing else: `dev` on CPUs 0-15, the load driver on 16-31.
 The host had other tenants. Identical runs differed by up to 25%, and the worst runs were those in which the vCPUs
 waited for the host. Unless a row says otherwise it is one run of 7 to 10 s, so gains under 10% are not established.
-The final figures are in `docs/performance.md`.
+The final figures are in `docs/performance.md`, and later changes in `wake-ups.md`.
 
 ## Baseline
 
