@@ -2,6 +2,42 @@
 
 The checks were written and run from the documentation, apart from the system's code.
 
+## Commit 061925b
+
+This commit restores the append window of 2 MiB. No run returned a wrong answer or lost a write, and **the distant follower case now passes**.
+While a majority was up, the longest gap measured on a key was 1.16 s, not counting clients of a paused gateway. Four reported gaps exceed 2 s; see the findings.
+
+The machines and clients are those of the f7796e6 check below. Local runs shared 32 cores with the long fault suite, at a load average of 100 to 180.
+Each run was made once, and every run is listed.
+
+| Promise | Faults | Requests | Result |
+|---|---|---|---|
+| Catch-up, 40 ms of added delay on one drained metadata node; separate machines | 2 pauses of 15 s of the other nodes | 421,103, with 223,113 tag sets and 8 completions of 10,000 parts | **Longest gap 1.14 s** on 32 keys (11.2 s at f7796e6). No error; `Healthy` between the pauses. |
+| P1 to P5; separate machines, 150 s | Power loss of a metadata node twice, once with a storage node, and of all nodes once; 1 two-way and 2 one-way partitions of 7 to 8 s; a pause of 10 s; two metadata clocks 10 years ahead in turn, each while its node became the controller | 461,088 operations of `promisecheck` | Passed. Status reported `clock_skew`. Manifest gap of 10.0 s at the power loss of all nodes. |
+| Write gap under the main job, 3,000 agents; separate machines, 60 s | A metadata and a storage node paused for 15 s; power loss of a metadata node for 8 s | 13,241 parts/s; 87,982 scratch requests | No wrong answer or unexpected error. Longest gap 0.97 s on the 48 keys of the other gateways. |
+| Main job, 25 s; local | A metadata and a storage node killed for 8 s; in a second run, paused for 15 s | 10,879 and 10,842 parts/s | No wrong answer. Only connection errors, in the run with kills. |
+| The benchmark's manifest load, 25 s; local | The leader and a storage node killed for 8 s; in a second run, paused for 15 s | 1,691 and 1,749 winning writes | No second winner or lost update. Longest gaps 0.53 s and 0.57 s. |
+| P3, P4 for contested keys; local | 12 pauses and 12 kills of the leader, each during a split | 535,118 | No stale read and no second winner. Longest gap 1.16 s. |
+| Bodies up to 20 MiB over HTTPS, slow clients, ranges; local | 4 kills and a pause of storage nodes | 150 PUTs, 1,495 GETs | Every byte was right |
+| P1 to P5 with 5 replicas and 4+3 erasure coding: 7 + 8 nodes, parts of 160 KiB; local, 75 s | 4 kills of 2 metadata and 3 storage nodes at once; the last 5 nodes stayed down during the verification | 206,159 operations of `promisecheck` | Passed. Longest manifest gap 1.04 s. |
+| README: `dev --demo`, `go install`, `dev`, the AWS CLI commands, `status`; with another directory and base port | None | | Passed. The uploaded version was read back, and its deletion was refused. |
+
+### Findings
+
+- **The main job reported write gaps of 2.04 s and 2.59 s locally, and 2.21 s on separate machines.** Each is the time from the start of the load to
+  the first completed image, before any fault: the first two seconds have no completion, and every later second has some. The 1.75 s at f7796e6
+  is the same interval. That metric counts completions in all buckets, so it does not measure the gap of a key; the scratch client does.
+- **The manifest had no write for 10.0 s when all nodes lost power for about 4 s.** The controller was back after 5.3 s, and uploads had resumed by 7.6 s.
+  The gap equals the checker's request timeout of 10 s, and a power loss closes no connection, so the writers probably waited for that timeout.
+  This was not confirmed with another timeout. The limit of 2 s does not apply to this fault, but this gap hides any shorter one in the same run.
+- **Clients of a paused gateway wait for the whole pause,** as documented. That raised the main job's listing p99 to 13 to 14 s in the runs with a pause.
+
+### Not checked
+
+Not repeated after f7796e6: tokens across bucket recreation, full disks, old disk images, catch-up without added delay or with 12 ms, the six
+real clients and ceph/s3-tests. Checked at neither commit: clocks that are behind, wrong clocks on a majority, power loss or partitions with 5 replicas
+or erasure coding, the README's test command, the figures in the performance pages, and access control.
+
 ## Commit f7796e6
 
 No run returned a wrong answer or lost a write. **The write gap of 2 s was exceeded in one run, with a distant follower**, and the check stopped there.
