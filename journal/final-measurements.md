@@ -1,6 +1,48 @@
 # Final measurements
 
-## One sitting beside the peers
+## The sitting beside the peers, f7796e6
+
+The last code commit, 061925b, differs only in the size of the append window. No Rangestore run had a wrong answer. Runs are in order. In the first round
+the vCPUs waited 870 s for their host, against 60 and 50 s in the others.
+
+| Main job, 30 s, alternately | Parts/s | Listing p99, ms | Restore p99 | Catalog lag p99 |
+|---|---|---|---|---|
+| Baseline, efdecb3 | 28,458; 54,293; 52,119 | 441; 223; 165 | 365; 87; 74 | 885; 251; 232 |
+| f7796e6, after the baseline | 37,005; 48,250; 45,884 | 315; 227; 124 | 249; 28; 25 | 546; 86; 125 |
+| f7796e6, before the peer | 27,200; 42,577; 40,895 | 492; 101; 176 | 284; 27; 26 | 670; 89; 94 |
+| SeaweedFS single, 128 agents | 7,140; 8,932; 8,563 | 25; 18; 16 | 13; 9; 10 | 105; 85; 87 |
+| f7796e6, a metadata node killed | 42,865; 49,128; 41,781 | 187; 139; 216 | 23; 28; 38 | 83; 78; 99 |
+| Another host: baseline | 38,649; 48,615; 44,772 | 310; 291; 220 | 162; 82; 95 | 381; 250; 278 |
+| Another host: **061925b** | 38,240; 42,651; 42,304 | 248; 94; 192 | 67; 34; 30 | 130; 93; 100 |
+
+**The main job's target is missed**: the rate is 4.9 times the peer's, but only one run of nine without a fault held every gate. [The cause](wake-ups.md#the-listing-gate)
+is the driver's start, as far as it was traced; these runs used the unmodified driver, which logs no times. **The rate is 6 to 12% below the baseline's.** Admission control
+costs that, and buys a third of its restore and catalog latency. The roofline is 50,000 parts/s for this disk over 30 s, and 143,000 for the CPU.
+
+| Work | Baseline | f7796e6 | Peer | Target |
+|---|---|---|---|---|
+| One-part images per minute | | 473,770; 673,620; 622,430 | 129,970; 145,100; 153,580 | Met |
+| 8 MiB parts, MiB/s | | 1,454; 1,322; 1,184 | 1,039; 1,054; 1,011 | Met by the disk clause: with parity 1,780-2,180, and `dd` 1,500-1,630 at the end of each round |
+| 8 MiB parts, CPU ms per 32 MiB | | 211; 191; 197 | 316; 283; 283 | Missed |
+| 32 MiB GET, MiB/s | 3,179; 4,757; 4,416 | 3,424; 4,331; 4,619 | 5,035; 4,661; 5,088 | Missed |
+| 32 MiB PUT, MiB/s | 939; 747; 640 | 469; 587; 565 | 1,088; 853; 853 | None |
+| Manifest wins/s | 107; 134; 129 | 240; 304; 301 | 97; 173; 158 | Missed |
+| 4 KiB PUT/s | 11,790; 14,592; 13,173 | 17,403; 21,172; 19,834 | 9,136; 8,529; 8,356 | Missed |
+| 4 KiB GET/s | 44,816; 51,887; 50,453 | 49,816; 57,513; 58,312 | 29,975; 25,640; 28,486 | Met by 1% |
+| Page among dead entries, ms | | 5.3; 4.8; 4.2 | 14.3; 18.4; 25.7 | Missed by 5% |
+| Complete of 10,000 parts, ms | | 9.5; 6.1; 9.2 | 411; 262; 295 | Met |
+| Write gap in a pause, ms: nightly; manifest | | 480, 453, 449; 167, 670, 165 | | Met; the [promise check](final-promise-check.md) measured it per key and per gateway |
+
+[Profiles and attempts](wake-ups.md#profiles-of-the-missed-rows) explain the misses. On the other host, 061925b gave 275, 293 and 305 manifest wins/s; 20,540, 21,713 and 22,760 PUT/s;
+58,723, 62,398 and 62,578 GET/s; and for 32 MiB objects 1,067, 1,003 and 1,035 MiB/s for PUT and 3,648, 4,245 and 4,213 for GET. So the low PUT rate above probably
+reflects the disk's state. **The large GET shows no gain over the baseline here**, although the same change doubled it in `large-objects.md`: the local copy's rate ranged
+from 1,000 to 4,800 MiB/s between runs and hosts.
+
+Memory on 061925b, with 3,000 agents and 8 MiB parts: the largest node's peak after 36 s was 459, 844 and 467 MiB, of 1,344 allowed. 343 of 4,250, 1,120 of 5,504 and 699 of 4,339 parts failed, and the
+listing p99 was 1.8 to 5 s. With a client timeout of 10 s instead of 30 s, the peak after 19 s was 471 to 508 MiB, but almost no image completed: the queue is served in order, and
+its head has already timed out. That is not fixed.
+
+## An earlier sitting, dd97d10
 
 Commit dd97d10, on a machine that ran nothing else. It is not the last commit: f901699 then removed the write-through of large PUTs, so the
 32 MiB rows no longer describe the product. No Rangestore run had a wrong answer. Runs are in order.

@@ -45,13 +45,14 @@ with a test, and a resuming node again delays reads for about 0.3 s.
 
 ## Profiles of the missed rows
 
-Shares of all samples on the 16 server cores (`perf record`), from builds between 3bc3f8e and aabee9f.
+Shares of all samples on the 16 server cores (`perf record`), from builds between 3bc3f8e and aabee9f; the page is from 061925b.
 
 | Row | Profile | What bounds it |
 |---|---|---|
 | 4 KiB PUT | Idle 38%; socket calls 10%; skip lists 6%; scheduler 5%; disk calls 5%; page faults 4% | Two syncs in series, each behind the one in progress. On the shared machine, with 2 entries in flight, 8.7 ms were 3.5 for the chunk (1.1 per write and sync) and 5.1 for the command (1.1 per WAL sync, 0.35 per apply). I9 forbids overlapping them. |
 | Manifest | Median cycle of 3.8 ms on the shared machine: 1.0 until the next PUT arrives, 0.4 check, 1.0 chunk, 1.4 command | 10 hops and two syncs. At 0.12 and 0.58 ms each the limit is 420 wins/s; we reach 72% of that. |
 | 8 MiB parts | Idle 45%; socket calls 13%; MD5 11%; AES-GCM 10%; copies 5%; page faults 3% | The rate: the disk. The CPU: half of the peer's would need both a faster AES-GCM than Go's and full MD5 batches, which 4 agents per node do not give. |
+| Page among dead entries | Of the listing's own samples, over clean and dead phases: range scan 77%, of which Pebble's step over deleted and overwritten keys 41 points; gateway and XML 23% | A clean page takes 2.2 to 2.8 ms, and these tombstones add about 3 ms. `tombstone-rewrite.md` has the attempts, which bound large counts; none was made for this small one. |
 | 32 MiB GET, once cached | Socket calls 31%; file reads 19%; AES-GCM 15%; copies 7%; idle 8% | First the disk, which fills the page cache at 0.75-1 GB/s, then the CPU |
 
 ## The listing gate
