@@ -3,7 +3,10 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3"
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -261,6 +264,21 @@ func (s *Store) handleForwardedChange(ctx context.Context, request *pb.ChangeRan
 	return &pb.ForwardedChangeResponse{Location: location}, err
 }
 
+// continueHandOver starts a transfer if a successor is ready. It reports whether the replica leads, or
+// may win its campaign, while another live voter could take over, if only after it has caught up.
+func (r *replica) continueHandOver() (isPending bool) {
+	if r.role == raft.StateFollower || !r.hasLiveQuorum() {
+		return false
+	}
+	if target := r.chooseSuccessor(0); target != nil && r.isLeader() {
+		r.beginTransfer(target)
+	}
+	return slices.ContainsFunc(r.record.Range.Replicas, func(listed *pb.ReplicaDescriptor) bool {
+		p := r.findMember(listed.ReplicaId).peer
+		return p != nil && listed.Role != roleLearner && !p.isFailed() && !p.isHandingOver.Load()
+	})
+}
+
 // HandOverLeadership transfers every leadership that another replica can take, before a shutdown.
 // From then on the store seeks no leadership.
 func (s *Store) HandOverLeadership(ctx context.Context) error {
@@ -274,14 +292,11 @@ func (s *Store) HandOverLeadership(ctx context.Context) error {
 	for !s.isStopped() && s.getTick() <= deadlineTick {
 		pendingCount := 0
 		for _, entry := range s.registry.listRoutes() {
-			if r := entry.replica; r.getStatus().isLeader {
-				r.updateUnderMutex(func() {
-					if target := r.chooseSuccessor(0); target != nil && r.isLeader() && r.hasLiveQuorum() {
-						r.beginTransfer(target)
-						pendingCount++
-					}
-				})
-			}
+			entry.replica.updateUnderMutex(func() {
+				if entry.replica.continueHandOver() {
+					pendingCount++
+				}
+			})
 		}
 		if pendingCount == 0 {
 			return nil

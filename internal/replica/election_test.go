@@ -296,3 +296,18 @@ func TestCommittedCommandConfirmsTheReadsThatPrecedeIt(t *testing.T) {
 		require.Zero(t, s.nodes[1].requestSize.Load())
 	})
 }
+
+func TestHandOverWaitsForASuccessorThatIsBrieflySuspect(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.resetConnections(0, 1)
+		s.resetConnections(2, 1)
+		r := s.nodes[1].findReplica(key)
+		require.Nil(t, r.chooseSuccessor(0))
+		require.True(t, r.continueHandOver())
+		s.runTicks(3, 0, 1, 2)
+		require.True(t, r.continueHandOver())
+		s.runTicks(2, 0, 1, 2)
+		require.False(t, s.nodes[1].isLeaderOf(key))
+		require.False(t, r.continueHandOver())
+	})
+}
