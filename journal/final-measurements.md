@@ -2,7 +2,7 @@
 
 ## The sitting beside the peers, f7796e6
 
-The last code commit, 061925b, differs only in the size of the append window. No Rangestore run had a wrong answer. Runs are in order. In the first round
+061925b differs only in the size of the append window, and 005be2d in the graceful stop. No Rangestore run had a wrong answer. Runs are in order. In the first round
 the vCPUs waited 870 s for their host, against 60 and 50 s in the others.
 
 | Main job, 30 s, alternately | Parts/s | Listing p99, ms | Restore p99 | Catalog lag p99 |

@@ -2,6 +2,16 @@
 
 The checks were written and run from the documentation, apart from the system's code.
 
+## Commit 005be2d
+
+It changes only the hand-over of leadership at a graceful stop. `TestHandOverLeadership` had failed once on 2 cores, probably because the hand-over reported success
+while no follower was ready; `TestHandOverWaitsForASuccessorThatIsBrieflySuspect` covers that case. The wider checks below were not repeated.
+
+| Check, local | Result |
+|---|---|
+| `promisecheck` for 90 s, with a graceful restart of each metadata node, a kill and a pause | 307,282 operations, no violation. Longest manifest gap 0.25 s; nodes stopped within 0.13 s. |
+| Long fault suite, beside a full test run | Passed. Longest manifest gap 1.20 s; stored bytes 1.012 times the live data. |
+
 ## Commit 061925b
 
 This commit restores the append window of 2 MiB. No run returned a wrong answer or lost a write, and **the distant follower case now passes**.
