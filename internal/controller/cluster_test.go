@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/membership"
@@ -222,7 +223,7 @@ func (c *testCluster) proposeObject(_ context.Context, key keys.RangeKey, comman
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	encoded, encodeErr := command.MarshalVT()
+	encoded, encodeErr := clusterversion.EncodeCommand(command)
 	result, applyErr := c.applyCommand(key, encoded)
 	outcome := &pb.Outcome{}
 	return outcome, errors.Join(encodeErr, applyErr, outcome.UnmarshalVT(result), object.DecodeError(outcome.Error))

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -156,7 +157,7 @@ func (t *term) waitForStore(done <-chan error) error {
 // proposeCommand commits a command of this term to the system range. A rejection is an error.
 func (t *term) proposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error) {
 	command.ControllerId = t.id
-	encoded, err := command.MarshalVT()
+	encoded, err := clusterversion.EncodeCommand(command)
 	if err != nil {
 		return nil, err
 	}

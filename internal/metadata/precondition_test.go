@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -42,7 +43,7 @@ func runWithSingleNode(t *testing.T, test func(*testing.T, *singleNode)) {
 
 // sendCommand returns the error in the outcome of command.
 func (n *singleNode) sendCommand(kind pb.RequestKind, key keys.RangeKey, command *pb.Command) error {
-	body, err := command.MarshalVT()
+	body, err := clusterversion.EncodeCommand(command)
 	assert.NoError(n.t, err)
 	response, err := rpc.ExecuteRange.Call(n.t.Context(), n.endpoint.Client, n.endpoint.Address, &pb.RangeRequest{Kind: kind, Key: key, Body: body})
 	assert.NoError(n.t, err)

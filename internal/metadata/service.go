@@ -4,7 +4,7 @@
 // Invariants:
 //
 //  1. Commands reach the log as the bytes that the caller sent; only apply evaluates them. A leader
-//     with a full disk refuses some before that, with a code that leaves the outcome unknown.
+//     refuses those of a newer build, and some on a full disk, with a code that leaves the outcome unknown.
 //  2. A precondition check answers "proceed" from unconfirmed state, but rejects only through the log.
 //  3. A cluster has one bootstrap plan, which every store in it persists with its first replicas.
 package metadata
@@ -66,6 +66,10 @@ func RegisterService(options Options) {
 
 func (s *service) executeRequest(request *pb.RangeRequest, _ buffer.Slice, reply rangeReply) {
 	key := keys.RangeKey(request.Key)
+	if err := checkCommand(request); err != nil {
+		reply.Send(nil, err)
+		return
+	}
 	switch request.Kind {
 	case pb.RequestKind_REQUEST_KIND_COMMAND:
 		if refusal := s.checkSpace(key, request.Body); refusal != nil {
@@ -103,6 +107,18 @@ func (s *service) executeRequest(request *pb.RangeRequest, _ buffer.Slice, reply
 		})
 	default:
 		reply.Send(nil, object.NewError(object.NotImplemented, "request kind %d is unknown", request.Kind))
+	}
+}
+
+// checkCommand keeps a command that this build cannot apply out of the log, where it would stop every replica.
+func checkCommand(request *pb.RangeRequest) error {
+	switch {
+	case request.Kind != pb.RequestKind_REQUEST_KIND_COMMAND && request.Kind != pb.RequestKind_REQUEST_KIND_PRECONDITION:
+		return nil
+	case keys.RangeKey(request.Key).GetSpace() == keys.SpaceObject:
+		return objectstate.CommandSchema.CheckMessage(request.Body)
+	default:
+		return systemstate.CommandSchema.CheckMessage(request.Body)
 	}
 }
 

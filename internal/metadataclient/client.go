@@ -14,6 +14,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -71,10 +72,17 @@ type resultPointer[Result any] interface {
 	GetError() *pb.Error
 }
 
+func encodeBody(message interface{ MarshalVT() ([]byte, error) }) ([]byte, error) {
+	if command, isCommand := message.(clusterversion.Command); isCommand {
+		return clusterversion.EncodeCommand(command)
+	}
+	return message.MarshalVT()
+}
+
 func sendTyped[Result any, Pointer resultPointer[Result]](ctx context.Context, c *Client, kind pb.RequestKind, key keys.RangeKey,
 	message interface{ MarshalVT() ([]byte, error) },
 ) (Pointer, error) {
-	body, err := message.MarshalVT()
+	body, err := encodeBody(message)
 	if err != nil {
 		return nil, fmt.Errorf("encode %T: %w", message, err)
 	}

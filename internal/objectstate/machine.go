@@ -5,14 +5,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
-// FormatVersion is the version of the range state and of every record in an object range.
-const FormatVersion = 1
+// CommandSchema describes the commands that this build can apply to an object range.
+var CommandSchema = clusterversion.NewSchema(&pb.Command{})
 
 type machine struct {
 	span       keys.Span
@@ -33,12 +33,13 @@ func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
 
 // DecodeState decodes the range state of an object range, and refuses a newer format.
 func DecodeState(encoded []byte) (*pb.ObjectRangeState, error) {
-	state := &pb.ObjectRangeState{FormatVersion: FormatVersion}
+	state := &pb.ObjectRangeState{FormatVersion: clusterversion.First}
 	if err := state.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("decode object range state: %w", err)
 	}
-	if state.FormatVersion > FormatVersion {
-		return nil, fmt.Errorf("object range has format version %d, but this build reads only up to version %d: upgrade rangestore", state.FormatVersion, FormatVersion)
+	if state.FormatVersion > clusterversion.Latest {
+		return nil, fmt.Errorf("%w: object range has format version %d, but this build reads only up to version %d",
+			clusterversion.ErrUnsupported, state.FormatVersion, clusterversion.Latest)
 	}
 	return state, nil
 }
@@ -52,14 +53,13 @@ func (m *machine) EncodeState() []byte {
 
 // Apply implements statemachine.Machine.
 func (m *machine) Apply(batch *pebble.Batch, key keys.RangeKey, command []byte, needsResult bool) ([]byte, error) {
-	t := m.beginTransaction(batch, key)
-	var outcome *pb.Outcome
 	decoded := &pb.Command{}
-	if err := decoded.UnmarshalVT(command); err != nil {
-		outcome = makeRejection(object.NewError(object.InvalidArgument, "decode command: %v", err))
-	} else {
-		outcome = t.applyCommand(decoded)
+	if err := CommandSchema.DecodeCommand(command, decoded); err != nil {
+		return nil, fmt.Errorf("apply command for key %s: %w", key, err)
 	}
+	m.state.FormatVersion = max(m.state.FormatVersion, decoded.RequiredVersion)
+	t := m.beginTransaction(batch, key)
+	outcome := t.applyCommand(decoded)
 	if err := t.endTransaction(); err != nil {
 		return nil, fmt.Errorf("apply command for key %s: %w", key, err)
 	}

@@ -7,8 +7,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
@@ -18,10 +20,37 @@ import (
 )
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	state, err := (&pb.ObjectRangeState{FormatVersion: objectstate.FormatVersion + 1}).MarshalVT()
+	state, err := (&pb.ObjectRangeState{FormatVersion: clusterversion.Latest + 1}).MarshalVT()
 	require.NoError(t, err)
 	_, err = objectstate.NewMachine(keys.SpaceObject.GetSpan(), state)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorIs(t, err, clusterversion.ErrUnsupported)
+}
+
+// A newer build would execute each of these commands, so rejecting one would give the replicas different sequences.
+func TestCommandOfNewerBuildStopsReplica(t *testing.T) {
+	makePut := func(change func(*pb.Command, *pb.Part)) []byte {
+		part := objectstatetest.NewPart(1, 5, startUptime, testVolumeID)
+		command := objectstatetest.NewPut(makeTime(0), part, nil)
+		change(command, part)
+		return objectstatetest.NewRequest(t, nil, command).Command
+	}
+	unknownField := protowire.AppendBytes(protowire.AppendTag(nil, 30, protowire.BytesType), nil)
+	for name, command := range map[string][]byte{
+		"version":      makePut(func(command *pb.Command, _ *pb.Part) { command.RequiredVersion = clusterversion.Latest + 1 }),
+		"enum value":   makePut(func(_ *pb.Command, part *pb.Part) { part.Checksum = &pb.Checksum{Algorithm: 15} }),
+		"nested field": makePut(func(_ *pb.Command, part *pb.Part) { part.ProtoReflect().SetUnknown(unknownField) }),
+		"operation":    unknownField,
+		"encoding":     {0xff},
+	} {
+		store := newLockedBucket(t, objectstatetest.NewStore(t))
+		machine, err := objectstate.NewMachine(keys.SpaceObject.GetSpan(), nil)
+		require.NoError(t, err)
+		batch := store.DB.NewIndexedBatch()
+		_, err = machine.Apply(batch, makeKey("k"), command, true)
+		require.ErrorIs(t, err, clusterversion.ErrUnsupported, name)
+		require.True(t, batch.Empty(), name)
+		require.NoError(t, batch.Close())
+	}
 }
 
 func TestCorruptRecordIsStorageFailure(t *testing.T) {
@@ -205,7 +234,7 @@ func TestExpiryKeepsUnexpiredTokens(t *testing.T) {
 	}
 }
 
-// FuzzApplyAndQuery checks that no command or query, however malformed, stops a replica.
+// FuzzApplyAndQuery checks that no query, and no command that a leader admits to the log, stops a replica.
 func FuzzApplyAndQuery(f *testing.F) {
 	now, uploadID := makeTime(0), []byte("\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00")
 	part := objectstatetest.NewPart(1, 5, startUptime, testVolumeID)
@@ -237,7 +266,9 @@ func FuzzApplyAndQuery(f *testing.F) {
 		store := newLockedBucket(t, objectstatetest.NewStore(t))
 		applySuccessfully(t, store, "k", &pb.Command{Time: now, Operation: &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{}}})
 		applySuccessfully(t, store, "k", objectstatetest.NewCommitPart(now, uploadID, part))
-		store.ApplyRequest(objectstatetest.Request{Key: makeKey("k"), Command: command})
+		if objectstate.CommandSchema.CheckMessage(command) == nil {
+			store.ApplyRequest(objectstatetest.Request{Key: makeKey("k"), Command: command})
+		}
 		store.ReadRange(makeKey("k"), func(view statemachine.View) error {
 			encoded, err := objectstate.RunQuery(view, makeKey("k"), query)
 			require.NoError(t, err)

@@ -36,6 +36,10 @@ func (t *transaction) endTransaction() error {
 	return t.err
 }
 
+// isFormat1Command reports whether the first release logged the command. Another replica may have
+// applied it with that release, so it must still have exactly the effect that it had there.
+func (t *transaction) isFormat1Command() bool { return t.command.RequiredVersion == 0 }
+
 func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 	t.command, t.now = command, observeTime(t.state, command.Time)
 	switch operation := command.Operation.(type) {
@@ -59,7 +63,7 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 	case *pb.Command_ApplyLifecycle:
 		return makeRejection(t.applyLifecycle(operation.ApplyLifecycle))
 	case nil:
-		return makeRejection(object.NewError(object.NotImplemented, "command has no operation that this build knows"))
+		return makeRejection(object.NewError(object.NotImplemented, "command has no operation"))
 	default:
 		outcome, _ := t.executeOnce(command.Token, nil, t.executeOperation)
 		return outcome

@@ -885,9 +885,11 @@ type Command struct {
 	//	*Command_ApplyLifecycle
 	//	*Command_RejectRequest
 	//	*Command_InheritTokens
-	Operation     isCommand_Operation `protobuf_oneof:"operation"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Operation isCommand_Operation `protobuf_oneof:"operation"`
+	// The cluster version that introduced the newest feature of this command. 0 in the commands of format 1.
+	RequiredVersion uint32 `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -1099,6 +1101,13 @@ func (x *Command) GetInheritTokens() *TokenRecords {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
 }
 
 type isCommand_Operation interface {
@@ -3370,7 +3379,8 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xfa\t\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xa5\n" +
+	"\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -3394,7 +3404,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0eexpire_records\x18\x11 \x01(\v2\x19.rangestore.ExpireRecordsH\x00R\rexpireRecords\x12E\n" +
 	"\x0fapply_lifecycle\x18\x12 \x01(\v2\x1a.rangestore.ApplyLifecycleH\x00R\x0eapplyLifecycle\x12:\n" +
 	"\x0ereject_request\x18\x13 \x01(\v2\x11.rangestore.ErrorH\x00R\rrejectRequest\x12A\n" +
-	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokensB\v\n" +
+	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokens\x12)\n" +
+	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
 	"\toperation\"o\n" +
 	"\tPutObject\x12<\n" +
 	"\n" +

@@ -261,6 +261,7 @@ func (m *Command) CloneVT() *Command {
 	r.Time = m.Time.CloneVT()
 	r.Token = m.Token.CloneVT()
 	r.Precondition = m.Precondition.CloneVT()
+	r.RequiredVersion = m.RequiredVersion
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -1595,6 +1596,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if !this.Precondition.EqualVT(that.Precondition) {
+		return false
+	}
+	if this.RequiredVersion != that.RequiredVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3730,6 +3734,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RequiredVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Precondition != nil {
 		size, err := m.Precondition.MarshalToSizedBufferVT(dAtA[:i])
@@ -6307,6 +6318,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.RequiredVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9586,6 +9600,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_InheritTokens{InheritTokens: v}
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredVersion", wireType)
+			}
+			m.RequiredVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16666,6 +16699,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &Command_InheritTokens{InheritTokens: v}
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredVersion", wireType)
+			}
+			m.RequiredVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

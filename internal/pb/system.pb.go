@@ -2344,9 +2344,11 @@ type SystemCommand struct {
 	// System range: every command but begin_term is refused unless this is the current controller.
 	ControllerId uint64 `protobuf:"fixed64,20,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
 	// If set, the outcome of put_settings, change_access_key or set_node_state is recorded and replayed.
-	RequestId     []byte `protobuf:"bytes,21,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId []byte `protobuf:"bytes,21,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// See Command.required_version.
+	RequiredVersion uint32 `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SystemCommand) Reset() {
@@ -2497,6 +2499,13 @@ func (x *SystemCommand) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *SystemCommand) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
 }
 
 type isSystemCommand_Operation interface {
@@ -3048,7 +3057,7 @@ const file_system_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12 \n" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
-	"isNotEmpty\"\x8e\x06\n" +
+	"isNotEmpty\"\xb9\x06\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -3070,7 +3079,8 @@ const file_system_proto_rawDesc = "" +
 	"\x15advance_bucket_change\x18\v \x01(\v2\x1f.rangestore.AdvanceBucketChangeH\x00R\x13advanceBucketChange\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x15 \x01(\fR\trequestIdB\v\n" +
+	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
+	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
 	"\toperation\"\xc3\x01\n" +
 	"\vSystemQuery\x12\x1f\n" +
 	"\n" +

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -146,15 +147,17 @@ func getSizeChange(batch *pebble.Batch) (change int64) {
 	}
 }
 
+var controlSchema = clusterversion.NewSchema(&pb.RangeControl{})
+
 func decodeControl(entry *raftpb.Entry) (*pb.RangeControl, error) {
 	control, change := &pb.RangeControl{}, &raftpb.ConfChangeV2{}
 	switch {
 	case entry.GetType() == raftpb.EntryConfChangeV2:
-		return control, errors.Join(proto.Unmarshal(entry.Data, change), control.UnmarshalVT(change.Context))
+		return control, errors.Join(proto.Unmarshal(entry.Data, change), controlSchema.DecodeCommand(change.Context, control))
 	case entry.GetType() == raftpb.EntryNormal && entry.Data[0] == entryKindSize:
-		return control, control.UnmarshalVT(entry.Data[1:])
+		return control, controlSchema.DecodeCommand(entry.Data[1:], control)
 	default:
-		return nil, errors.New("unknown entry kind; a newer release wrote it")
+		return nil, fmt.Errorf("%w: the entry has an unknown kind", clusterversion.ErrUnsupported)
 	}
 }
 

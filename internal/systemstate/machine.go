@@ -19,41 +19,54 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
-// formatVersion is the whole range state. It covers every record of the range.
-const formatVersion = 1
+// CommandSchema describes the commands that this build can apply to the system range and the volume ranges.
+var CommandSchema = clusterversion.NewSchema(&pb.SystemCommand{})
 
-type machine struct{}
+type machine struct {
+	// formatVersion is the whole range state: the highest version that an applied command has required.
+	formatVersion clusterversion.Version
+}
 
 // NewMachine is the statemachine.Factory of the system and volume key spaces. Commands are
 // marshaled pb.SystemCommand, and results pb.SystemResult.
 func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
-	if len(state) > 0 && state[0] > formatVersion {
-		return nil, fmt.Errorf("range at %v has format version %d, but this binary supports versions up to %d",
-			span.Start, state[0], formatVersion)
+	formatVersion := clusterversion.First
+	if len(state) > 0 {
+		formatVersion = clusterversion.Version(state[0])
 	}
-	return machine{}, nil
+	if formatVersion > clusterversion.Latest {
+		return nil, fmt.Errorf("%w: range at %v has format version %d, but this build reads only up to version %d",
+			clusterversion.ErrUnsupported, span.Start, formatVersion, clusterversion.Latest)
+	}
+	return &machine{formatVersion: formatVersion}, nil
 }
 
-func (machine) Apply(batch *pebble.Batch, key keys.RangeKey, encoded []byte, _ bool) ([]byte, error) {
+func (m *machine) Apply(batch *pebble.Batch, key keys.RangeKey, encoded []byte, _ bool) ([]byte, error) {
+	command := &pb.SystemCommand{}
+	if err := CommandSchema.DecodeCommand(encoded, command); err != nil {
+		return nil, fmt.Errorf("apply command for key %s: %w", key, err)
+	}
+	m.formatVersion = max(m.formatVersion, command.RequiredVersion)
 	transaction := &transaction{batch: batch}
-	result, rejection := transaction.applyCommand(key, encoded)
+	result, rejection := transaction.applyCommand(key, command)
 	if transaction.err != nil {
 		return nil, transaction.err
 	}
 	return makeResult(result, rejection).MarshalVT()
 }
 
-func (machine) EncodeState() []byte { return []byte{formatVersion} }
+func (m *machine) EncodeState() []byte { return []byte{byte(m.formatVersion)} }
 
-func (machine) Split(*pebble.Batch, keys.RangeKey) error { return nil }
+func (*machine) Split(*pebble.Batch, keys.RangeKey) error { return nil }
 
-func (machine) Optimize(*pebble.DB) error { return nil }
+func (*machine) Optimize(*pebble.DB) error { return nil }
 
 func makeResult(result *pb.SystemResult, rejection error) *pb.SystemResult {
 	if result == nil {
@@ -66,11 +79,7 @@ func makeResult(result *pb.SystemResult, rejection error) *pb.SystemResult {
 }
 
 // applyCommand returns a result or a rejection. Storage failures are in t.err.
-func (t *transaction) applyCommand(key keys.RangeKey, encoded []byte) (*pb.SystemResult, error) {
-	command := &pb.SystemCommand{}
-	if err := command.UnmarshalVT(encoded); err != nil {
-		return nil, object.NewError(object.InvalidArgument, "decode system command: %v", err)
-	}
+func (t *transaction) applyCommand(key keys.RangeKey, command *pb.SystemCommand) (*pb.SystemResult, error) {
 	if key.GetSpace() == keys.SpaceVolume {
 		return nil, t.putVolume(key, command.GetPutVolume())
 	}

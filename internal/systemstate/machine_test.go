@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -39,7 +40,7 @@ func (r *testRange) decodeResult(encoded []byte, err error) (*pb.SystemResult, e
 func (r *testRange) applyBytes(key keys.RangeKey, command []byte) (*pb.SystemResult, error) {
 	batch := r.db.NewIndexedBatch()
 	defer func() { require.NoError(r, batch.Commit(pebble.NoSync)) }()
-	return r.decodeResult(machine{}.Apply(batch, key, command, true))
+	return r.decodeResult(new(machine).Apply(batch, key, command, true))
 }
 
 func (r *testRange) applyCommand(command *pb.SystemCommand) (*pb.SystemResult, error) {
@@ -48,7 +49,7 @@ func (r *testRange) applyCommand(command *pb.SystemCommand) (*pb.SystemResult, e
 		key = keys.MakeVolumeKey(volume.Id)
 	}
 	command.ControllerId = r.controllerID
-	encoded, err := command.MarshalVT()
+	encoded, err := clusterversion.EncodeCommand(command)
 	require.NoError(r, err)
 	return r.applyBytes(key, encoded)
 }
@@ -83,17 +84,27 @@ func (r *testRange) changeKey(requestID string, change *pb.AccessKeyChange) (*pb
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	_, err := NewMachine(keys.SpaceSystem.GetSpan(), []byte{formatVersion + 1})
-	require.ErrorContains(t, err, "format version 2")
-	_, err = NewMachine(keys.SpaceSystem.GetSpan(), machine{}.EncodeState())
+	_, err := NewMachine(keys.SpaceSystem.GetSpan(), []byte{byte(clusterversion.Latest + 1)})
+	require.ErrorIs(t, err, clusterversion.ErrUnsupported)
+	_, err = NewMachine(keys.SpaceSystem.GetSpan(), []byte{byte(clusterversion.Latest)})
 	require.NoError(t, err)
+}
+
+func TestCommandOfNewerBuildStopsReplica(t *testing.T) {
+	for _, command := range []*pb.SystemCommand{
+		{RequiredVersion: clusterversion.Latest + 1, Operation: &pb.SystemCommand_BeginTerm{BeginTerm: &pb.Empty{}}},
+		{Operation: &pb.SystemCommand_SetNodeState{SetNodeState: &pb.SetNodeState{State: 99}}},
+	} {
+		encoded, err := clusterversion.EncodeCommand(command)
+		require.NoError(t, err)
+		_, err = new(machine).Apply(newTestRange(t).db.NewIndexedBatch(), keys.MakeSystemKey(), encoded, true)
+		require.ErrorIs(t, err, clusterversion.ErrUnsupported, "%v", command)
+	}
 }
 
 func TestMalformedInputIsARejection(t *testing.T) {
 	r := newTestRange(t)
-	_, err := r.applyBytes(keys.MakeSystemKey(), []byte{0xff})
-	require.ErrorIs(t, err, object.InvalidArgument)
-	_, err = r.applyBytes(keys.MakeVolumeKey(1), nil)
+	_, err := r.applyBytes(keys.MakeVolumeKey(1), nil)
 	require.ErrorIs(t, err, object.InvalidArgument)
 	_, err = r.applyCommand(&pb.SystemCommand{})
 	require.ErrorIs(t, err, object.InvalidArgument)

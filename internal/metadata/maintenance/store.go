@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -24,7 +25,7 @@ func (w *Worker) readRange(key keys.RangeKey, read func(statemachine.View) error
 
 // proposeCommand waits for the outcome and returns its error.
 func (w *Worker) proposeCommand(ctx context.Context, key keys.RangeKey, command *pb.Command) error {
-	encoded, err := command.MarshalVT()
+	encoded, err := clusterversion.EncodeCommand(command)
 	if err != nil {
 		return err
 	}

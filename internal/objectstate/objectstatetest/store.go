@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -45,7 +46,7 @@ type Request struct {
 
 // NewRequest encodes command.
 func NewRequest(t testing.TB, key keys.RangeKey, command *pb.Command) Request {
-	encoded, err := command.MarshalVT()
+	encoded, err := clusterversion.EncodeCommand(command)
 	require.NoError(t, err)
 	return Request{Key: key, Command: encoded}
 }

@@ -1,0 +1,113 @@
+package clusterversion
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// Schema holds the fields and enum values of a message type that this build knows.
+type Schema struct {
+	name protoreflect.FullName
+	// fields is indexed by field number, and has nil for the unknown ones.
+	fields []*fieldSchema
+}
+
+type fieldSchema struct {
+	wireType                    protowire.Type
+	isPacked, isRequiredVersion bool
+	message                     *Schema
+	enum                        protoreflect.EnumValueDescriptors
+}
+
+// NewSchema returns the schema of the type of message, which must not be recursive.
+func NewSchema(message protoreflect.ProtoMessage) *Schema {
+	return buildSchema(message.ProtoReflect().Descriptor())
+}
+
+func buildSchema(descriptor protoreflect.MessageDescriptor) *Schema {
+	schema := &Schema{name: descriptor.FullName()}
+	for index := range descriptor.Fields().Len() {
+		field := descriptor.Fields().Get(index)
+		entry := &fieldSchema{isPacked: field.IsPacked(), isRequiredVersion: field.Name() == "required_version"}
+		switch field.Kind() {
+		case protoreflect.MessageKind:
+			entry.wireType, entry.message = protowire.BytesType, buildSchema(field.Message())
+		case protoreflect.BytesKind, protoreflect.StringKind:
+			entry.wireType = protowire.BytesType
+		case protoreflect.Fixed64Kind, protoreflect.Sfixed64Kind, protoreflect.DoubleKind:
+			entry.wireType = protowire.Fixed64Type
+		case protoreflect.Fixed32Kind, protoreflect.Sfixed32Kind, protoreflect.FloatKind:
+			entry.wireType = protowire.Fixed32Type
+		case protoreflect.EnumKind:
+			entry.enum = field.Enum().Values()
+		}
+		schema.fields = append(schema.fields, make([]*fieldSchema, max(0, int(field.Number())+1-len(schema.fields)))...)
+		schema.fields[field.Number()] = entry
+	}
+	return schema
+}
+
+// CheckMessage returns ErrUnsupported unless this build knows every field and enum value of an encoded message, and
+// supports its required_version. It reads the wire format, because reflection would cost as much as applying a command.
+func (s *Schema) CheckMessage(encoded []byte) error {
+	for len(encoded) > 0 {
+		number, wireType, size := protowire.ConsumeTag(encoded)
+		if size < 0 || int(number) >= len(s.fields) || s.fields[number] == nil {
+			return fmt.Errorf("%w: %s has the unknown field %d", ErrUnsupported, s.name, number)
+		}
+		var err error
+		if encoded, err = s.fields[number].consumeField(wireType, encoded[size:]); err != nil {
+			return fmt.Errorf("field %d of %s: %w", number, s.name, err)
+		}
+	}
+	return nil
+}
+
+var errMalformed = fmt.Errorf("%w: the encoding is unknown", ErrUnsupported)
+
+// consumeField checks the value at the start of encoded, and returns the bytes after it.
+func (f *fieldSchema) consumeField(wireType protowire.Type, encoded []byte) (_ []byte, err error) {
+	if wireType == f.wireType && wireType != protowire.BytesType {
+		return f.consumeScalar(encoded)
+	}
+	value, size := protowire.ConsumeBytes(encoded)
+	if size < 0 || wireType != protowire.BytesType || f.wireType != wireType && !f.isPacked {
+		return nil, errMalformed
+	}
+	if f.message != nil {
+		err = f.message.CheckMessage(value)
+	}
+	for f.isPacked && len(value) > 0 && err == nil {
+		value, err = f.consumeScalar(value)
+	}
+	return encoded[size:], err
+}
+
+func (f *fieldSchema) consumeScalar(encoded []byte) ([]byte, error) {
+	var value uint64
+	var size int
+	if f.wireType == protowire.VarintType {
+		value, size = protowire.ConsumeVarint(encoded)
+	} else {
+		size = protowire.ConsumeFieldValue(0, f.wireType, encoded)
+	}
+	switch {
+	case size < 0:
+		return nil, errMalformed
+	case f.isRequiredVersion && value > uint64(Latest):
+		return nil, fmt.Errorf("%w: cluster version %d is required, and this build supports up to %d", ErrUnsupported, value, Latest)
+	case f.enum != nil && f.enum.ByNumber(protoreflect.EnumNumber(value)) == nil:
+		return nil, fmt.Errorf("%w: the enum value %d is unknown", ErrUnsupported, value)
+	}
+	return encoded[size:], nil
+}
+
+// DecodeCommand checks encoded against the schema and unmarshals it into command.
+func (s *Schema) DecodeCommand(encoded []byte, command interface{ UnmarshalVT([]byte) error }) error {
+	if err := s.CheckMessage(encoded); err != nil {
+		return err
+	}
+	return command.UnmarshalVT(encoded)
+}
