@@ -3,8 +3,8 @@
 //
 // Invariants:
 //
-//  1. No HTTP page changes state or serves object bytes or secrets.
-//  2. Every page but the metrics and the health probes requires the admin token.
+//  1. No HTTP page serves object bytes or secrets, or changes any state but routing hints.
+//  2. Every page but the metrics and the health probes requires the admin token or a signature.
 //  3. Commands act through typed requests only, so none can weaken a lock or drop the last copies.
 package admin
 
@@ -37,10 +37,12 @@ const (
 type ServerOptions struct {
 	NodeName string
 	// Token is the HTTP basic authentication password; the user name is ignored.
-	Token     string
-	Metadata  *metadataclient.Client
-	Transport *rpc.Client
-	IsReady   func() bool
+	Token string
+	// ContactsKey verifies the requests of SendContacts.
+	ContactsKey []byte
+	Metadata    *metadataclient.Client
+	Transport   *rpc.Client
+	IsReady     func() bool
 	// Stopping is closed when a graceful stop begins.
 	Stopping <-chan struct{}
 	// IsController selects the one node that exports the metrics of the whole cluster.
@@ -61,6 +63,7 @@ func NewServer(options ServerOptions) *http.Server {
 
 	public := http.NewServeMux()
 	public.Handle("/", requireToken(options.Token, private))
+	public.HandleFunc("POST "+contactsPath, options.receiveContacts)
 	public.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{registry, options.S3Metrics}, promhttp.HandlerOpts{}))
 	public.Handle("GET /health/live", newProbe(func(context.Context) error { return nil }))
 	public.Handle("GET /health/ready", newProbe(func(context.Context) error { return options.checkReadiness() }))

@@ -46,6 +46,8 @@ type Options struct {
 	Client   *rpc.Client
 	Clock    clock.Clock
 	Logger   *slog.Logger
+	// AnnounceContacts sends contacts to a node that sends no heartbeats. It may block, and may be nil.
+	AnnounceContacts func(ctx context.Context, target *pb.NodeReport, contacts *pb.Contacts)
 }
 
 // volumePlanner is *volumeplanner.Planner.
@@ -67,6 +69,7 @@ type Controller struct {
 	proposeObject    func(context.Context, keys.RangeKey, *pb.Command) (*pb.Outcome, error)
 	queryObject      func(context.Context, keys.RangeKey, *pb.Query) (*pb.QueryResult, error)
 	changeRange      func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error
+	announceContacts func(context.Context, *pb.NodeReport, *pb.Contacts)
 	newVolumePlanner func(volumeplanner.Cluster) volumePlanner
 
 	leadershipChanged chan struct{}
@@ -76,7 +79,7 @@ type Controller struct {
 // New returns a Controller that is inactive until Run is called.
 func New(options Options) *Controller {
 	return &Controller{
-		store: options.Store, clock: options.Clock, logger: options.Logger,
+		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)

@@ -122,6 +122,9 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 		ClusterId: t.clusterID, ControllerId: t.id, State: admission.state,
 		Sample: confirmed.sample, SampleAgeUs: t.getTime(confirmed.sample).ElapsedUs,
 	}
+	if published := t.contacts.Load(); heartbeat.ContactsDigest != published.digest || heartbeat.ConfigVersion == 0 {
+		response.Contacts = published.contacts
+	}
 	if heartbeat.ConfigVersion != confirmed.config.Version {
 		response.Config = confirmed.config
 	}

@@ -38,6 +38,8 @@ type term struct {
 	reads     readRounds
 	// confirmed is the result of the last linearizable read. It is set before loaded is closed.
 	confirmed atomic.Pointer[confirmedState]
+	// contacts is set before loaded is closed.
+	contacts atomic.Pointer[publishedContacts]
 	// readingArrived wakes the sampler while it waits for the voters' clocks.
 	readingArrived chan struct{}
 	// nodeStateMutex makes a feasibility check atomic with the state change that it permits.
@@ -84,10 +86,12 @@ func (t *term) loadState() error {
 	}
 	t.volumes = t.newVolumePlanner(t)
 	t.resumeBucketChanges(pendingChanges)
+	t.publishContacts()
 	close(t.loaded)
 	t.logger.Info("controller term began", "controller_id", formatID(t.id), "pending_bucket_changes", len(pendingChanges))
 	t.startTask(t.runReadRounds)
 	t.startTask(t.runSampler)
+	t.startTask(t.runContactPublisher)
 	t.startTask(t.runPlanners)
 	return nil
 }

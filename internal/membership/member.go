@@ -52,7 +52,9 @@ type Options struct {
 	OnClusterID func(uint64) error
 	// OnConfig is called with each new configuration, which is read-only. It may be nil.
 	OnConfig func(*pb.ClusterConfig)
-	Logger   *slog.Logger
+	// OnContacts is called after each heartbeat with the controller's contacts, which are read-only. It may be nil.
+	OnContacts func(*pb.Contacts)
+	Logger     *slog.Logger
 }
 
 // Member is one process's view of the cluster.
@@ -70,9 +72,11 @@ type Member struct {
 // snapshot is the immutable result of one heartbeat.
 type snapshot struct {
 	// config is nil until the Member is ready.
-	config     *pb.ClusterConfig
-	accessKeys map[string]*pb.AccessKey
-	state      pb.NodeState
+	config         *pb.ClusterConfig
+	accessKeys     map[string]*pb.AccessKey
+	state          pb.NodeState
+	contacts       *pb.Contacts
+	contactsDigest uint32
 	// confirmedAt is a local monotonic time at or after which config was current.
 	confirmedAt time.Duration
 	// refusal is the error of OnClusterID.
@@ -135,7 +139,7 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 	m.sequence++
 	heartbeat := &pb.Heartbeat{
 		Node: m.options.Report(), ConfigVersion: previous.config.GetVersion(),
-		ClusterId: m.clusterID, ControllerId: m.controllerID, Sequence: m.sequence,
+		ClusterId: m.clusterID, ControllerId: m.controllerID, Sequence: m.sequence, ContactsDigest: previous.contactsDigest,
 	}
 	if m.options.ListRanges != nil && m.clusterID != 0 {
 		heartbeat.ChangedRanges = m.ranges.collectChanges(m.options.ListRanges(), heartbeat.Node, m.sequence)
@@ -182,6 +186,12 @@ func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt time
 	m.clusterTime.SetSample(response.Sample, time.Duration(response.SampleAgeUs)*time.Microsecond, requestedAt)
 	next := *m.latest.Load()
 	next.state, next.confirmedAt, next.refusal = response.State, requestedAt, nil
+	if response.Contacts != nil {
+		next.contacts, next.contactsDigest = response.Contacts, ComputeDigest(response.Contacts)
+	}
+	if m.options.OnContacts != nil {
+		m.options.OnContacts(next.contacts)
+	}
 	if response.Config != nil {
 		next.config = response.Config
 		next.accessKeys = make(map[string]*pb.AccessKey, len(next.config.AccessKeys))

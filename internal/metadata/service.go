@@ -156,12 +156,15 @@ func (s *service) makeResponse(key keys.RangeKey, result []byte, err error) (*pb
 	}
 	response := &pb.RangeResponse{IsRedirect: true, Hints: redirect.Hints}
 	if len(response.Hints) == 0 {
-		location, _ := s.Store.Locate(key)
-		if location == nil && key.GetSpace() == keys.SpaceSystem {
-			location = s.GetSystemLocation()
-		}
-		if location != nil {
+		if location, _ := s.Store.Locate(key); location != nil {
 			response.Hints = []*pb.RangeLocation{location}
+		}
+	}
+	// A local replica may have been removed from the range without learning of it.
+	if key.GetSpace() == keys.SpaceSystem {
+		if location := s.GetSystemLocation(); location != nil &&
+			(len(response.Hints) == 0 || location.Range.Generation > response.Hints[0].GetRange().GetGeneration()) {
+			response.Hints = append([]*pb.RangeLocation{location}, response.Hints...)
 		}
 	}
 	return response, nil

@@ -25,6 +25,11 @@ func (r *route) getAddress(index int) string {
 	return r.descriptor.Replicas[index%len(r.descriptor.Replicas)].Address
 }
 
+// findReplica returns the index of the replica at address, or -1.
+func (r *route) findReplica(address string) int {
+	return slices.IndexFunc(r.descriptor.Replicas, func(replica *pb.ReplicaDescriptor) bool { return replica.Address == address })
+}
+
 // rangeCache holds routes with disjoint spans in key order. Readers take no lock.
 type rangeCache struct {
 	routes atomic.Pointer[[]*route]
@@ -58,12 +63,21 @@ func (c *rangeCache) addLocations(locations []*pb.RangeLocation) {
 	defer c.mutex.Unlock()
 	for _, location := range locations {
 		if len(location.GetRange().GetReplicas()) > 0 {
-			c.addLocation(location)
+			c.addLocation(location, false)
 		}
 	}
 }
 
-func (c *rangeCache) addLocation(location *pb.RangeLocation) {
+// replaceLocation adds a location that is known to be current, whatever the cached generation is.
+func (c *rangeCache) replaceLocation(location *pb.RangeLocation) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(location.GetRange().GetReplicas()) > 0 {
+		c.addLocation(location, true)
+	}
+}
+
+func (c *rangeCache) addLocation(location *pb.RangeLocation, isCurrent bool) {
 	descriptor, routes := location.Range, c.getRoutes()
 	added := &route{descriptor: descriptor, span: keys.Span{Start: descriptor.StartKey, End: descriptor.EndKey},
 		term: location.Term, leaderIndex: new(atomic.Int32)}
@@ -73,6 +87,9 @@ func (c *rangeCache) addLocation(location *pb.RangeLocation) {
 	end := first
 	for ; end < len(routes) && routes[end].span.Overlaps(added.span); end++ {
 		cached := routes[end]
+		if isCurrent && !cached.descriptor.EqualVT(descriptor) {
+			continue
+		}
 		if cached.descriptor.Generation > descriptor.Generation {
 			return
 		}

@@ -6,6 +6,8 @@
 //  2. Every request is idempotent, so it is retried and hedged with identical bytes.
 //  3. A request that gets no answer ends in object.ServiceUnavailable or object.SlowDown. The
 //     outcome of such a command is unknown.
+//  4. No cached location is needed to find the system range: a request for it reaches every known
+//     address in turn, and any node that is asked returns the addresses that it knows.
 //
 // The Error field of a result is returned as the Go error, together with the result.
 package metadataclient
@@ -24,15 +26,15 @@ import (
 // Client is safe for concurrent use.
 type Client struct {
 	transport *rpc.Client
-	// seedAddresses are asked for a range that the cache and the controller do not know.
-	seedAddresses []string
-	cache         rangeCache
-	lookups       lookupGroup
+	// contacts are asked for a range that the cache and the controller do not know.
+	contacts *contactList
+	cache    rangeCache
+	lookups  lookupGroup
 }
 
-// New returns a client for the cluster that has metadata nodes at seedAddresses.
-func New(transport *rpc.Client, seedAddresses []string) *Client {
-	return &Client{transport: transport, seedAddresses: seedAddresses}
+// New returns a client for the cluster that has metadata nodes at joinAddresses.
+func New(transport *rpc.Client, joinAddresses []string) *Client {
+	return &Client{transport: transport, contacts: newContactList(joinAddresses)}
 }
 
 // Propose commits an object command.

@@ -82,7 +82,11 @@ func (c *Client) startLookup(key keys.RangeKey) <-chan struct{} {
 		// After a failure, the waiting requests ask the seed nodes and start another lookup.
 		response, _ := c.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_LookupRanges{
 			LookupRanges: &pb.LookupRanges{Key: key, Limit: lookupPrefetchCount}}})
-		c.cache.addLocations(response.GetRanges())
+		if locations := response.GetRanges(); len(locations) > 0 {
+			// The caller's route has failed, so the directory's replaces it even if its generation is lower.
+			c.cache.replaceLocation(locations[0])
+			c.cache.addLocations(locations[1:])
+		}
 		group.mutex.Lock()
 		delete(group.running, string(key))
 		group.mutex.Unlock()

@@ -51,7 +51,7 @@ type routedRequest struct {
 	attempts []attempt
 	// failureCount includes hedges.
 	failureCount int
-	// cursor selects the next replica or seed node when the presumed leader is of no use.
+	// cursor selects the next replica when the presumed leader is of no use.
 	cursor        int
 	failedAddress string
 }
@@ -76,25 +76,28 @@ func (r *routedRequest) isInFlight(address string) bool {
 	return slices.ContainsFunc(r.attempts, func(started attempt) bool { return started.address == address })
 }
 
+// cancelObsoleteAttempt cancels the oldest attempt to a node that is not in cached, which may be nil.
+func (r *routedRequest) cancelObsoleteAttempt(cached *route) {
+	for index, started := range r.attempts {
+		if (cached == nil || cached.findReplica(started.address) < 0) && started.pending.Cancel() {
+			r.attempts = slices.Delete(r.attempts, index, index+1)
+			return
+		}
+	}
+}
+
 // chooseAddress returns the presumed leader or, if that has just failed or not answered, another
 // replica. It returns "" if every candidate has an attempt in flight.
 func (c *Client) chooseAddress(r *routedRequest, key keys.RangeKey) string {
 	cached := c.cache.findRoute(key)
 	isRefreshDue := r.failureCount%refreshPeriod == refreshPeriod-1
-	if r.failureCount == 0 && cached == nil {
-		r.cursor = rand.IntN(len(c.seedAddresses))
-	}
-	if isRefreshDue && key.GetSpace() != keys.SpaceSystem {
+	if isRefreshDue && key.GetSpace() == keys.SpaceSystem {
+		c.startSystemSearch()
+	} else if isRefreshDue {
 		c.startLookup(key)
 	}
 	if cached == nil || isRefreshDue && key.GetSpace() == keys.SpaceSystem {
-		for range c.seedAddresses {
-			r.cursor++
-			if address := c.seedAddresses[r.cursor%len(c.seedAddresses)]; !r.isInFlight(address) {
-				return address
-			}
-		}
-		return ""
+		return c.contacts.chooseSeedAddress(r)
 	}
 	address := cached.getAddress(int(cached.leaderIndex.Load()))
 	for range len(cached.descriptor.Replicas) + 1 {
@@ -125,6 +128,9 @@ func (c *Client) startAttempt(ctx context.Context, r *routedRequest, request *pb
 	if r.failureCount%refreshPeriod == 0 && key.GetSpace() != keys.SpaceSystem && c.cache.findRoute(key) == nil {
 		c.waitForRoute(ctx, r, key)
 	}
+	if len(r.attempts) == maxAttemptCount {
+		r.cancelObsoleteAttempt(c.cache.findRoute(key))
+	}
 	if address := c.chooseAddress(r, key); address != "" && len(r.attempts) < maxAttemptCount {
 		pending := rpc.ExecuteRange.Start(c.transport, address, request, buffer.Slice{}, func(response *pb.RangeResponse, _ buffer.Slice, err error) {
 			r.results <- attemptResult{address, response, err}
@@ -137,7 +143,7 @@ func (c *Client) startAttempt(ctx context.Context, r *routedRequest, request *pb
 // recordLeader makes later requests for key go to the node that has answered.
 func (c *Client) recordLeader(key keys.RangeKey, address string) {
 	if cached := c.cache.findRoute(key); cached != nil {
-		if index := slices.IndexFunc(cached.descriptor.Replicas, func(replica *pb.ReplicaDescriptor) bool { return replica.Address == address }); index >= 0 {
+		if index := cached.findReplica(address); index >= 0 {
 			cached.leaderIndex.Store(int32(index))
 		}
 	}

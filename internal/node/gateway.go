@@ -24,6 +24,7 @@ func StartGateway(options Options, gatewayOptions GatewayOptions) (*Node, error)
 	return startNode(options, pb.NodeRole_NODE_ROLE_GATEWAY, func(n *Node) error {
 		n.joinCluster(membership.Options{}, func(*pb.NodeReport) {}, func(uint64) error { return nil })
 		n.startWorker(n.member.Run)
+		n.startContactExchange(locateNoReplica)
 		return n.startS3Server(gatewayOptions, n.startVolumeClient("", gatewayOptions.CacheSize))
 	})
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -74,7 +75,8 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		disk.Store(report.Disks[0])
 	}, store.SetClusterID)
 	maintainer = maintenance.New(maintenance.Options{Store: store, Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger})
-	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger})
+	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
+		AnnounceContacts: n.announceContacts})
 	startedController.Store(control)
 	control.NotifyLeadershipChange()
 	metadata.RegisterService(metadata.Options{Server: n.server, Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
@@ -82,6 +84,11 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	admin.RegisterService(n.server, n.options.Name, store)
 	n.startWorker(control.Run)
 	n.startWorker(n.member.Run)
+	n.startContactExchange(func() *pb.RangeLocation {
+		location, _ := store.Locate(keys.MakeSystemKey())
+		return location
+	})
+	n.startContactsFile(metadataContactsFile{cmp.Or(options.FS, vfs.Default), options.Directory})
 	n.startWorker(maintainer.Run)
 	return nil
 }

@@ -120,6 +120,9 @@ func (n *Node) startTransport() (err error) {
 	n.client = rpc.NewClient(rpc.ClientOptions{Credentials: n.credentials, LocalServer: n.server, AddressMap: options.AddressMap, ChooseFault: options.ChooseFault})
 	n.closeOnStop(n.client.Close)
 	n.metadata = metadataclient.New(n.client, options.JoinAddresses)
+	if n.server != nil {
+		n.metadata.ServeContacts(n.server)
+	}
 	return nil
 }
 
@@ -140,6 +143,7 @@ func (n *Node) openListener(purpose, address string) (net.Listener, error) {
 // writes the cluster ID to the node's disks.
 func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.NodeReport), storeClusterID func(uint64) error) {
 	options.Metadata, options.Clock, options.Logger = n.metadata, n.options.Clock, n.options.Logger
+	options.OnContacts = n.metadata.SetContacts
 	options.Report = func() *pb.NodeReport {
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
 			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: admin.SummarizeTraffic(n.metrics)}
@@ -161,7 +165,7 @@ func (n *Node) startAdminServer() {
 	if n.adminListener == nil {
 		return
 	}
-	server := admin.NewServer(admin.ServerOptions{NodeName: n.options.Name, Token: n.credentials.GetAdminToken(),
+	server := admin.NewServer(admin.ServerOptions{NodeName: n.options.Name, Token: n.credentials.GetAdminToken(), ContactsKey: n.credentials.GetContactsKey(),
 		Metadata: n.metadata, Transport: n.client, IsReady: n.member.IsReady, Stopping: n.stopping,
 		IsController: n.isController, S3Metrics: n.metrics, Logger: n.options.Logger})
 	go func() { _ = server.Serve(n.adminListener) }()

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/storage"
@@ -40,6 +42,10 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		ListDisks: service.ListDisks, Logger: n.options.Logger})
 	n.startWorker(service.Run)
 	n.startWorker(n.member.Run)
+	n.startContactExchange(locateNoReplica)
+	for _, directory := range options.Directories {
+		n.startContactsFile(storageContactsFile{cmp.Or[volumefile.FS](options.FS, volumefile.OSFS{}), directory})
+	}
 	n.startWorker(repairer.Run)
 	return n.startS3Server(gatewayOptions, volumes)
 }

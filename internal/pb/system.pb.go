@@ -661,9 +661,11 @@ type Heartbeat struct {
 	// 0 asks for the cluster ID only: the node is not registered before it has accepted that ID.
 	ClusterId uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Increases with every heartbeat of one boot.
-	Sequence      uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Of the contacts that the node last received.
+	ContactsDigest uint32 `protobuf:"fixed32,40,opt,name=contacts_digest,json=contactsDigest,proto3" json:"contacts_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -738,6 +740,13 @@ func (x *Heartbeat) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Heartbeat) GetContactsDigest() uint32 {
+	if x != nil {
+		return x.ContactsDigest
+	}
+	return 0
+}
+
 type ClusterConfig struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -806,8 +815,10 @@ type HeartbeatResponse struct {
 	Sample      *TimeSample `protobuf:"bytes,3,opt,name=sample,proto3" json:"sample,omitempty"`
 	SampleAgeUs int64       `protobuf:"varint,4,opt,name=sample_age_us,json=sampleAgeUs,proto3" json:"sample_age_us,omitempty"`
 	// Present if the node's version differs.
-	Config        *ClusterConfig `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
-	State         NodeState      `protobuf:"varint,6,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
+	Config *ClusterConfig `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
+	State  NodeState      `protobuf:"varint,6,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
+	// Present if the node's digest differs.
+	Contacts      *Contacts `protobuf:"bytes,40,opt,name=contacts,proto3" json:"contacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -882,6 +893,13 @@ func (x *HeartbeatResponse) GetState() NodeState {
 		return x.State
 	}
 	return NodeState_NODE_STATE_ACTIVE
+}
+
+func (x *HeartbeatResponse) GetContacts() *Contacts {
+	if x != nil {
+		return x.Contacts
+	}
+	return nil
 }
 
 type LookupRanges struct {
@@ -2869,7 +2887,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\vrange.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\"Q\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\vrange.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\"Q\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -2915,7 +2933,7 @@ const file_system_proto_rawDesc = "" +
 	"\rclock_skew_us\x18\x05 \x01(\x03R\vclockSkewUs\x12!\n" +
 	"\fhas_reported\x18\x06 \x01(\bR\vhasReported\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\x12.\n" +
-	"\x13requests_per_second\x18\b \x01(\x04R\x11requestsPerSecond\"\xfe\x01\n" +
+	"\x13requests_per_second\x18\b \x01(\x04R\x11requestsPerSecond\"\xa7\x02\n" +
 	"\tHeartbeat\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x04node\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12#\n" +
@@ -2923,12 +2941,13 @@ const file_system_proto_rawDesc = "" +
 	"\x0echanged_ranges\x18\x04 \x03(\v2\x17.rangestore.RangeReportR\rchangedRanges\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\x93\x01\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12'\n" +
+	"\x0fcontacts_digest\x18( \x01(\aR\x0econtactsDigest\"\x93\x01\n" +
 	"\rClusterConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\bsettings\x18\x02 \x01(\v2\x14.rangestore.SettingsR\bsettings\x126\n" +
 	"\vaccess_keys\x18\x03 \x03(\v2\x15.rangestore.AccessKeyR\n" +
-	"accessKeys\"\x8b\x02\n" +
+	"accessKeys\"\xbd\x02\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -2936,7 +2955,8 @@ const file_system_proto_rawDesc = "" +
 	"\x06sample\x18\x03 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12\"\n" +
 	"\rsample_age_us\x18\x04 \x01(\x03R\vsampleAgeUs\x121\n" +
 	"\x06config\x18\x05 \x01(\v2\x19.rangestore.ClusterConfigR\x06config\x12+\n" +
-	"\x05state\x18\x06 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\"6\n" +
+	"\x05state\x18\x06 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\x120\n" +
+	"\bcontacts\x18( \x01(\v2\x14.rangestore.ContactsR\bcontacts\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xce\x06\n" +
@@ -3169,16 +3189,17 @@ var file_system_proto_goTypes = []any{
 	(*RangeReport)(nil),           // 32: rangestore.RangeReport
 	(*Settings)(nil),              // 33: rangestore.Settings
 	(*TimeSample)(nil),            // 34: rangestore.TimeSample
-	(*BucketChange)(nil),          // 35: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 36: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 37: rangestore.Empty
-	(*VolumeStatus)(nil),          // 38: rangestore.VolumeStatus
-	(*Error)(nil),                 // 39: rangestore.Error
-	(*RangeLocation)(nil),         // 40: rangestore.RangeLocation
-	(*Bucket)(nil),                // 41: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 42: rangestore.VolumeControlResponse
-	(*CommandTime)(nil),           // 43: rangestore.CommandTime
-	(*Volume)(nil),                // 44: rangestore.Volume
+	(*Contacts)(nil),              // 35: rangestore.Contacts
+	(*BucketChange)(nil),          // 36: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 37: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 38: rangestore.Empty
+	(*VolumeStatus)(nil),          // 39: rangestore.VolumeStatus
+	(*Error)(nil),                 // 40: rangestore.Error
+	(*RangeLocation)(nil),         // 41: rangestore.RangeLocation
+	(*Bucket)(nil),                // 42: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 43: rangestore.VolumeControlResponse
+	(*CommandTime)(nil),           // 44: rangestore.CommandTime
+	(*Volume)(nil),                // 45: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -3194,74 +3215,75 @@ var file_system_proto_depIdxs = []int32{
 	34, // 10: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
 	9,  // 11: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
 	1,  // 12: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	8,  // 13: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	11, // 14: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	35, // 15: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	36, // 16: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	13, // 17: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	37, // 18: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	33, // 19: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	14, // 20: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	37, // 21: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	37, // 22: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	15, // 23: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	16, // 24: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	33, // 25: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 26: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 27: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 28: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 29: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 30: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 31: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 32: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 33: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	17, // 34: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	7,  // 35: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	38, // 36: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	18, // 37: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	34, // 38: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	17, // 39: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	39, // 40: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	10, // 41: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	40, // 42: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	41, // 43: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	42, // 44: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	33, // 45: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 46: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	19, // 47: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	32, // 48: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	20, // 49: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	34, // 50: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	33, // 51: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 52: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 53: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	41, // 54: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	39, // 55: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	35, // 56: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	43, // 57: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	44, // 58: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	37, // 59: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	34, // 60: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	13, // 61: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	33, // 62: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	14, // 63: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	5,  // 64: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	16, // 65: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	25, // 66: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	26, // 67: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	29, // 68: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	39, // 69: rangestore.SystemResult.error:type_name -> rangestore.Error
-	41, // 70: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	44, // 71: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	22, // 72: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 73: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	23, // 74: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	24, // 75: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	35, // 13: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	8,  // 14: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	11, // 15: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	36, // 16: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	37, // 17: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	13, // 18: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	38, // 19: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	33, // 20: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	14, // 21: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	38, // 22: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	38, // 23: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	15, // 24: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	16, // 25: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	33, // 26: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 27: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 28: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 29: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 30: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 31: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 32: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 33: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 34: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	17, // 35: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	7,  // 36: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	39, // 37: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	18, // 38: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	34, // 39: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	17, // 40: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	40, // 41: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	10, // 42: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	41, // 43: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	42, // 44: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	43, // 45: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	33, // 46: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 47: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	19, // 48: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	32, // 49: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	20, // 50: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	34, // 51: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	33, // 52: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 53: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 54: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	42, // 55: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	40, // 56: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	36, // 57: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	44, // 58: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	45, // 59: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	38, // 60: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	34, // 61: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	13, // 62: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	33, // 63: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	14, // 64: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	5,  // 65: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	16, // 66: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	25, // 67: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	26, // 68: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	29, // 69: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	40, // 70: rangestore.SystemResult.error:type_name -> rangestore.Error
+	42, // 71: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	45, // 72: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	22, // 73: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 74: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	23, // 75: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	24, // 76: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3271,6 +3293,7 @@ func file_system_proto_init() {
 	}
 	file_bucket_proto_init()
 	file_common_proto_init()
+	file_contacts_proto_init()
 	file_range_proto_init()
 	file_storage_proto_init()
 	file_volume_control_proto_init()

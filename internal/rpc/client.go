@@ -50,6 +50,9 @@ func NewClient(options ClientOptions) *Client {
 // Close closes all connections, which fails the calls in progress.
 func (c *Client) Close() { c.cancel() }
 
+// GetClusterID returns the cluster ID of the client's credentials.
+func (c *Client) GetClusterID() uint64 { return c.options.Credentials.GetClusterID() }
+
 // GetConnectionCount returns the number of outgoing connections.
 func (c *Client) GetConnectionCount() (count int) {
 	c.visitConnections(func(*clientConnection) { count++ })

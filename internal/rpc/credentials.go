@@ -24,9 +24,10 @@ const (
 
 // Credentials are one node's proof of cluster membership, shared by its Server and Client.
 type Credentials struct {
-	config     *tls.Config
-	adminToken string
-	clusterID  atomic.Uint64
+	config      *tls.Config
+	adminToken  string
+	contactsKey []byte
+	clusterID   atomic.Uint64
 }
 
 // NewCredentials derives a key pair from the cluster secret. Each side of a connection proves that
@@ -52,7 +53,11 @@ func NewCredentials(secret []byte) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("derive admin token: %w", err)
 	}
-	return &Credentials{adminToken: hex.EncodeToString(adminToken), config: &tls.Config{
+	contactsKey, err := hkdf.Key(sha256.New, secret, nil, "rangestore contacts key", sha256.Size)
+	if err != nil {
+		return nil, fmt.Errorf("derive contacts key: %w", err)
+	}
+	return &Credentials{contactsKey: contactsKey, adminToken: hex.EncodeToString(adminToken), config: &tls.Config{
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{protocolName},
@@ -72,6 +77,9 @@ func NewCredentials(secret []byte) (*Credentials, error) {
 
 // GetAdminToken returns the password of the read-only admin pages. It does not reveal the secret.
 func (c *Credentials) GetAdminToken() string { return c.adminToken }
+
+// GetContactsKey returns the key that signs contacts which travel over HTTP.
+func (c *Credentials) GetContactsKey() []byte { return c.contactsKey }
 
 // SetClusterID makes every later frame carry id, and refuses frames that carry another. A node
 // that has not joined a cluster has the ID 0, which matches any.
