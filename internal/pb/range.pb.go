@@ -358,7 +358,7 @@ type RangeReport struct {
 	RequestsPerSecond uint32 `protobuf:"varint,3,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// Reported by the leader: replicas that are recovering, need a snapshot or are far behind.
 	LaggingStoreIds []uint64 `protobuf:"varint,4,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
-	// The replica has not finished restart recovery.
+	// The replica has not finished restart recovery, or has not caught up with the logs that it found there.
 	IsRecovering  bool `protobuf:"varint,5,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

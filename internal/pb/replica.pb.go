@@ -480,7 +480,11 @@ type RecoveryReport struct {
 	LastIndex uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm  uint64                 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// Absent if the store has not created the replica yet.
-	Range         *RangeDescriptor `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`
+	Range *RangeDescriptor `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`
+	// The boot of the reporting store.
+	BootId uint64 `protobuf:"fixed64,8,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The term and the log cover everything that the replica has ever acknowledged, even if its disk was restored.
+	IsRecovered   bool `protobuf:"varint,9,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +568,20 @@ func (x *RecoveryReport) GetRange() *RangeDescriptor {
 	return nil
 }
 
+func (x *RecoveryReport) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *RecoveryReport) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
+	}
+	return false
+}
+
 // DescriptorQuery is answered only by a store that knows a higher generation.
 type DescriptorQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -640,8 +658,10 @@ type RaftBatch struct {
 	IsHandingOver bool `protobuf:"varint,14,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
 	// A write of the sender's log has not finished in time, so its ranges should fail over.
 	IsDiskStalled bool `protobuf:"varint,15,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The batch only states that the sender has taken the address of this store.
+	ReplacedStoreId uint64 `protobuf:"fixed64,24,opt,name=replaced_store_id,json=replacedStoreId,proto3" json:"replaced_store_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -777,6 +797,13 @@ func (x *RaftBatch) GetIsDiskStalled() bool {
 		return x.IsDiskStalled
 	}
 	return false
+}
+
+func (x *RaftBatch) GetReplacedStoreId() uint64 {
+	if x != nil {
+		return x.ReplacedStoreId
+	}
+	return 0
 }
 
 type SnapshotHeader struct {
@@ -1148,7 +1175,7 @@ const file_replica_proto_rawDesc = "" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x04 \x01(\x04R\tfenceTerm\"\xe3\x01\n" +
+	"fence_term\x18\x04 \x01(\x04R\tfenceTerm\"\x9f\x02\n" +
 	"\x0eRecoveryReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
 	"\n" +
@@ -1158,12 +1185,14 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x121\n" +
-	"\x05range\x18\a \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\"L\n" +
+	"\x05range\x18\a \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12\x17\n" +
+	"\aboot_id\x18\b \x01(\x06R\x06bootId\x12!\n" +
+	"\fis_recovered\x18\t \x01(\bR\visRecovered\"L\n" +
 	"\x0fDescriptorQuery\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x93\x05\n" +
+	"generation\"\xbf\x05\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1183,7 +1212,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x12descriptor_queries\x18\f \x03(\v2\x1b.rangestore.DescriptorQueryR\x11descriptorQueries\x12=\n" +
 	"\vdescriptors\x18\r \x03(\v2\x1b.rangestore.RangeDescriptorR\vdescriptors\x12&\n" +
 	"\x0fis_handing_over\x18\x0e \x01(\bR\risHandingOver\x12&\n" +
-	"\x0fis_disk_stalled\x18\x0f \x01(\bR\risDiskStalled\"\xde\x01\n" +
+	"\x0fis_disk_stalled\x18\x0f \x01(\bR\risDiskStalled\x12*\n" +
+	"\x11replaced_store_id\x18\x18 \x01(\x06R\x0freplacedStoreId\"\xde\x01\n" +
 	"\x0eSnapshotHeader\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.rangestore.RangeRecordR\x06record\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.rangestore.AppliedRecordR\aapplied\x12\x1d\n" +

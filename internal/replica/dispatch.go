@@ -19,7 +19,7 @@ const (
 
 // receiveBatch distributes a batch to the replicas. It does no I/O and does not block.
 func (s *Store) receiveBatch(batch *pb.RaftBatch) {
-	if batch.ToStoreId != s.storeID || batch.ClusterId != s.clusterID.Load() || s.isStopped() {
+	if s.isStopped() || s.handleReplacement(batch) || batch.ClusterId != s.clusterID.Load() {
 		return
 	}
 	sender := s.transport.getPeer(batch.FromStoreId, batch.FromAddress)
@@ -99,8 +99,8 @@ func (s *Store) handleMessageWithoutReplica(m message) *replica {
 	return nil
 }
 
-// dispatchRecoveryRequest answers for a replica that does not exist yet: it has acknowledged
-// nothing, and will start at the promised term or above.
+// dispatchRecoveryRequest answers for a replica that does not exist, and will start at the promised
+// term or above. It has acknowledged nothing, unless the disk was restored to a time before its creation.
 func (s *Store) dispatchRecoveryRequest(sender *peer, request *pb.RecoveryRequest) {
 	g := &s.registry
 	g.mutex.Lock()
@@ -120,6 +120,7 @@ func (s *Store) dispatchRecoveryRequest(sender *peer, request *pb.RecoveryReques
 	}
 	s.logWriter.enqueueWrite(write, logCompletion{reportPeer: sender, report: &pb.RecoveryReport{
 		RangeId: request.RangeId, ReplicaId: request.ReplicaId, Nonce: request.Nonce, Term: g.termFloors[request.RangeId],
+		BootId: s.bootID, IsRecovered: s.isDiskTrusted.Load(),
 	}})
 }
 

@@ -26,23 +26,37 @@ const (
 	modelKeyCount        = 3
 )
 
-// modelRun is one random schedule. Node 0 is restored from old images, again and again; any node crashes.
+// modelRun is one random schedule. Any node crashes, and the victims are restored from old images, again and again.
 type modelRun struct {
 	*simulation
 	voterCount int
 	keys       []keys.RangeKey
-	images     []*vfs.MemFS
+	// images has the disk images of each node.
+	images [][]*vfs.MemFS
+	// victims are the nodes that may be damaged now: a minority of every configuration.
+	victims []int
+	// hasFixedVictim selects node 0 as the only victim, which allows configurations of 3 voters.
+	hasFixedVictim bool
+	// erasedNode stays a victim, because ranges may still list its former store.
+	erasedNode *simulatedNode
 	// weights differ between schedules, so that each stresses a few kinds of event.
-	weights []int
+	weights  []int
+	coverage *modelCoverage
 }
 
 // modelCoverage counts what the schedules reached.
-type modelCoverage struct{ writes, snapshots, splits, membershipChanges atomic.Int64 }
+type modelCoverage struct {
+	writes, snapshots, splits, membershipChanges, jointRestores, victimChanges, erasures atomic.Int64
+}
 
-func runSchedule(seed uint64, skipsRecovery bool, coverage *modelCoverage) any {
+func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) any {
 	voterCount := 3 + 2*int(seed%2)
 	m := &modelRun{simulation: newSimulation(seed, voterCount+1), voterCount: voterCount}
-	m.skipsRecovery = skipsRecovery
+	m.defect, m.coverage, m.hasFixedVictim = defect, coverage, seed%8 < 2
+	m.images, m.victims = make([][]*vfs.MemFS, len(m.nodes)), []int{0, 1}[:voterCount/2]
+	if m.hasFixedVictim {
+		m.victims = []int{0}
+	}
 	if seed%3 == 0 {
 		m.isConnectionReset = func(from, to int) bool { return !m.areConnected(from, to) }
 	}
@@ -51,10 +65,11 @@ func runSchedule(seed uint64, skipsRecovery bool, coverage *modelCoverage) any {
 	}
 	return m.runScript(func() {
 		m.bootstrapRanges(voterCount, 1)
-		m.images = append(m.images, m.nodes[0].takeImage())
+		m.takeImages()
 		events := []func(*simulatedNode, keys.RangeKey){
-			m.writeKey, m.writeKey, m.readKey, m.startRandomCampaign, m.startRandomCampaign, m.restoreImage, m.crashNodes, m.advanceTicks,
+			m.writeKey, m.writeKey, m.readKey, m.startRandomCampaign, m.startRandomCampaign, m.restoreImages, m.crashNodes, m.advanceTicks,
 			m.dropOrDuplicateBatches, m.splitRange, m.changeVoters, m.transferLeadership, (*simulatedNode).forceTruncation,
+			m.changeVictim, m.eraseVictim, m.writeAndRestore,
 		}
 		for index := range events {
 			for range []int{0, 1, 1, 3}[m.random.IntN(4)] + 1 - min(1, index/6) {
@@ -65,7 +80,7 @@ func runSchedule(seed uint64, skipsRecovery bool, coverage *modelCoverage) any {
 			m.runPhase(events[m.weights[m.random.IntN(len(m.weights))]])
 		}
 		m.checkLiveness(m.keys...)
-		m.recordCoverage(coverage)
+		m.recordCoverage()
 	})
 }
 
@@ -93,17 +108,17 @@ func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
 	}
 	m.deliverSome(limit, m.random.IntN(2) == 0, m.connected...)
 	if m.random.IntN(4) == 0 {
-		m.images = append(m.images, m.nodes[0].takeImage())
+		m.takeImages()
 	}
 }
 
-// chooseGroup returns first and other nodes, often a bare majority that includes node 0.
+// chooseGroup returns first and other nodes, often a bare majority that includes the victims.
 func (m *modelRun) chooseGroup(first int) []int {
 	size := []int{2, m.voterCount/2 + 1, m.voterCount/2 + 1, m.voterCount/2 + 2, len(m.nodes) - 1, len(m.nodes), len(m.nodes)}[m.random.IntN(7)]
 	group := []int{first}
 	candidates := m.random.Perm(len(m.nodes))
 	if m.random.IntN(2) == 0 {
-		candidates = slices.Insert(candidates, 0, 0)
+		candidates = slices.Insert(candidates, 0, m.victims...)
 	}
 	for _, index := range candidates {
 		if len(group) < size && !slices.Contains(group, index) {
@@ -128,9 +143,70 @@ func (m *modelRun) startRandomCampaign(_ *simulatedNode, key keys.RangeKey) {
 	m.startCampaign(key, m.connected[0], m.connected[1:]...)
 }
 
-func (m *modelRun) restoreImage(*simulatedNode, keys.RangeKey) {
-	m.nodes[0].restartFrom(m.images[m.random.IntN(len(m.images))])
-	m.connected = m.chooseGroup(0)
+func (m *modelRun) takeImages() {
+	for _, index := range m.victims {
+		m.images[index] = append(m.images[index], m.nodes[index].takeImage())
+	}
+}
+
+// restoreImages rolls back all victims or the last one, each to an image of its own.
+func (m *modelRun) restoreImages(*simulatedNode, keys.RangeKey) {
+	restored := m.victims
+	if m.random.IntN(4) == 0 {
+		restored = restored[len(restored)-1:]
+	}
+	for _, index := range restored {
+		m.nodes[index].restartFrom(m.images[index][m.random.IntN(len(m.images[index]))])
+	}
+	m.coverage.jointRestores.Add(int64(len(restored) - 1))
+	m.connected = m.chooseGroup(restored[0])
+}
+
+// writeAndRestore writes to the victims and one more node, restores them, and gives a random group time to elect a leader.
+func (m *modelRun) writeAndRestore(node *simulatedNode, key keys.RangeKey) {
+	m.takeImages()
+	m.writeKey(node, key)
+	m.deliverAll(append([]int{node.index}, m.victims...)...)
+	m.inFlight = nil
+	m.restoreImages(node, key)
+	m.runTicks(m.random.IntN(4*silenceTicks), m.connected...)
+}
+
+// changeVictim replaces a victim that has recovered by any other node.
+func (m *modelRun) changeVictim(*simulatedNode, keys.RangeKey) {
+	offset, next := m.random.IntN(len(m.victims)), m.random.IntN(len(m.nodes))
+	node := m.nodes[m.victims[offset]]
+	if !m.hasFixedVictim && node != m.erasedNode && !slices.Contains(m.victims, next) && m.hasRecovered(node) {
+		m.victims[offset] = next
+		m.takeImages()
+		m.coverage.victimChanges.Add(1)
+	}
+}
+
+// hasRecovered reports whether node has every replica that any node expects of it, recovered and durable.
+func (m *modelRun) hasRecovered(node *simulatedNode) bool {
+	for _, other := range m.nodes {
+		for _, entry := range other.registry.listRoutes() {
+			if findStoreReplica(entry.replica.record.Range, node.storeID) == nil {
+				continue
+			}
+			if r := node.registry.findByID(entry.replica.rangeID); r == nil || r.needsRecoveryRound() || r.pendingWriteCount > 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// eraseVictim erases one disk per schedule, if another may be restored beside it.
+func (m *modelRun) eraseVictim(*simulatedNode, keys.RangeKey) {
+	if len(m.victims) > 1 && m.erasedNode == nil && m.random.IntN(4) == 0 {
+		m.erasedNode = m.nodes[m.victims[0]]
+		m.erasedNode.eraseDisk()
+		m.images[m.victims[0]] = nil
+		m.takeImages()
+		m.coverage.erasures.Add(1)
+	}
 }
 
 func (m *modelRun) crashNodes(*simulatedNode, keys.RangeKey) {
@@ -158,7 +234,8 @@ func (*modelRun) splitRange(node *simulatedNode, key keys.RangeKey) {
 
 func (m *modelRun) changeVoters(node *simulatedNode, key keys.RangeKey) {
 	var stores []*Store
-	for _, index := range m.random.Perm(len(m.nodes))[:[]int{3, m.voterCount, m.voterCount, m.voterCount + 1}[m.random.IntN(4)]] {
+	sizes := []int{2*len(m.victims) + 1, m.voterCount, m.voterCount, m.voterCount + 1}
+	for _, index := range m.random.Perm(len(m.nodes))[:sizes[m.random.IntN(len(sizes))]] {
 		stores = append(stores, m.nodes[index].Store)
 	}
 	m.runTicks(1, m.connected...)
@@ -170,7 +247,8 @@ func (m *modelRun) transferLeadership(node *simulatedNode, key keys.RangeKey) {
 	node.startChange(key, &pb.ChangeRangeRequest{TransferToStoreId: m.nodes[m.connected[len(m.connected)-1]].storeID})
 }
 
-func (m *modelRun) recordCoverage(coverage *modelCoverage) {
+func (m *modelRun) recordCoverage() {
+	coverage := m.coverage
 	rangeIDs := map[uint64]bool{}
 	for _, key := range m.keys {
 		location, _ := m.findLeader(key).Locate(key)
@@ -183,7 +261,7 @@ func (m *modelRun) recordCoverage(coverage *modelCoverage) {
 }
 
 // runSchedules returns the failures by seed, and stops after one for which shouldStop holds.
-func runSchedules(count uint64, skipsRecovery bool, shouldStop func(failure any) bool, coverage *modelCoverage) map[uint64]any {
+func runSchedules(count uint64, defect recoveryDefect, shouldStop func(failure any) bool, coverage *modelCoverage) map[uint64]any {
 	failures := map[uint64]any{}
 	var startedCount atomic.Uint64
 	var mutex sync.Mutex
@@ -191,7 +269,7 @@ func runSchedules(count uint64, skipsRecovery bool, shouldStop func(failure any)
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				if failure := runSchedule(*firstSeed+offset, skipsRecovery, coverage); failure != nil {
+				if failure := runSchedule(*firstSeed+offset, defect, coverage); failure != nil {
 					mutex.Lock()
 					if failures[*firstSeed+offset] = failure; shouldStop(failure) {
 						startedCount.Store(count)
@@ -205,29 +283,39 @@ func runSchedules(count uint64, skipsRecovery bool, shouldStop func(failure any)
 	return failures
 }
 
-// Seeded schedules of writes, reads, elections, splits, membership changes, snapshots, crashes and
-// restored disks, at 3 and 5 replicas. Each must be safe throughout, and converge once the network heals.
+// Seeded schedules of writes, reads, elections, splits, membership changes, snapshots, crashes and a minority
+// of restored or erased disks, at 3 and 5 replicas. Each must be safe throughout, and converge once the network heals.
 func TestModelCheck(t *testing.T) {
 	var coverage modelCoverage
-	for seed, failure := range runSchedules(*scheduleCount, false, func(any) bool { return true }, &coverage) {
+	for seed, failure := range runSchedules(*scheduleCount, defectNone, func(any) bool { return true }, &coverage) {
 		t.Errorf("-replica.seed=%d -replica.schedules=1: %v", seed, failure)
 	}
 	t.Logf("%d schedules: %d writes, %d snapshots, %d splits, %d added replicas",
 		*scheduleCount, coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load())
+	t.Logf("%d restores of two disks at once, %d victim changes, %d erased disks",
+		coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load())
 	if *scheduleCount >= defaultScheduleCount {
+		require.Positive(t, min(coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load()))
 		require.Positive(t, min(coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load()))
 	}
 }
 
 // The same schedules break plain Raft, so the model check can see what recovery prevents.
-func TestModelCheckFailsWithoutRecovery(t *testing.T) {
+func TestModelCheckFailsWithoutRecovery(t *testing.T) { requireModelViolation(t, defectNoRecovery) }
+
+// They also break a recovery that accepts 3 reports of 4 from replicas that have not recovered themselves.
+func TestModelCheckFailsWithMutualVouching(t *testing.T) {
+	requireModelViolation(t, defectMutualVouching)
+}
+
+func requireModelViolation(t *testing.T, defect recoveryDefect) {
 	isViolation := func(failure any) bool {
 		_, isViolation := failure.(violation)
 		return isViolation
 	}
 	// By default one violation is enough; a longer run counts them.
 	shouldStop := func(failure any) bool { return *scheduleCount <= defaultScheduleCount && isViolation(failure) }
-	failures := slices.Collect(maps.Values(runSchedules(max(*scheduleCount, 400), true, shouldStop, &modelCoverage{})))
+	failures := slices.Collect(maps.Values(runSchedules(max(*scheduleCount, 400), defect, shouldStop, &modelCoverage{})))
 	failureCount := len(failures)
 	violations := slices.DeleteFunc(failures, func(failure any) bool { return !isViolation(failure) })
 	t.Logf("%d schedules failed, %d of them with a safety violation", failureCount, len(violations))

@@ -8,23 +8,29 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// recoveryState protects a range from a disk that was restored from an old image, which looks like
+// recoveryState protects a range from disks that were restored from old images, which looks like
 // any other restart. Before the replica handles Raft traffic:
 //
-//  1. It asks enough other voters for their terms to meet every quorum that it was part of. The
-//     highest is T. It cannot have voted or acknowledged above T + 2.
+//  1. It asks a recovery quorum of the other voters for their terms. The highest is T. It cannot
+//     have voted or acknowledged above T + 2.
 //  2. It asks again, under a new nonce, that they persist T + 2 and report the end of their logs.
 //     This fences every leader and candidate that may still count something it has forgotten.
 //  3. It takes that term without voting in it, and from then on refuses every candidate, itself
 //     included, whose log is behind the best reported one. While its own log is behind, it repeats
 //     step 2, because the reported entries may never be committed.
+//
+// The replica has recovered once its log is not behind. Until then its own reports may omit what it
+// has acknowledged, and count only in a quorum of all voters; see recovery_quorum.go.
 type recoveryState struct {
 	// isBlocking is set during steps 1 and 2.
 	isBlocking bool
 	// nonce is 0 between rounds. fenceTerm is 0 in step 1.
 	nonce, fenceTerm uint64
 	reports          []*pb.RecoveryReport
-	retryTick        uint64
+	// Voters without a report are asked again at retryTick, and those that have not recovered at refreshTick.
+	retryTick, refreshTick uint64
+	// previousSuspectIDs is the result of listSuspectIDs in the previous round.
+	previousSuspectIDs []uint64
 	// contact is a store that has sent Raft traffic, and may know a newer descriptor.
 	contact *peer
 
@@ -40,7 +46,10 @@ type recoveryRequest struct {
 	nonce  uint64
 }
 
-const maxRecoveryRequests = 32
+const (
+	maxRecoveryRequests  = 32
+	recoveryRefreshTicks = 10
+)
 
 func (r *replica) isBehindRecoveredPosition() bool {
 	return r.log.last.isBehind(r.recovery.minimumPosition)
@@ -62,38 +71,29 @@ func (r *replica) continueRecovery() bool {
 		c.nonce = 0
 		return false
 	}
-	if c.isBlocking && r.store.isDiskTrusted.Load() {
-		c.isBlocking, c.nonce = false, 0
+	if r.store.isDiskTrusted.Load() {
+		c.isBlocking, c.nonce, c.minimumPosition = false, 0, position{}
 		return false
 	}
-	if c.nonce != 0 && r.hasRecoveryQuorum() && r.finishRecoveryRound() {
+	if c.nonce != 0 && r.evaluateRecoveryQuorum() && r.finishRecoveryRound() {
 		return true
 	}
 	if tick := r.store.getTick(); tick >= c.retryTick {
 		c.retryTick = tick + recoveryRetryTicks
 		r.sendRecoveryRequests()
-		if r.hasRecoveryQuorum() {
+		if r.hasRecoveredQuorum() {
 			r.scheduleWakeup() // A sole voter needs no report.
 		}
 	}
 	return false
 }
 
-// hasRecoveryQuorum reports whether every quorum of the newest configuration has a member, other
-// than this replica, that has reported: 2 of the other 2, or 3 of the other 4.
-func (r *replica) hasRecoveryQuorum() bool {
-	for _, half := range [...]pb.ReplicaRole{roleIncoming, roleOutgoing} {
-		reportCount, voterCount := countVoters(r.newest, half, r.recovery.hasReportFrom)
-		otherCount, _ := countVoters(r.newest, half, func(replicaID uint64) bool { return replicaID != r.replicaID })
-		if reportCount < min(otherCount, voterCount-voterCount/2) {
-			return false
-		}
+// findReport returns the report of a replica in the current round, or nil.
+func (c *recoveryState) findReport(replicaID uint64) *pb.RecoveryReport {
+	if index := slices.IndexFunc(c.reports, func(report *pb.RecoveryReport) bool { return report.ReplicaId == replicaID }); index >= 0 {
+		return c.reports[index]
 	}
-	return true
-}
-
-func (c *recoveryState) hasReportFrom(replicaID uint64) bool {
-	return slices.ContainsFunc(c.reports, func(report *pb.RecoveryReport) bool { return report.ReplicaId == replicaID })
+	return nil
 }
 
 // finishRecoveryRound evaluates the reports, and reports whether that ended step 2.
@@ -125,8 +125,14 @@ func (r *replica) sendRecoveryRequests() {
 	if c.nonce == 0 {
 		c.nonce, c.reports = r.store.newID(), nil
 	}
+	isRefreshDue := r.store.getTick() >= c.refreshTick
+	if isRefreshDue {
+		c.refreshTick = r.store.getTick() + recoveryRefreshTicks
+	}
 	for _, listed := range r.newest.Replicas {
-		if p := r.store.getPeer(listed); p != nil && !p.isSilent() && listed.Role != roleLearner && !c.hasReportFrom(listed.ReplicaId) {
+		report := c.findReport(listed.ReplicaId)
+		needsReport := listed.Role != roleLearner && (report == nil || isRefreshDue && !report.IsRecovered)
+		if p := r.store.getPeer(listed); needsReport && p != nil && !p.isSilent() {
 			request := &pb.RecoveryRequest{RangeId: r.rangeID, ReplicaId: listed.ReplicaId, Nonce: c.nonce, FenceTerm: c.fenceTerm}
 			p.addToOutbox(func(outbox *pb.RaftBatch) { outbox.RecoveryRequests = append(outbox.RecoveryRequests, request) })
 		}
@@ -150,9 +156,14 @@ func (r *replica) handleRecoveryReport(report *pb.RecoveryReport) {
 	if report.Range != nil {
 		r.learnDescriptor(report.Range)
 	}
-	if c := &r.recovery; c.nonce != 0 && report.Nonce == c.nonce && !c.hasReportFrom(report.ReplicaId) {
-		c.reports = append(c.reports, report)
+	c := &r.recovery
+	previous := c.findReport(report.ReplicaId)
+	if c.nonce == 0 || report.Nonce != c.nonce || previous.GetIsRecovered() {
+		return
 	}
+	// The store of an absent replica cannot know whether the replica ID was created during its boot.
+	report.IsRecovered = report.IsRecovered || isCreatedInBoot(r.record, report.ReplicaId, report.BootId)
+	c.reports = append(slices.DeleteFunc(c.reports, func(other *pb.RecoveryReport) bool { return other == previous }), report)
 }
 
 func (r *replica) handleRecoveryRequest(sender *peer, request *pb.RecoveryRequest) {
@@ -174,8 +185,8 @@ func (r *replica) sendRecoveryReports() {
 	}
 	for _, request := range r.recovery.requests {
 		r.store.logWriter.enqueueWrite(nil, logCompletion{reportPeer: request.sender, report: &pb.RecoveryReport{
-			RangeId: r.rangeID, ReplicaId: r.replicaID, Nonce: request.nonce,
-			Term: r.log.term, LastIndex: r.log.last.index, LastTerm: r.log.last.term, Range: r.record.Range,
+			RangeId: r.rangeID, ReplicaId: r.replicaID, Nonce: request.nonce, BootId: r.store.bootID, IsRecovered: !r.needsRecoveryRound(),
+			Term: r.log.term, LastIndex: r.log.last.index, LastTerm: r.log.last.term, Range: r.newest,
 		}})
 	}
 	r.recovery.requests = nil

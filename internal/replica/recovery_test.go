@@ -11,9 +11,9 @@ import (
 )
 
 // runScript runs script on one range whose leader is node 1, and then expects convergence.
-func runScript(voterCount, nodeCount int, skipsRecovery bool, script func(*simulation, keys.RangeKey)) any {
+func runScript(voterCount, nodeCount int, defect recoveryDefect, script func(*simulation, keys.RangeKey)) any {
 	s, key := newSimulation(1, nodeCount), makeTestKey(0)
-	s.skipsRecovery = skipsRecovery
+	s.defect = defect
 	return s.runScript(func() {
 		s.bootstrapRanges(voterCount, 1)
 		s.moveLeader(key, 1)
@@ -24,15 +24,21 @@ func runScript(voterCount, nodeCount int, skipsRecovery bool, script func(*simul
 
 func requireScriptPasses(t *testing.T, voterCount, nodeCount int, script func(*simulation, keys.RangeKey)) {
 	t.Helper()
-	require.Nil(t, runScript(voterCount, nodeCount, false, script))
+	require.Nil(t, runScript(voterCount, nodeCount, defectNone, script))
 }
 
 // requireRecoveryPrevents expects script to be safe, and to violate safety when recovery is skipped.
 func requireRecoveryPrevents(t *testing.T, voterCount, nodeCount int, script func(*simulation, keys.RangeKey)) {
 	t.Helper()
+	requireDefectViolatesSafety(t, voterCount, nodeCount, defectNoRecovery, script)
+}
+
+// requireDefectViolatesSafety expects script to be safe, and to violate safety with defect.
+func requireDefectViolatesSafety(t *testing.T, voterCount, nodeCount int, defect recoveryDefect, script func(*simulation, keys.RangeKey)) {
+	t.Helper()
 	requireScriptPasses(t, voterCount, nodeCount, script)
-	failure := runScript(voterCount, nodeCount, true, script)
-	require.IsType(t, violation(""), failure, "without recovery: %v", failure)
+	failure := runScript(voterCount, nodeCount, defect, script)
+	require.IsType(t, violation(""), failure, "with defect %d: %v", defect, failure)
 }
 
 // electLeader runs a campaign in which only candidate and voters take part.

@@ -91,7 +91,7 @@ func newReplica(s *Store, record *pb.RangeRecord, applied *pb.AppliedRecord, sta
 	if err := r.resetRaftNode(record, applied, state); err != nil {
 		return nil, err
 	}
-	r.recovery.isBlocking = !s.isDiskTrusted.Load() && record.CreationBootIds[findReplicaIndex(record.Range, r.replicaID)] != s.bootID
+	r.recovery.isBlocking = !s.isDiskTrusted.Load() && !isCreatedInBoot(record, r.replicaID, s.bootID)
 	r.publishStatus()
 	return r, nil
 }

@@ -23,8 +23,7 @@ import (
 type simulation struct {
 	random *rand.Rand
 	nodes  []*simulatedNode
-	// skipsRecovery confirms every disk at restart, which leaves plain Raft.
-	skipsRecovery bool
+	defect recoveryDefect
 
 	inFlight []simulatedBatch
 	// connected are the nodes that exchange batches and snapshots now. Other batches stay delayed.
@@ -33,6 +32,9 @@ type simulation struct {
 	blockedRangeID uint64
 	// isConnectionReset, if set, selects the batches whose sender gets an error. They may still arrive.
 	isConnectionReset func(from, to int) bool
+	// isRequestLost and isMessageLost, if set, select the recovery requests and the Raft messages that are lost.
+	isRequestLost func(from, to int, request *pb.RecoveryRequest) bool
+	isMessageLost func(to int, m message) bool
 	// onSnapshotRequest, if set, runs before each delivery of one.
 	onSnapshotRequest func(*pb.SnapshotRequest)
 	// Counts of what was sent, for assertions.
@@ -44,6 +46,19 @@ type simulation struct {
 	leaderBoots  map[rangeEvent]uint64
 	entryTerms   map[rangeEvent]uint64
 }
+
+// recoveryDefect weakens restart recovery, to show that a test detects what the rule prevents.
+type recoveryDefect int
+
+const (
+	defectNone recoveryDefect = iota
+	// defectNoRecovery confirms every disk at restart, which leaves plain Raft.
+	defectNoRecovery
+	// defectMutualVouching counts every report as that of a recovered replica.
+	defectMutualVouching
+	// defectNoBootComparison hides the restarts of a store from the recipients of its reports.
+	defectNoBootComparison
+)
 
 type violation string
 
@@ -184,18 +199,34 @@ func (n *simulatedNode) restartFrom(image *vfs.MemFS) {
 	n.fs = image.CrashClone(vfs.CrashCloneCfg{})
 	requireNoError(n.Close())
 	n.openStore()
-	if n.simulation.skipsRecovery {
+	if n.simulation.defect == defectNoRecovery {
 		n.ConfirmDisk()
 	}
 }
 
 func (n *simulatedNode) restartStore() { n.restartFrom(n.fs) }
 
+// eraseDisk restarts the node as a new store of the same cluster.
+func (n *simulatedNode) eraseDisk() {
+	clusterID := n.clusterID.Load()
+	n.restartFrom(vfs.NewCrashableMem())
+	requireNoError(n.SetClusterID(clusterID))
+}
+
 func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) error {
-	s, sent := n.simulation, batch.CloneVT()
+	s, sent, to := n.simulation, batch.CloneVT(), n.simulation.findNode(address).index
+	sent.RecoveryRequests = slices.DeleteFunc(sent.RecoveryRequests, func(request *pb.RecoveryRequest) bool {
+		return s.isRequestLost != nil && s.isRequestLost(n.index, to, request)
+	})
+	for _, report := range sent.RecoveryReports {
+		report.IsRecovered = report.IsRecovered || s.defect == defectMutualVouching
+		if s.defect == defectNoBootComparison {
+			report.BootId = n.storeID
+		}
+	}
 	sent.Messages = nil
 	for input := (packed.Decoder{Data: batch.Messages}); len(input.Data) > 0; {
-		if m := readMessage(&input); m.rangeID != s.blockedRangeID {
+		if m := readMessage(&input); m.rangeID != s.blockedRangeID && (s.isMessageLost == nil || !s.isMessageLost(to, m)) {
 			sent.Messages = appendMessage(sent.Messages, m)
 			s.messageCount++
 			s.appendCount += min(1, len(m.Entries))
@@ -204,8 +235,8 @@ func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) error {
 			}
 		}
 	}
-	s.inFlight = append(s.inFlight, simulatedBatch{n.index, s.findNode(address).index, sent})
-	if s.isConnectionReset != nil && s.isConnectionReset(n.index, s.findNode(address).index) {
+	s.inFlight = append(s.inFlight, simulatedBatch{n.index, to, sent})
+	if s.isConnectionReset != nil && s.isConnectionReset(n.index, to) {
 		return rpc.ErrUnreachable
 	}
 	return nil
@@ -297,12 +328,15 @@ func (s *simulation) deliverAll(indexes ...int) {
 func (s *simulation) deliverOneWay(from, to int) {
 	s.connected = nil
 	s.nodes[from].runUntilIdle()
-	s.inFlight = slices.DeleteFunc(s.inFlight, func(next simulatedBatch) bool {
+	batches := s.inFlight
+	s.inFlight = nil
+	for _, next := range batches {
 		if next.from == from && next.to == to {
 			s.nodes[to].receiveBatch(next.batch)
+		} else {
+			s.inFlight = append(s.inFlight, next)
 		}
-		return next.from == from && next.to == to
-	})
+	}
 	s.nodes[to].runUntilIdle()
 }
 
@@ -445,7 +479,7 @@ func (s *simulation) checkLiveness(checkedKeys ...keys.RangeKey) {
 	for _, node := range s.nodes {
 		node.isDiskSlow, node.areReadersBusy = false, false
 	}
-	s.onSnapshotRequest = nil
+	s.onSnapshotRequest, s.isRequestLost, s.isMessageLost = nil, nil, nil
 	err := errors.New("no write succeeded")
 	for range descriptorQueryTicks {
 		s.runTicks(heartbeatTicks, s.listAll()...)

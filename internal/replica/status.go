@@ -32,7 +32,7 @@ func (*RedirectError) Error() string { return "the store does not lead the range
 // publishStatus requires the replica's mutex.
 func (r *replica) publishStatus() {
 	next := status{
-		descriptor: r.record.Range, term: r.log.term, isLeader: r.isLeader(), isRecovering: r.recovery.isBlocking,
+		descriptor: r.record.Range, term: r.log.term, isLeader: r.isLeader(), isRecovering: r.needsRecoveryRound(),
 		machineState: r.applied.MachineState, size: r.applied.Size, requestRate: r.load.rate, rateTick: r.load.windowStartTick,
 	}
 	if leader := r.findMember(r.leaderID); leader != nil {

@@ -57,6 +57,8 @@ type peer struct {
 	referenceCount atomic.Int32
 	// The flags of the peer's last batch.
 	isHandingOver, isDiskStalled atomic.Bool
+	// isReplaced is set while another store answers at the peer's address.
+	isReplaced atomic.Bool
 
 	mutex          sync.Mutex
 	outbox         *pb.RaftBatch
@@ -198,6 +200,7 @@ func (p *peer) recordBatch(batch *pb.RaftBatch) bool {
 		p.bootID.Store(batch.FromBootId)
 	}
 	p.receivedTick = batch.Tick
+	p.isReplaced.Store(false)
 	p.isHandingOver.Store(batch.IsHandingOver)
 	if p.isDiskStalled.Swap(batch.IsDiskStalled) != batch.IsDiskStalled {
 		p.hasChanged = true
