@@ -61,6 +61,12 @@ func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (
 	return response.Settings, response.AccessKeys[0], nil
 }
 
+// FinalizeUpgrade raises the cluster version as far as the nodes' release supports, and returns it.
+func (c *Client) FinalizeUpgrade(ctx context.Context) (uint32, error) {
+	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}})
+	return response.GetClusterVersion(), err
+}
+
 // GetSettings returns the cluster's settings.
 func (c *Client) GetSettings(ctx context.Context) (*pb.Settings, error) {
 	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetSettings{GetSettings: &pb.Empty{}}})

@@ -15,12 +15,13 @@ type Status struct {
 	Healthy  bool   `json:"healthy"`
 	Severity string `json:"severity"`
 	// Description states the overall health in words.
-	Description string       `json:"description"`
-	Checks      []Check      `json:"checks"`
-	RangeCount  uint64       `json:"range_count"`
-	Nodes       []NodeStatus `json:"nodes"`
-	Controller  string       `json:"controller"`
-	Volumes     VolumeStatus `json:"volumes"`
+	Description    string       `json:"description"`
+	Checks         []Check      `json:"checks"`
+	RangeCount     uint64       `json:"range_count"`
+	Nodes          []NodeStatus `json:"nodes"`
+	Controller     string       `json:"controller"`
+	ClusterVersion uint32       `json:"cluster_version"`
+	Volumes        VolumeStatus `json:"volumes"`
 	// Progress has an entry for each node that is being drained or decommissioned.
 	Progress []NodeProgress `json:"progress"`
 	// Cluster is everything that the controller reported.
@@ -54,9 +55,10 @@ type NodeStatus struct {
 	StoredBytes   int64 `json:"stored_bytes"`
 	MetadataBytes int64 `json:"metadata_bytes"`
 	// DiskFill is the used fraction of the node's fullest disk.
-	DiskFill      float64 `json:"disk_fill"`
-	FailureDomain string  `json:"failure_domain,omitempty"`
-	Version       string  `json:"version"`
+	DiskFill          float64 `json:"disk_fill"`
+	FailureDomain     string  `json:"failure_domain,omitempty"`
+	Version           string  `json:"version"`
+	MaxClusterVersion uint32  `json:"max_cluster_version"`
 }
 
 // VolumeStatus describes the redundancy of object bytes.
@@ -107,7 +109,7 @@ func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, e
 	}
 	cluster := response.Status
 	status := &Status{Healthy: cluster.IsHealthy, Severity: formatEnum(cluster.Severity), Checks: []Check{}, RangeCount: cluster.RangeCount, Cluster: cluster}
-	status.Description = describeHealth(cluster)
+	status.Description, status.ClusterVersion = describeHealth(cluster), cluster.ClusterVersion
 	volumes := cluster.Volumes
 	status.Controller, status.Progress = cluster.ControllerName, []NodeProgress{}
 	status.Volumes = VolumeStatus{volumes.GetVolumeCount(), volumes.GetDegradedCount(), volumes.GetUnavailableCount(),
@@ -123,7 +125,8 @@ func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, e
 		report := node.Report
 		entry := NodeStatus{Name: report.Name, Role: formatEnum(report.Role), State: formatEnum(node.State), Address: report.Address, AdminURL: report.AdminUrl,
 			Live: node.IsLive, ReplicaCount: report.ReplicaCount, LeaderCount: report.LeaderCount, MetadataBytes: report.StoreBytes,
-			FailureDomain: report.FailureDomain, Version: report.Version, RecoveringCount: report.RecoveringCount}
+			FailureDomain: report.FailureDomain, Version: report.Version, RecoveringCount: report.RecoveringCount,
+			MaxClusterVersion: report.MaxClusterVersion}
 		if !node.IsLive {
 			// Its last report predates the elections that replaced it.
 			entry.LeaderCount = 0

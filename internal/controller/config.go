@@ -27,6 +27,10 @@ func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*
 		command.RootKey = systemstate.NewAccessKey("root")
 	}
 	command.RootKey.Grants = []*pb.Grant{{Bucket: "*", Actions: []string{"*"}}}
+	var err error
+	if command.RootKey, err = t.sealAccessKey(command.RootKey); err != nil {
+		return nil, err
+	}
 	if err := t.waitForEvent(ctx, t.sampled); err != nil {
 		return nil, err
 	}
@@ -39,7 +43,7 @@ func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*
 	if result.AccessKey != nil {
 		response.AccessKeys = []*pb.AccessKey{result.AccessKey}
 	}
-	return response, nil
+	return response, t.openAccessKeys(response.AccessKeys...)
 }
 
 func (t *term) updateSettings(ctx context.Context, settings *pb.Settings, requestID []byte) (*pb.Settings, error) {
@@ -53,7 +57,15 @@ func (t *term) updateSettings(ctx context.Context, settings *pb.Settings, reques
 }
 
 func (t *term) changeAccessKey(ctx context.Context, change *pb.AccessKeyChange, requestID []byte) ([]*pb.AccessKey, error) {
-	result, err := t.proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccessKey{ChangeAccessKey: change}})
+	logged := change
+	if created := change.GetCreate(); created != nil {
+		sealed, err := t.sealAccessKey(created)
+		if err != nil {
+			return nil, err
+		}
+		logged = &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: sealed}}
+	}
+	result, err := t.proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccessKey{ChangeAccessKey: logged}})
 	if err != nil {
 		return nil, err
 	}
@@ -77,13 +89,4 @@ func (t *term) waitForDistribution(ctx context.Context, version uint64) {
 			return
 		}
 	}
-}
-
-func removeSecrets(accessKeys []*pb.AccessKey) []*pb.AccessKey {
-	copies := make([]*pb.AccessKey, len(accessKeys))
-	for index, key := range accessKeys {
-		copies[index] = key.CloneVT()
-		copies[index].Secret = ""
-	}
-	return copies
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient"
@@ -48,6 +49,9 @@ type Options struct {
 	Logger   *slog.Logger
 	// AnnounceContacts sends contacts to a node that sends no heartbeats. It may block, and may be nil.
 	AnnounceContacts func(ctx context.Context, target *pb.NodeReport, contacts *pb.Contacts)
+	Secret           clusterkey.Secret
+	// OnFatal receives an error after which the node cannot continue.
+	OnFatal func(error)
 }
 
 // volumePlanner is *volumeplanner.Planner.
@@ -62,9 +66,11 @@ type volumePlanner interface {
 
 // Controller exists in every metadata node, and is active while its store leads the system range.
 type Controller struct {
-	store  Store
-	clock  clock.Clock
-	logger *slog.Logger
+	store   Store
+	clock   clock.Clock
+	logger  *slog.Logger
+	secret  clusterkey.Secret
+	onFatal func(error)
 
 	proposeObject    func(context.Context, keys.RangeKey, *pb.Command) (*pb.Outcome, error)
 	queryObject      func(context.Context, keys.RangeKey, *pb.Query) (*pb.QueryResult, error)
@@ -80,6 +86,7 @@ type Controller struct {
 func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
+		secret: options.Secret, onFatal: options.OnFatal,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)
@@ -185,6 +192,8 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 		response.Bucket, err = t.changeBucket(ctx, operation.ChangeBucket)
 	case *pb.ControlRequest_Volume:
 		response.Volume, err = t.volumes.HandleRequest(ctx, operation.Volume)
+	case *pb.ControlRequest_FinalizeUpgrade:
+		response.ClusterVersion, err = t.finalizeUpgrade(ctx, config.ClusterVersion)
 	case *pb.ControlRequest_GetSettings:
 		response.Settings = config.Settings
 	case *pb.ControlRequest_UpdateSettings:

@@ -84,8 +84,12 @@ func (t *term) loadConfirmedState(view statemachine.View) error {
 		next.config = previous.config
 	}
 	if state.ConfigVersion != next.config.GetVersion() {
-		next.config = &pb.ClusterConfig{Version: state.ConfigVersion, Settings: state.Settings}
+		next.config = &pb.ClusterConfig{Version: state.ConfigVersion, Settings: state.Settings,
+			ClusterVersion: state.ClusterVersion, WrappedClusterKey: state.WrappedClusterKey}
 		if next.config.AccessKeys, err = systemstate.ReadAccessKeys(view); err != nil {
+			return err
+		}
+		if err := t.openAccessKeys(next.config.AccessKeys...); err != nil {
 			return err
 		}
 	}

@@ -79,6 +79,7 @@ func getIdentity(report *pb.NodeReport) *pb.NodeReport {
 	identity := &pb.NodeReport{
 		Name: report.Name, Role: report.Role, Address: report.Address, AdminUrl: report.AdminUrl,
 		FailureDomain: report.FailureDomain, BootId: report.BootId, Version: report.Version, StoreId: report.StoreId,
+		MaxClusterVersion: report.MaxClusterVersion,
 	}
 	for _, disk := range report.Disks {
 		identity.Disks = append(identity.Disks, &pb.DiskReport{DiskId: disk.DiskId, Path: disk.Path})

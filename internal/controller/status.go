@@ -12,7 +12,7 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	status := &pb.ClusterStatus{
 		Nodes: t.nodes.listNodes(), RangeCount: uint64(len(topology.Ranges)), Volumes: t.volumes.GetStatus(),
 		ClusterId: t.clusterID, Time: &pb.TimeSample{WallUs: now.WallUs, UptimeUs: now.UptimeUs},
-		RunningChangeCount: uint32(t.ranges.GetRunningCount()),
+		RunningChangeCount: uint32(t.ranges.GetRunningCount()), ClusterVersion: t.confirmed.Load().config.GetClusterVersion(),
 	}
 	requestRates := make(map[uint64]uint64)
 	for _, report := range topology.Ranges {

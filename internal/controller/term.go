@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -28,14 +29,15 @@ type term struct {
 	// sampled is closed once the term has committed a time sample.
 	sampled chan struct{}
 
-	clusterID uint64
-	uptime    uptimeSource
-	nodes     *registry
-	directory directory
-	ranges    *rangeplanner.Planner
-	volumes   volumePlanner
-	buckets   bucketQueues
-	reads     readRounds
+	clusterID  uint64
+	clusterKey *clusterkey.Key
+	uptime     uptimeSource
+	nodes      *registry
+	directory  directory
+	ranges     *rangeplanner.Planner
+	volumes    volumePlanner
+	buckets    bucketQueues
+	reads      readRounds
 	// confirmed is the result of the last linearizable read. It is set before loaded is closed.
 	confirmed atomic.Pointer[confirmedState]
 	// contacts is set before loaded is closed.
@@ -72,6 +74,10 @@ func (t *term) loadState() error {
 	}
 	t.uptime = uptimeSource{base: result.State.GetSample().GetUptimeUs(), origin: t.clock.GetRawMonotonic()}
 	t.clusterID = t.store.GetIdentity().GetClusterId()
+
+	if err := t.prepareSystemRange(result.State); err != nil {
+		return err
+	}
 
 	var pendingChanges []*pb.PendingBucketChange
 	err = t.readView(func(view statemachine.View) error {

@@ -76,7 +76,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	}, store.SetClusterID)
 	maintainer = maintenance.New(maintenance.Options{Store: store, Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
-		AnnounceContacts: n.announceContacts})
+		AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), OnFatal: n.reportFailure})
 	startedController.Store(control)
 	control.NotifyLeadershipChange()
 	metadata.RegisterService(metadata.Options{Server: n.server, Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,

@@ -18,6 +18,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
@@ -146,7 +147,8 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 	options.OnContacts = n.metadata.SetContacts
 	options.Report = func() *pb.NodeReport {
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
-			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: admin.SummarizeTraffic(n.metrics)}
+			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: admin.SummarizeTraffic(n.metrics),
+			MaxClusterVersion: clusterversion.Latest}
 		addToReport(report)
 		return report
 	}
@@ -157,6 +159,15 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 		}
 		n.credentials.SetClusterID(id)
 		return nil
+	}
+	onConfig := options.OnConfig
+	options.OnConfig = func(config *pb.ClusterConfig) {
+		if config.ClusterVersion > clusterversion.Latest {
+			n.reportFailure(fmt.Errorf("%w: the cluster has version %d, and this build supports up to %d",
+				clusterversion.ErrUnsupported, config.ClusterVersion, clusterversion.Latest))
+		} else if onConfig != nil {
+			onConfig(config)
+		}
 	}
 	n.member = membership.New(options)
 }

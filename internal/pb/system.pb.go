@@ -239,12 +239,15 @@ func (x *Grant) GetActions() []string {
 }
 
 type AccessKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Secret        string                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Grants        []*Grant               `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
-	CreatedAtUs   int64                  `protobuf:"varint,5,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Only in memory and in transit; format 1 also stored it.
+	Secret      string   `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	Name        string   `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Grants      []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
+	CreatedAtUs int64    `protobuf:"varint,5,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
+	// The secret as it is logged and stored, sealed by the cluster key.
+	SealedSecret  []byte `protobuf:"bytes,15,opt,name=sealed_secret,json=sealedSecret,proto3" json:"sealed_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +317,13 @@ func (x *AccessKey) GetCreatedAtUs() int64 {
 	return 0
 }
 
+func (x *AccessKey) GetSealedSecret() []byte {
+	if x != nil {
+		return x.SealedSecret
+	}
+	return nil
+}
+
 // NodeReport is what a node says of itself in each heartbeat. Package membership sets wall_us,
 // replica_count, leader_count and recovering_count.
 type NodeReport struct {
@@ -323,15 +333,17 @@ type NodeReport struct {
 	Address  string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	AdminUrl string                 `protobuf:"bytes,4,opt,name=admin_url,json=adminUrl,proto3" json:"admin_url,omitempty"`
 	// Empty means that the node is its own failure domain.
-	FailureDomain   string `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
-	BootId          uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	WallUs          int64  `protobuf:"varint,7,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
-	Version         string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
-	StoreId         uint64 `protobuf:"fixed64,10,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	ReplicaCount    uint32 `protobuf:"varint,11,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount     uint32 `protobuf:"varint,12,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	RecoveringCount uint32 `protobuf:"varint,13,opt,name=recovering_count,json=recoveringCount,proto3" json:"recovering_count,omitempty"`
-	StoreBytes      int64  `protobuf:"varint,14,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
+	FailureDomain string `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	BootId        uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	WallUs        int64  `protobuf:"varint,7,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
+	Version       string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	// The highest cluster version that the node's build supports.
+	MaxClusterVersion uint32 `protobuf:"varint,60,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	StoreId           uint64 `protobuf:"fixed64,10,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	ReplicaCount      uint32 `protobuf:"varint,11,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount       uint32 `protobuf:"varint,12,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	RecoveringCount   uint32 `protobuf:"varint,13,opt,name=recovering_count,json=recoveringCount,proto3" json:"recovering_count,omitempty"`
+	StoreBytes        int64  `protobuf:"varint,14,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
 	// Garbage records that await reclaiming in the ranges that the node leads.
 	ReclaimBacklog uint64         `protobuf:"varint,15,opt,name=reclaim_backlog,json=reclaimBacklog,proto3" json:"reclaim_backlog,omitempty"`
 	Disks          []*DiskReport  `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
@@ -424,6 +436,13 @@ func (x *NodeReport) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NodeReport) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 func (x *NodeReport) GetStoreId() uint64 {
@@ -748,12 +767,14 @@ func (x *Heartbeat) GetContactsDigest() uint32 {
 }
 
 type ClusterConfig struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	AccessKeys    []*AccessKey           `protobuf:"bytes,3,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Version           uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Settings          *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	AccessKeys        []*AccessKey           `protobuf:"bytes,3,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
+	ClusterVersion    uint32                 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	WrappedClusterKey []byte                 `protobuf:"bytes,15,opt,name=wrapped_cluster_key,json=wrappedClusterKey,proto3" json:"wrapped_cluster_key,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterConfig) Reset() {
@@ -803,6 +824,20 @@ func (x *ClusterConfig) GetSettings() *Settings {
 func (x *ClusterConfig) GetAccessKeys() []*AccessKey {
 	if x != nil {
 		return x.AccessKeys
+	}
+	return nil
+}
+
+func (x *ClusterConfig) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterConfig) GetWrappedClusterKey() []byte {
+	if x != nil {
+		return x.WrappedClusterKey
 	}
 	return nil
 }
@@ -963,6 +998,7 @@ type ControlRequest struct {
 	//	*ControlRequest_ChangeBucket
 	//	*ControlRequest_Volume
 	//	*ControlRequest_Initialize
+	//	*ControlRequest_FinalizeUpgrade
 	//	*ControlRequest_GetSettings
 	//	*ControlRequest_UpdateSettings
 	//	*ControlRequest_ChangeAccessKey
@@ -1056,6 +1092,15 @@ func (x *ControlRequest) GetInitialize() *Initialize {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_Initialize); ok {
 			return x.Initialize
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetFinalizeUpgrade() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_FinalizeUpgrade); ok {
+			return x.FinalizeUpgrade
 		}
 	}
 	return nil
@@ -1167,6 +1212,11 @@ type ControlRequest_Initialize struct {
 	Initialize *Initialize `protobuf:"bytes,5,opt,name=initialize,proto3,oneof"`
 }
 
+type ControlRequest_FinalizeUpgrade struct {
+	// Returns cluster_version.
+	FinalizeUpgrade *Empty `protobuf:"bytes,60,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
+}
+
 type ControlRequest_GetSettings struct {
 	// Returns settings.
 	GetSettings *Empty `protobuf:"bytes,6,opt,name=get_settings,json=getSettings,proto3,oneof"`
@@ -1216,6 +1266,8 @@ func (*ControlRequest_ChangeBucket) isControlRequest_Operation() {}
 func (*ControlRequest_Volume) isControlRequest_Operation() {}
 
 func (*ControlRequest_Initialize) isControlRequest_Operation() {}
+
+func (*ControlRequest_FinalizeUpgrade) isControlRequest_Operation() {}
 
 func (*ControlRequest_GetSettings) isControlRequest_Operation() {}
 
@@ -1717,6 +1769,7 @@ type ClusterStatus struct {
 	Progress       []*NodeProgress `protobuf:"bytes,7,rep,name=progress,proto3" json:"progress,omitempty"`
 	ClusterId      uint64          `protobuf:"fixed64,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	ControllerName string          `protobuf:"bytes,9,opt,name=controller_name,json=controllerName,proto3" json:"controller_name,omitempty"`
+	ClusterVersion uint32          `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Time           *TimeSample     `protobuf:"bytes,10,opt,name=time,proto3" json:"time,omitempty"`
 	// Replica moves and leadership transfers in progress.
 	RunningChangeCount uint32 `protobuf:"varint,11,opt,name=running_change_count,json=runningChangeCount,proto3" json:"running_change_count,omitempty"`
@@ -1817,6 +1870,13 @@ func (x *ClusterStatus) GetControllerName() string {
 	return ""
 }
 
+func (x *ClusterStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 func (x *ClusterStatus) GetTime() *TimeSample {
 	if x != nil {
 		return x.Time
@@ -1885,16 +1945,17 @@ func (x *StopSafety) GetChecks() []*HealthCheck {
 }
 
 type ControlResponse struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Error        *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	Heartbeat    *HeartbeatResponse     `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Ranges       []*RangeLocation       `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	Bucket       *Bucket                `protobuf:"bytes,4,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Volume       *VolumeControlResponse `protobuf:"bytes,5,opt,name=volume,proto3" json:"volume,omitempty"`
-	Settings     *Settings              `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
-	AccessKeys   []*AccessKey           `protobuf:"bytes,7,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
-	Status       *ClusterStatus         `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
-	RangeReports []*RangeReport         `protobuf:"bytes,9,rep,name=range_reports,json=rangeReports,proto3" json:"range_reports,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Error          *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Heartbeat      *HeartbeatResponse     `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Ranges         []*RangeLocation       `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Bucket         *Bucket                `protobuf:"bytes,4,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Volume         *VolumeControlResponse `protobuf:"bytes,5,opt,name=volume,proto3" json:"volume,omitempty"`
+	Settings       *Settings              `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	AccessKeys     []*AccessKey           `protobuf:"bytes,7,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Status         *ClusterStatus         `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
+	RangeReports   []*RangeReport         `protobuf:"bytes,9,rep,name=range_reports,json=rangeReports,proto3" json:"range_reports,omitempty"`
 	// The key of the next page; empty after the last.
 	NextKey       []byte      `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	StopSafety    *StopSafety `protobuf:"bytes,11,opt,name=stop_safety,json=stopSafety,proto3" json:"stop_safety,omitempty"`
@@ -1981,6 +2042,13 @@ func (x *ControlResponse) GetAccessKeys() []*AccessKey {
 	return nil
 }
 
+func (x *ControlResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 func (x *ControlResponse) GetStatus() *ClusterStatus {
 	if x != nil {
 		return x.Status
@@ -2019,8 +2087,11 @@ type SystemState struct {
 	ConfigVersion uint64    `protobuf:"varint,4,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	Settings      *Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	RootKeyId     string    `protobuf:"bytes,6,opt,name=root_key_id,json=rootKeyId,proto3" json:"root_key_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// 0 in format 1.
+	ClusterVersion    uint32 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	WrappedClusterKey []byte `protobuf:"bytes,15,opt,name=wrapped_cluster_key,json=wrappedClusterKey,proto3" json:"wrapped_cluster_key,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SystemState) Reset() {
@@ -2086,6 +2157,20 @@ func (x *SystemState) GetRootKeyId() string {
 		return x.RootKeyId
 	}
 	return ""
+}
+
+func (x *SystemState) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *SystemState) GetWrappedClusterKey() []byte {
+	if x != nil {
+		return x.WrappedClusterKey
+	}
+	return nil
 }
 
 // NodeRecord is a node's registration. Its report holds identity only, no measurements.
@@ -2343,6 +2428,51 @@ func (x *AdvanceBucketChange) GetIsNotEmpty() bool {
 	return false
 }
 
+type SealAccessSecrets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each with only id and sealed_secret.
+	Keys          []*AccessKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealAccessSecrets) Reset() {
+	*x = SealAccessSecrets{}
+	mi := &file_system_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealAccessSecrets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealAccessSecrets) ProtoMessage() {}
+
+func (x *SealAccessSecrets) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealAccessSecrets.ProtoReflect.Descriptor instead.
+func (*SealAccessSecrets) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SealAccessSecrets) GetKeys() []*AccessKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type SystemCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -2353,6 +2483,9 @@ type SystemCommand struct {
 	//	*SystemCommand_Initialize
 	//	*SystemCommand_PutSettings
 	//	*SystemCommand_ChangeAccessKey
+	//	*SystemCommand_RaiseClusterVersion
+	//	*SystemCommand_CreateClusterKey
+	//	*SystemCommand_SealAccessSecrets
 	//	*SystemCommand_RegisterNode
 	//	*SystemCommand_RemoveNode
 	//	*SystemCommand_SetNodeState
@@ -2371,7 +2504,7 @@ type SystemCommand struct {
 
 func (x *SystemCommand) Reset() {
 	*x = SystemCommand{}
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2516,7 @@ func (x *SystemCommand) String() string {
 func (*SystemCommand) ProtoMessage() {}
 
 func (x *SystemCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2529,7 @@ func (x *SystemCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemCommand.ProtoReflect.Descriptor instead.
 func (*SystemCommand) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{24}
+	return file_system_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SystemCommand) GetOperation() isSystemCommand_Operation {
@@ -2455,6 +2588,33 @@ func (x *SystemCommand) GetChangeAccessKey() *AccessKeyChange {
 	if x != nil {
 		if x, ok := x.Operation.(*SystemCommand_ChangeAccessKey); ok {
 			return x.ChangeAccessKey
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetRaiseClusterVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_RaiseClusterVersion); ok {
+			return x.RaiseClusterVersion
+		}
+	}
+	return 0
+}
+
+func (x *SystemCommand) GetCreateClusterKey() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_CreateClusterKey); ok {
+			return x.CreateClusterKey
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetSealAccessSecrets() *SealAccessSecrets {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_SealAccessSecrets); ok {
+			return x.SealAccessSecrets
 		}
 	}
 	return nil
@@ -2557,6 +2717,19 @@ type SystemCommand_ChangeAccessKey struct {
 	ChangeAccessKey *AccessKeyChange `protobuf:"bytes,6,opt,name=change_access_key,json=changeAccessKey,proto3,oneof"`
 }
 
+type SystemCommand_RaiseClusterVersion struct {
+	RaiseClusterVersion uint32 `protobuf:"varint,28,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
+}
+
+type SystemCommand_CreateClusterKey struct {
+	// A wrapped key, which is stored unless the cluster has one. Returns state.
+	CreateClusterKey []byte `protobuf:"bytes,29,opt,name=create_cluster_key,json=createClusterKey,proto3,oneof"`
+}
+
+type SystemCommand_SealAccessSecrets struct {
+	SealAccessSecrets *SealAccessSecrets `protobuf:"bytes,30,opt,name=seal_access_secrets,json=sealAccessSecrets,proto3,oneof"`
+}
+
 type SystemCommand_RegisterNode struct {
 	// Keeps the node's state.
 	RegisterNode *NodeReport `protobuf:"bytes,7,opt,name=register_node,json=registerNode,proto3,oneof"`
@@ -2593,6 +2766,12 @@ func (*SystemCommand_PutSettings) isSystemCommand_Operation() {}
 
 func (*SystemCommand_ChangeAccessKey) isSystemCommand_Operation() {}
 
+func (*SystemCommand_RaiseClusterVersion) isSystemCommand_Operation() {}
+
+func (*SystemCommand_CreateClusterKey) isSystemCommand_Operation() {}
+
+func (*SystemCommand_SealAccessSecrets) isSystemCommand_Operation() {}
+
 func (*SystemCommand_RegisterNode) isSystemCommand_Operation() {}
 
 func (*SystemCommand_RemoveNode) isSystemCommand_Operation() {}
@@ -2618,7 +2797,7 @@ type SystemQuery struct {
 
 func (x *SystemQuery) Reset() {
 	*x = SystemQuery{}
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2809,7 @@ func (x *SystemQuery) String() string {
 func (*SystemQuery) ProtoMessage() {}
 
 func (x *SystemQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2822,7 @@ func (x *SystemQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemQuery.ProtoReflect.Descriptor instead.
 func (*SystemQuery) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{25}
+	return file_system_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SystemQuery) GetOperation() isSystemQuery_Operation {
@@ -2731,7 +2910,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2922,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2935,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{26}
+	return file_system_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListBuckets) GetAfterName() string {
@@ -2791,7 +2970,7 @@ type SystemResult struct {
 
 func (x *SystemResult) Reset() {
 	*x = SystemResult{}
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2982,7 @@ func (x *SystemResult) String() string {
 func (*SystemResult) ProtoMessage() {}
 
 func (x *SystemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2995,7 @@ func (x *SystemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemResult.ProtoReflect.Descriptor instead.
 func (*SystemResult) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{27}
+	return file_system_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SystemResult) GetError() *Error {
@@ -2891,13 +3070,14 @@ const file_system_proto_rawDesc = "" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
-	"\aactions\x18\x03 \x03(\tR\aactions\"\x96\x01\n" +
+	"\aactions\x18\x03 \x03(\tR\aactions\"\xbb\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12)\n" +
 	"\x06grants\x18\x04 \x03(\v2\x11.rangestore.GrantR\x06grants\x12\"\n" +
-	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\"\xaf\x04\n" +
+	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
+	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\"\xdf\x04\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -2907,7 +3087,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x05 \x01(\tR\rfailureDomain\x12\x17\n" +
 	"\aboot_id\x18\x06 \x01(\x06R\x06bootId\x12\x17\n" +
 	"\awall_us\x18\a \x01(\x03R\x06wallUs\x12\x18\n" +
-	"\aversion\x18\b \x01(\tR\aversion\x12\x19\n" +
+	"\aversion\x18\b \x01(\tR\aversion\x12.\n" +
+	"\x13max_cluster_version\x18< \x01(\rR\x11maxClusterVersion\x12\x19\n" +
 	"\bstore_id\x18\n" +
 	" \x01(\x06R\astoreId\x12#\n" +
 	"\rreplica_count\x18\v \x01(\rR\freplicaCount\x12!\n" +
@@ -2942,12 +3123,14 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcontacts_digest\x18( \x01(\aR\x0econtactsDigest\"\x93\x01\n" +
+	"\x0fcontacts_digest\x18( \x01(\aR\x0econtactsDigest\"\xec\x01\n" +
 	"\rClusterConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\bsettings\x18\x02 \x01(\v2\x14.rangestore.SettingsR\bsettings\x126\n" +
 	"\vaccess_keys\x18\x03 \x03(\v2\x15.rangestore.AccessKeyR\n" +
-	"accessKeys\"\xbd\x02\n" +
+	"accessKeys\x12'\n" +
+	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xbd\x02\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -2959,7 +3142,7 @@ const file_system_proto_rawDesc = "" +
 	"\bcontacts\x18( \x01(\v2\x14.rangestore.ContactsR\bcontacts\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xce\x06\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x8e\a\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -2967,7 +3150,8 @@ const file_system_proto_rawDesc = "" +
 	"\x06volume\x18\x04 \x01(\v2 .rangestore.VolumeControlRequestH\x00R\x06volume\x128\n" +
 	"\n" +
 	"initialize\x18\x05 \x01(\v2\x16.rangestore.InitializeH\x00R\n" +
-	"initialize\x126\n" +
+	"initialize\x12>\n" +
+	"\x10finalize_upgrade\x18< \x01(\v2\x11.rangestore.EmptyH\x00R\x0ffinalizeUpgrade\x126\n" +
 	"\fget_settings\x18\x06 \x01(\v2\x11.rangestore.EmptyH\x00R\vgetSettings\x12?\n" +
 	"\x0fupdate_settings\x18\a \x01(\v2\x14.rangestore.SettingsH\x00R\x0eupdateSettings\x12I\n" +
 	"\x11change_access_key\x18\b \x01(\v2\x1b.rangestore.AccessKeyChangeH\x00R\x0fchangeAccessKey\x12=\n" +
@@ -3014,7 +3198,7 @@ const file_system_proto_rawDesc = "" +
 	"\x17remaining_replica_count\x18\x04 \x01(\x04R\x15remainingReplicaCount\x124\n" +
 	"\x16remaining_member_count\x18\x05 \x01(\x04R\x14remainingMemberCount\x12(\n" +
 	"\x10moves_per_minute\x18\x06 \x01(\x01R\x0emovesPerMinute\x12%\n" +
-	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xf0\x03\n" +
+	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\x99\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x120\n" +
@@ -3027,14 +3211,15 @@ const file_system_proto_rawDesc = "" +
 	"\bprogress\x18\a \x03(\v2\x18.rangestore.NodeProgressR\bprogress\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\b \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fcontroller_name\x18\t \x01(\tR\x0econtrollerName\x12*\n" +
+	"\x0fcontroller_name\x18\t \x01(\tR\x0econtrollerName\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12*\n" +
 	"\x04time\x18\n" +
 	" \x01(\v2\x16.rangestore.TimeSampleR\x04time\x120\n" +
 	"\x14running_change_count\x18\v \x01(\rR\x12runningChangeCount\"V\n" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xc0\x04\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xe9\x04\n" +
 	"\x0fControlResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1d.rangestore.HeartbeatResponseR\theartbeat\x121\n" +
@@ -3043,19 +3228,22 @@ const file_system_proto_rawDesc = "" +
 	"\x06volume\x18\x05 \x01(\v2!.rangestore.VolumeControlResponseR\x06volume\x120\n" +
 	"\bsettings\x18\x06 \x01(\v2\x14.rangestore.SettingsR\bsettings\x126\n" +
 	"\vaccess_keys\x18\a \x03(\v2\x15.rangestore.AccessKeyR\n" +
-	"accessKeys\x121\n" +
+	"accessKeys\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x121\n" +
 	"\x06status\x18\b \x01(\v2\x19.rangestore.ClusterStatusR\x06status\x12<\n" +
 	"\rrange_reports\x18\t \x03(\v2\x17.rangestore.RangeReportR\frangeReports\x12\x19\n" +
 	"\bnext_key\x18\n" +
 	" \x01(\fR\anextKey\x127\n" +
 	"\vstop_safety\x18\v \x01(\v2\x16.rangestore.StopSafetyR\n" +
-	"stopSafety\"\xdb\x01\n" +
+	"stopSafety\"\xb4\x02\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
 	"\x0econfig_version\x18\x04 \x01(\x04R\rconfigVersion\x120\n" +
 	"\bsettings\x18\x05 \x01(\v2\x14.rangestore.SettingsR\bsettings\x12\x1e\n" +
-	"\vroot_key_id\x18\x06 \x01(\tR\trootKeyId\"i\n" +
+	"\vroot_key_id\x18\x06 \x01(\tR\trootKeyId\x12'\n" +
+	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"i\n" +
 	"\n" +
 	"NodeRecord\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -3077,7 +3265,9 @@ const file_system_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12 \n" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
-	"isNotEmpty\"\xb9\x06\n" +
+	"isNotEmpty\">\n" +
+	"\x11SealAccessSecrets\x12)\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xf0\a\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -3089,7 +3279,10 @@ const file_system_proto_rawDesc = "" +
 	"initialize\x18\x04 \x01(\v2\x16.rangestore.InitializeH\x00R\n" +
 	"initialize\x129\n" +
 	"\fput_settings\x18\x05 \x01(\v2\x14.rangestore.SettingsH\x00R\vputSettings\x12I\n" +
-	"\x11change_access_key\x18\x06 \x01(\v2\x1b.rangestore.AccessKeyChangeH\x00R\x0fchangeAccessKey\x12=\n" +
+	"\x11change_access_key\x18\x06 \x01(\v2\x1b.rangestore.AccessKeyChangeH\x00R\x0fchangeAccessKey\x124\n" +
+	"\x15raise_cluster_version\x18\x1c \x01(\rH\x00R\x13raiseClusterVersion\x12.\n" +
+	"\x12create_cluster_key\x18\x1d \x01(\fH\x00R\x10createClusterKey\x12O\n" +
+	"\x13seal_access_secrets\x18\x1e \x01(\v2\x1d.rangestore.SealAccessSecretsH\x00R\x11sealAccessSecrets\x12=\n" +
 	"\rregister_node\x18\a \x01(\v2\x16.rangestore.NodeReportH\x00R\fregisterNode\x12!\n" +
 	"\vremove_node\x18\b \x01(\tH\x00R\n" +
 	"removeNode\x12@\n" +
@@ -3152,7 +3345,7 @@ func file_system_proto_rawDescGZIP() []byte {
 }
 
 var file_system_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_system_proto_goTypes = []any{
 	(NodeRole)(0),                 // 0: rangestore.NodeRole
 	(NodeState)(0),                // 1: rangestore.NodeState
@@ -3181,109 +3374,113 @@ var file_system_proto_goTypes = []any{
 	(*PendingBucketChange)(nil),   // 24: rangestore.PendingBucketChange
 	(*BeginBucketChange)(nil),     // 25: rangestore.BeginBucketChange
 	(*AdvanceBucketChange)(nil),   // 26: rangestore.AdvanceBucketChange
-	(*SystemCommand)(nil),         // 27: rangestore.SystemCommand
-	(*SystemQuery)(nil),           // 28: rangestore.SystemQuery
-	(*ListBuckets)(nil),           // 29: rangestore.ListBuckets
-	(*SystemResult)(nil),          // 30: rangestore.SystemResult
-	(*DiskReport)(nil),            // 31: rangestore.DiskReport
-	(*RangeReport)(nil),           // 32: rangestore.RangeReport
-	(*Settings)(nil),              // 33: rangestore.Settings
-	(*TimeSample)(nil),            // 34: rangestore.TimeSample
-	(*Contacts)(nil),              // 35: rangestore.Contacts
-	(*BucketChange)(nil),          // 36: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 37: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 38: rangestore.Empty
-	(*VolumeStatus)(nil),          // 39: rangestore.VolumeStatus
-	(*Error)(nil),                 // 40: rangestore.Error
-	(*RangeLocation)(nil),         // 41: rangestore.RangeLocation
-	(*Bucket)(nil),                // 42: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 43: rangestore.VolumeControlResponse
-	(*CommandTime)(nil),           // 44: rangestore.CommandTime
-	(*Volume)(nil),                // 45: rangestore.Volume
+	(*SealAccessSecrets)(nil),     // 27: rangestore.SealAccessSecrets
+	(*SystemCommand)(nil),         // 28: rangestore.SystemCommand
+	(*SystemQuery)(nil),           // 29: rangestore.SystemQuery
+	(*ListBuckets)(nil),           // 30: rangestore.ListBuckets
+	(*SystemResult)(nil),          // 31: rangestore.SystemResult
+	(*DiskReport)(nil),            // 32: rangestore.DiskReport
+	(*RangeReport)(nil),           // 33: rangestore.RangeReport
+	(*Settings)(nil),              // 34: rangestore.Settings
+	(*TimeSample)(nil),            // 35: rangestore.TimeSample
+	(*Contacts)(nil),              // 36: rangestore.Contacts
+	(*BucketChange)(nil),          // 37: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 38: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 39: rangestore.Empty
+	(*VolumeStatus)(nil),          // 40: rangestore.VolumeStatus
+	(*Error)(nil),                 // 41: rangestore.Error
+	(*RangeLocation)(nil),         // 42: rangestore.RangeLocation
+	(*Bucket)(nil),                // 43: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 44: rangestore.VolumeControlResponse
+	(*CommandTime)(nil),           // 45: rangestore.CommandTime
+	(*Volume)(nil),                // 46: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
 	0,  // 1: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	31, // 2: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	32, // 2: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
 	6,  // 3: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
 	5,  // 4: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
 	1,  // 5: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
 	5,  // 6: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	32, // 7: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	33, // 8: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	33, // 7: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	34, // 8: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
 	4,  // 9: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	34, // 10: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	35, // 10: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
 	9,  // 11: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
 	1,  // 12: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	35, // 13: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	36, // 13: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
 	8,  // 14: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
 	11, // 15: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	36, // 16: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	37, // 17: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	37, // 16: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	38, // 17: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
 	13, // 18: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	38, // 19: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	33, // 20: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	14, // 21: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	38, // 22: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	38, // 23: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	15, // 24: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	16, // 25: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	33, // 26: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 27: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 28: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 29: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 30: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 31: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 32: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 33: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 34: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	17, // 35: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	7,  // 36: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	39, // 37: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	18, // 38: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	34, // 39: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	17, // 40: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	40, // 41: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	10, // 42: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	41, // 43: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	42, // 44: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	43, // 45: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	33, // 46: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 47: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	19, // 48: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	32, // 49: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	20, // 50: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	34, // 51: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	33, // 52: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 53: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 54: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	42, // 55: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	40, // 56: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	36, // 57: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	44, // 58: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	45, // 59: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	38, // 60: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	34, // 61: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	13, // 62: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	33, // 63: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	14, // 64: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	5,  // 65: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	16, // 66: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	25, // 67: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	26, // 68: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	29, // 69: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	40, // 70: rangestore.SystemResult.error:type_name -> rangestore.Error
-	42, // 71: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	45, // 72: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	22, // 73: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 74: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	23, // 75: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	24, // 76: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	39, // 19: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	39, // 20: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	34, // 21: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	14, // 22: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	39, // 23: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	39, // 24: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	15, // 25: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	16, // 26: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	34, // 27: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 28: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 29: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 30: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 31: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 32: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 33: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 34: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 35: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	17, // 36: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	7,  // 37: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	40, // 38: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	18, // 39: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	35, // 40: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	17, // 41: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	41, // 42: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	10, // 43: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	42, // 44: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	43, // 45: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	44, // 46: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	34, // 47: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 48: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	19, // 49: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	33, // 50: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	20, // 51: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	35, // 52: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	34, // 53: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 54: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 55: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	43, // 56: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	41, // 57: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	37, // 58: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	45, // 59: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	4,  // 60: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	46, // 61: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	39, // 62: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	35, // 63: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	13, // 64: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	34, // 65: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	14, // 66: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	27, // 67: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	5,  // 68: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	16, // 69: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	25, // 70: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	26, // 71: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	30, // 72: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	41, // 73: rangestore.SystemResult.error:type_name -> rangestore.Error
+	43, // 74: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	46, // 75: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	22, // 76: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 77: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	23, // 78: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	24, // 79: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3303,6 +3500,7 @@ func file_system_proto_init() {
 		(*ControlRequest_ChangeBucket)(nil),
 		(*ControlRequest_Volume)(nil),
 		(*ControlRequest_Initialize)(nil),
+		(*ControlRequest_FinalizeUpgrade)(nil),
 		(*ControlRequest_GetSettings)(nil),
 		(*ControlRequest_UpdateSettings)(nil),
 		(*ControlRequest_ChangeAccessKey)(nil),
@@ -3318,20 +3516,23 @@ func file_system_proto_init() {
 		(*AccessKeyChange_Revoke)(nil),
 		(*AccessKeyChange_Delete)(nil),
 	}
-	file_system_proto_msgTypes[24].OneofWrappers = []any{
+	file_system_proto_msgTypes[25].OneofWrappers = []any{
 		(*SystemCommand_PutVolume)(nil),
 		(*SystemCommand_BeginTerm)(nil),
 		(*SystemCommand_PutSample)(nil),
 		(*SystemCommand_Initialize)(nil),
 		(*SystemCommand_PutSettings)(nil),
 		(*SystemCommand_ChangeAccessKey)(nil),
+		(*SystemCommand_RaiseClusterVersion)(nil),
+		(*SystemCommand_CreateClusterKey)(nil),
+		(*SystemCommand_SealAccessSecrets)(nil),
 		(*SystemCommand_RegisterNode)(nil),
 		(*SystemCommand_RemoveNode)(nil),
 		(*SystemCommand_SetNodeState)(nil),
 		(*SystemCommand_BeginBucketChange)(nil),
 		(*SystemCommand_AdvanceBucketChange)(nil),
 	}
-	file_system_proto_msgTypes[25].OneofWrappers = []any{
+	file_system_proto_msgTypes[26].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),
 		(*SystemQuery_ListBuckets)(nil),
 		(*SystemQuery_ScanVolumes)(nil),
@@ -3343,7 +3544,7 @@ func file_system_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_system_proto_rawDesc), len(file_system_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

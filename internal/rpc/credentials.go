@@ -1,9 +1,7 @@
 package rpc
 
 import (
-	"bytes"
 	"crypto/ed25519"
-	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
@@ -13,51 +11,39 @@ import (
 	"fmt"
 	"math/big"
 	"sync/atomic"
+
+	"github.com/rangestore/rangestore/internal/clusterkey"
 )
 
 const (
-	minSecretSize  = 16
 	adminTokenSize = 16
-	// protocolName carries the version of the frame format.
-	protocolName = "rangestore/1"
+	// protocolName makes the handshake refuse the first release, which would skip the commands that it does not know.
+	// Later releases share it, so that they can run side by side; package clusterversion separates them.
+	protocolName = "rangestore/2"
 )
 
 // Credentials are one node's proof of cluster membership, shared by its Server and Client.
 type Credentials struct {
-	config      *tls.Config
-	adminToken  string
-	contactsKey []byte
-	clusterID   atomic.Uint64
+	config    *tls.Config
+	secret    clusterkey.Secret
+	clusterID atomic.Uint64
 }
 
-// NewCredentials derives a key pair from the cluster secret. Each side of a connection proves that
-// it has that key, so certificate dates and names are ignored. A byte-order mark and surrounding
-// white space are not part of the secret.
-func NewCredentials(secret []byte) (*Credentials, error) {
-	secret = bytes.TrimSpace(bytes.TrimPrefix(secret, []byte("\ufeff")))
-	if len(secret) < minSecretSize {
-		return nil, fmt.Errorf("cluster secret has %d bytes, expected at least %d", len(secret), minSecretSize)
-	}
-	seed, err := hkdf.Key(sha256.New, secret, nil, "rangestore internal TLS key", ed25519.SeedSize)
+// NewCredentials derives a key pair from the content of the secret file. Each side of a connection proves
+// that it has that key, so certificate dates and names are ignored.
+func NewCredentials(secretFileContent []byte) (*Credentials, error) {
+	secret, err := clusterkey.ParseSecret(secretFileContent)
 	if err != nil {
-		return nil, fmt.Errorf("derive TLS key: %w", err)
+		return nil, err
 	}
-	privateKey := ed25519.NewKeyFromSeed(seed)
+	privateKey := ed25519.NewKeyFromSeed(secret.DeriveKey("rangestore internal TLS key", ed25519.SeedSize))
 	publicKey := privateKey.Public().(ed25519.PublicKey)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
-	adminToken, err := hkdf.Key(sha256.New, secret, nil, "rangestore admin token", adminTokenSize)
-	if err != nil {
-		return nil, fmt.Errorf("derive admin token: %w", err)
-	}
-	contactsKey, err := hkdf.Key(sha256.New, secret, nil, "rangestore contacts key", sha256.Size)
-	if err != nil {
-		return nil, fmt.Errorf("derive contacts key: %w", err)
-	}
-	return &Credentials{contactsKey: contactsKey, adminToken: hex.EncodeToString(adminToken), config: &tls.Config{
+	return &Credentials{secret: secret, config: &tls.Config{
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{protocolName},
@@ -76,10 +62,17 @@ func NewCredentials(secret []byte) (*Credentials, error) {
 }
 
 // GetAdminToken returns the password of the read-only admin pages. It does not reveal the secret.
-func (c *Credentials) GetAdminToken() string { return c.adminToken }
+func (c *Credentials) GetAdminToken() string {
+	return hex.EncodeToString(c.secret.DeriveKey("rangestore admin token", adminTokenSize))
+}
+
+// GetSecret returns the cluster secret.
+func (c *Credentials) GetSecret() clusterkey.Secret { return c.secret }
 
 // GetContactsKey returns the key that signs contacts which travel over HTTP.
-func (c *Credentials) GetContactsKey() []byte { return c.contactsKey }
+func (c *Credentials) GetContactsKey() []byte {
+	return c.secret.DeriveKey("rangestore contacts key", sha256.Size)
+}
 
 // SetClusterID makes every later frame carry id, and refuses frames that carry another. A node
 // that has not joined a cluster has the ID 0, which matches any.

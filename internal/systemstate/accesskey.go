@@ -1,6 +1,7 @@
 package systemstate
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/base64"
 	"regexp"
@@ -26,6 +27,15 @@ func NewAccessKey(name string) *pb.AccessKey {
 	return &pb.AccessKey{Id: "RS" + rand.Text()[:18], Secret: base64.StdEncoding.EncodeToString(secret[:]), Name: name}
 }
 
+// ValidateSecret returns an InvalidArgument error if the secret of a new key is too short or too long.
+func ValidateSecret(key *pb.AccessKey) error {
+	if size := len(key.Secret); size < minSecretSize || size > maxSecretSize {
+		return object.NewError(object.InvalidArgument, "the secret of access key %s has %d bytes, expected %d to %d",
+			key.Id, size, minSecretSize, maxSecretSize)
+	}
+	return nil
+}
+
 // changeAccessKey returns the key without its secret, so that no outcome record holds one.
 func (t *transaction) changeAccessKey(request *pb.AccessKeyChange) (*pb.SystemResult, error) {
 	key, err := request.GetCreate(), error(nil)
@@ -39,7 +49,7 @@ func (t *transaction) changeAccessKey(request *pb.AccessKeyChange) (*pb.SystemRe
 	}
 	t.state.ConfigVersion++
 	result := t.putState()
-	key.Secret, result.AccessKey = "", key
+	key.Secret, key.SealedSecret, result.AccessKey = "", nil, key
 	return result, nil
 }
 
@@ -48,12 +58,11 @@ func (t *transaction) createAccessKey(key *pb.AccessKey) error {
 	if !accessKeyIDPattern.MatchString(key.GetId()) {
 		return object.NewError(object.InvalidArgument, "access key ID %q does not match %v", key.GetId(), accessKeyIDPattern)
 	}
-	if size := len(key.Secret); size < minSecretSize || size > maxSecretSize {
-		return object.NewError(object.InvalidArgument, "the secret of access key %s has %d bytes, expected %d to %d",
-			key.Id, size, minSecretSize, maxSecretSize)
+	if err := ValidateSecret(key); key.SealedSecret == nil && err != nil {
+		return err
 	}
 	if stored := (&pb.AccessKey{}); t.getRecord(makeRecordKey(kindAccessKey, key.Id), stored) {
-		if stored.Secret == key.Secret && stored.Name == key.Name {
+		if stored.Secret == key.Secret && bytes.Equal(stored.SealedSecret, key.SealedSecret) && stored.Name == key.Name {
 			return nil
 		}
 		return object.NewError(object.Conflict, "access key %s exists with another name or secret", key.Id)

@@ -112,6 +112,12 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 		return t.putSettings(operation.PutSettings)
 	case *pb.SystemCommand_ChangeAccessKey:
 		return t.changeAccessKey(operation.ChangeAccessKey)
+	case *pb.SystemCommand_RaiseClusterVersion:
+		return t.raiseClusterVersion(operation.RaiseClusterVersion), nil
+	case *pb.SystemCommand_CreateClusterKey:
+		return t.createClusterKey(operation.CreateClusterKey), nil
+	case *pb.SystemCommand_SealAccessSecrets:
+		return t.sealAccessSecrets(operation.SealAccessSecrets), nil
 	case *pb.SystemCommand_RegisterNode:
 		return t.registerNode(operation.RegisterNode), nil
 	case *pb.SystemCommand_RemoveNode:

@@ -73,7 +73,7 @@ func ReadState(view statemachine.View) (*pb.SystemState, error) {
 	return states[0], err
 }
 
-// ReadAccessKeys returns all access keys, with their secrets, in ID order.
+// ReadAccessKeys returns all access keys, with their sealed secrets, in ID order.
 func ReadAccessKeys(view statemachine.View) ([]*pb.AccessKey, error) {
 	return scanKind[pb.AccessKey](view, kindAccessKey)
 }

@@ -1,0 +1,128 @@
+// Package clusterkey seals what must not be readable from a disk.
+//
+// Invariants:
+//
+//  1. A cluster has one random key for life. It is stored and sent only wrapped by the cluster secret, which is on no data disk.
+//  2. Each purpose has its own derived key.
+package clusterkey
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	keySize       = 32
+	minSecretSize = 16
+)
+
+// ErrWrongSecret means that the cluster key was wrapped by another cluster secret.
+var ErrWrongSecret = errors.New("the cluster secret is not the one that the cluster was created with; restore the original secret file")
+
+// Secret is the cluster secret.
+type Secret struct{ text []byte }
+
+// ParseSecret reads the content of a secret file. Its encoding (UTF-8, or UTF-16 with a byte-order mark), its line
+// endings and the white space around each line are not part of the secret.
+func ParseSecret(content []byte) (Secret, error) {
+	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil {
+		return Secret{}, fmt.Errorf("decode cluster secret: %w", err)
+	}
+	var lines [][]byte
+	for line := range bytes.FieldsFuncSeq(content, func(r rune) bool { return r == '\r' || r == '\n' }) {
+		if line = bytes.TrimSpace(line); len(line) > 0 {
+			lines = append(lines, line)
+		}
+	}
+	text := bytes.Join(lines, []byte{'\n'})
+	if len(text) < minSecretSize {
+		return Secret{}, fmt.Errorf("cluster secret has %d bytes, expected at least %d", len(text), minSecretSize)
+	}
+	return Secret{text}, nil
+}
+
+// DeriveKey returns size bytes that are independent for each purpose.
+func (s Secret) DeriveKey(purpose string, size int) []byte { return deriveKey(s.text, purpose, size) }
+
+func deriveKey(source []byte, purpose string, size int) []byte {
+	key, err := hkdf.Key(sha256.New, source, nil, purpose, size)
+	if err != nil {
+		panic(fmt.Sprintf("derive %d bytes for %q: %v", size, purpose, err))
+	}
+	return key
+}
+
+// CreateWrappedKey generates a cluster key, and returns it wrapped.
+func (s Secret) CreateWrappedKey() []byte {
+	key := make([]byte, keySize)
+	rand.Read(key)
+	return newSealer(s.text, "rangestore cluster key").sealValue("", key)
+}
+
+// UnwrapKey returns the cluster key, or ErrWrongSecret.
+func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
+	key, err := newSealer(s.text, "rangestore cluster key").openValue("", wrapped)
+	if err != nil {
+		return nil, ErrWrongSecret
+	}
+	return &Key{accessSecrets: newSealer(key, "rangestore access secrets")}, nil
+}
+
+// Key is the cluster key. It is safe for concurrent use.
+type Key struct{ accessSecrets sealer }
+
+// SealAccessSecret encrypts the secret of an access key. Equal arguments give equal results.
+func (k *Key) SealAccessSecret(accessKeyID, secret string) []byte {
+	return k.accessSecrets.sealValue(accessKeyID, []byte(secret))
+}
+
+// OpenAccessSecret reverses SealAccessSecret.
+func (k *Key) OpenAccessSecret(accessKeyID string, sealed []byte) (string, error) {
+	secret, err := k.accessSecrets.openValue(accessKeyID, sealed)
+	if err != nil {
+		return "", fmt.Errorf("open the secret of access key %s: %w", accessKeyID, err)
+	}
+	return string(secret), nil
+}
+
+// sealer is AES-256-GCM with a nonce that is a keyed hash of the input, so a nonce repeats only with the whole message.
+type sealer struct {
+	aead     cipher.AEAD
+	nonceKey []byte
+}
+
+func newSealer(source []byte, purpose string) sealer {
+	keys := deriveKey(source, purpose, 2*keySize)
+	// Neither call fails with a key of keySize.
+	block, _ := aes.NewCipher(keys[:keySize])
+	aead, _ := cipher.NewGCM(block)
+	return sealer{aead: aead, nonceKey: keys[keySize:]}
+}
+
+// sealValue returns the nonce and the ciphertext, which is bound to name.
+func (s sealer) sealValue(name string, value []byte) []byte {
+	hasher := hmac.New(sha256.New, s.nonceKey)
+	fmt.Fprintf(hasher, "%d:%s%s", len(name), name, value)
+	nonce := hasher.Sum(nil)[:s.aead.NonceSize()]
+	return s.aead.Seal(slices.Clone(nonce), nonce, value, []byte(name))
+}
+
+func (s sealer) openValue(name string, sealed []byte) ([]byte, error) {
+	size := s.aead.NonceSize()
+	if len(sealed) < size {
+		return nil, fmt.Errorf("the sealed value has %d bytes, expected at least %d", len(sealed), size)
+	}
+	return s.aead.Open(nil, sealed[:size], sealed[size:], []byte(name))
+}

@@ -1,0 +1,100 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+const sealedSecretsPerCommand = 1000
+
+// prepareSystemRange loads the cluster key, and brings a new system range or one of format 1 to version Base. Each
+// step can be repeated, and the version is raised last, so the next term finishes what an interrupted one began.
+func (t *term) prepareSystemRange(state *pb.SystemState) (err error) {
+	if state.WrappedClusterKey == nil {
+		creation := &pb.SystemCommand_CreateClusterKey{CreateClusterKey: t.secret.CreateWrappedKey()}
+		result, err := t.proposeCommand(&pb.SystemCommand{Operation: creation})
+		if err != nil {
+			return err
+		}
+		state = result.State
+	}
+	if t.clusterKey, err = t.secret.UnwrapKey(state.WrappedClusterKey); err != nil {
+		t.onFatal(err)
+		return err
+	}
+	if state.ClusterVersion >= clusterversion.Base {
+		return nil
+	}
+	if err := t.sealStoredSecrets(); err != nil {
+		return err
+	}
+	_, err = t.raiseClusterVersion(clusterversion.Base)
+	return err
+}
+
+func (t *term) sealStoredSecrets() error {
+	var unsealed []*pb.AccessKey
+	err := t.readView(func(view statemachine.View) error {
+		stored, err := systemstate.ReadAccessKeys(view)
+		for _, key := range stored {
+			if key.Secret != "" {
+				unsealed = append(unsealed, &pb.AccessKey{Id: key.Id, SealedSecret: t.clusterKey.SealAccessSecret(key.Id, key.Secret)})
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(unsealed, sealedSecretsPerCommand) {
+		sealing := &pb.SystemCommand_SealAccessSecrets{SealAccessSecrets: &pb.SealAccessSecrets{Keys: batch}}
+		if _, err := t.proposeCommand(&pb.SystemCommand{Operation: sealing}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *term) raiseClusterVersion(version clusterversion.Version) (*pb.SystemResult, error) {
+	raise := &pb.SystemCommand_RaiseClusterVersion{RaiseClusterVersion: version}
+	return t.proposeCommand(&pb.SystemCommand{RequiredVersion: version, Operation: raise})
+}
+
+// finalizeUpgrade raises the cluster version to the highest that any node supports, if every node does. A node that is
+// down counts with the build that it ran last, unless it holds no data.
+func (t *term) finalizeUpgrade(ctx context.Context, current clusterversion.Version) (clusterversion.Version, error) {
+	nodes := slices.DeleteFunc(t.nodes.listNodes(), func(node *pb.NodeStatus) bool {
+		return node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED || node.Report.Role == pb.NodeRole_NODE_ROLE_GATEWAY && !node.IsLive
+	})
+	target := clusterversion.Latest
+	for _, node := range nodes {
+		target = max(target, node.Report.MaxClusterVersion)
+	}
+	if target == current {
+		return current, nil
+	}
+	var outdatedNames []string
+	for _, node := range nodes {
+		if node.Report.MaxClusterVersion < target {
+			outdatedNames = append(outdatedNames, node.Report.Name)
+		}
+	}
+	if len(outdatedNames) > 0 {
+		return 0, object.NewError(object.InvalidRequest, "cluster version %d is not supported by %s: upgrade or decommission them first",
+			target, strings.Join(outdatedNames, ", "))
+	}
+	result, err := t.raiseClusterVersion(target)
+	if err != nil {
+		return 0, err
+	}
+	t.logAudit("cluster version raised", "cluster_version", target)
+	t.waitForDistribution(ctx, result.State.ConfigVersion)
+	return target, nil
+}
