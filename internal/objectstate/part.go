@@ -56,10 +56,23 @@ func validatePart(part *pb.Part) error {
 	return nil
 }
 
+// A part record of format 2 starts with partHasFlags | algorithm, and a varint of flags that announce the optional
+// fields at its end. A reader refuses flags that it does not know. A record of format 1 starts with the bare algorithm.
+const (
+	partHasFlags = 0x80
+
+	partFlagSequence = 1 << 0
+	knownPartFlags   = partFlagSequence
+)
+
 // appendPart packs a validated part. Fields that repeat between parts are adjacent to the timestamp
 // of the write ID, so that block compression finds one match for all of them.
-func appendPart(destination []byte, part *pb.Part, sequence uint64) []byte {
-	destination = append(destination, byte(part.Checksum.GetAlgorithm()))
+func (t *transaction) appendPart(destination []byte, part *pb.Part, sequence uint64) []byte {
+	if algorithm := byte(part.Checksum.GetAlgorithm()); t.isFormat1Command() {
+		destination = append(destination, algorithm)
+	} else {
+		destination = append(destination, partHasFlags|algorithm, selectFlag(sequence != 0, partFlagSequence))
+	}
 	destination = binary.AppendUvarint(destination, uint64(part.Size))
 	destination = append(destination, part.WriteId...)
 	destination = append(destination, part.Md5...)
@@ -76,7 +89,11 @@ func appendPart(destination []byte, part *pb.Part, sequence uint64) []byte {
 func (r *reader) decodePart(part *partRecord, number uint32, value []byte) {
 	d := packed.Decoder{Data: value}
 	part.number, part.encoded, part.sequence = number, value, 0
-	part.algorithm = pb.ChecksumAlgorithm(d.ReadBytes(1)[0])
+	header, flags := d.ReadBytes(1)[0], uint64(0)
+	if header&partHasFlags != 0 {
+		flags = d.ReadVarint()
+	}
+	part.algorithm = pb.ChecksumAlgorithm(header &^ partHasFlags)
 	part.size = int64(d.ReadVarint())
 	part.writeID = object.WriteID(d.ReadBytes(object.IDSize))
 	part.md5 = d.ReadBytes(md5.Size)
@@ -86,10 +103,10 @@ func (r *reader) decodePart(part *partRecord, number uint32, value []byte) {
 		d.ReadVarint()
 	}
 	part.volumeIDs = volumeIDs[:len(volumeIDs)-len(d.Data)]
-	if len(d.Data) > 0 {
+	if flags&partFlagSequence != 0 || header&partHasFlags == 0 && len(d.Data) > 0 {
 		part.sequence = d.ReadVarint()
 	}
-	r.checkDecoded(checksum.IsKnown(part.algorithm) && !d.IsMalformed, "part", value)
+	r.checkDecoded(checksum.IsKnown(part.algorithm) && flags&^knownPartFlags == 0 && !d.IsMalformed && len(d.Data) == 0, "part", value)
 }
 
 // getPart returns a record whose slices are valid until the next read.

@@ -37,7 +37,7 @@ func (t *transaction) putObject(request *pb.PutObject) *pb.Outcome {
 		return &pb.Outcome{Version: v.describeOutcome()}, nil
 	})
 	if isFinal && !isCommitted {
-		t.discardWrite(writeID, appendPart(nil, part, 0), outcome)
+		t.discardWrite(writeID, t.appendPart(nil, part, 0), outcome)
 	}
 	return outcome
 }
@@ -82,6 +82,6 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 
 func (t *transaction) savePart(contentID identifier, part *pb.Part, sequence uint64) {
 	suffix := makePartSuffix(contentID, part.Number)
-	t.writeBuffer = appendPart(t.writeBuffer[:0], part, sequence)
+	t.writeBuffer = t.appendPart(t.writeBuffer[:0], part, sequence)
 	t.setRecord(keys.ColumnPart, t.key, suffix[:], t.writeBuffer)
 }

@@ -121,7 +121,7 @@ func (t *transaction) commitPart(request *pb.CommitPart) *pb.Outcome {
 			return makeRejection(err)
 		}
 		outcome := makeRejection(rejection)
-		t.discardWrite(writeID, appendPart(nil, part, 0), outcome)
+		t.discardWrite(writeID, t.appendPart(nil, part, 0), outcome)
 		return outcome
 	}
 	if replaced.encoded != nil {
