@@ -69,7 +69,13 @@ func readConfiguration(path string, scope *kong.Node) (map[string]any, error) {
 			return nil, fmt.Errorf("%q is empty", key)
 		}
 		switch value := stored[key].(type) {
-		case []any, map[string]any:
+		case []any:
+			elements := make([]string, len(value))
+			for index, element := range value {
+				elements[index] = fmt.Sprint(element)
+			}
+			values[name] = kong.JoinEscaped(elements, ',')
+		case map[string]any:
 			values[name] = value
 		default:
 			values[name] = fmt.Sprint(value)

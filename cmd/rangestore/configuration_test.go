@@ -3,8 +3,10 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
@@ -52,12 +54,38 @@ func TestEquivalentSpellingsGiveTheSameSettings(t *testing.T) {
 		"byte-order mark": "\ufeff" + sample,
 		"key spelling":    strings.Replace(sample, "data-dir", "Data_Dir", 1),
 		"size with space": strings.Replace(sample, "4GiB", "4 gib", 1),
+		"padded size":     strings.Replace(sample, "4GiB", " 4GiB ", 1),
+		"padded values":   regexp.MustCompile(`"([^"\n]+)"`).ReplaceAllString(sample, `" $1 "`),
+		"list as text":    regexp.MustCompile(`data-dir = .*`).ReplaceAllString(sample, `data-dir = "/srv/disk1/rangestore, /srv/disk2/rangestore"`),
 		"size as integer": strings.Replace(sample, `"4GiB"`, "4294967296", 1),
 	} {
 		actual, err := parseArguments(t, "storage", "--config", writeConfiguration(t, content))
 		require.NoError(t, err, name)
 		require.Equal(t, expected.Storage, actual.Storage, name)
 	}
+}
+
+func TestDurationSpellings(t *testing.T) {
+	for text, expected := range map[string]time.Duration{"0": 0, "10 s": 10 * time.Second, "720H": 720 * time.Hour, "7d": 168 * time.Hour,
+		"1w": 168 * time.Hour, " 1.5d 30m ": 36*time.Hour + 30*time.Minute} {
+		parsed, err := parseArguments(t, "settings", "--repair-delay", text)
+		require.NoError(t, err, text)
+		require.Equal(t, expected, *parsed.Settings.RepairDelay, text)
+	}
+}
+
+func TestSignificantWhiteSpaceIsKept(t *testing.T) {
+	parsed, err := parseArguments(t, "key", "grant", "ID", "--bucket", "acme ", "--prefix", "host 1 ", "--actions", "read, list")
+	require.NoError(t, err)
+	require.Equal(t, []string{"acme", "host 1 ", "read", "list"},
+		append([]string{parsed.Key.Grant.Bucket, parsed.Key.Grant.Prefix}, parsed.Key.Grant.Actions...))
+
+	existing := filepath.Join(t.TempDir(), "disk, one ")
+	require.NoError(t, os.Mkdir(existing, 0o700))
+	content := regexp.MustCompile(`data-dir = .*`).ReplaceAllString(readSample(t, "storage"), `data-dir = ["`+existing+`"]`)
+	parsed, err = parseArguments(t, "storage", "--config", writeConfiguration(t, content))
+	require.NoError(t, err)
+	require.Equal(t, []string{existing}, parsed.Storage.DataDir)
 }
 
 func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
@@ -86,19 +114,27 @@ func TestInvalidFileIsRefusedWithTheCause(t *testing.T) {
 
 func TestInvalidFlagsAreRefusedWithTheCause(t *testing.T) {
 	for arguments, expected := range map[string]string{
-		"dev":                               "--dir is required",
-		"dev --demo --storage-nodes 1":      "--storage-nodes 1",
-		"dev --demo --erasure-code 4":       `"4" is not a code`,
-		"dev --demo --erasure-code 40+3":    "erasure code is 40+3",
-		"dev --demo --min-part-size large":  "--min-part-size",
-		"dev --demo --repair-delay 30":      "--repair-delay",
-		"dev --dir a --dir b":               "--dir is given twice",
-		"status --joint a:1":                "unknown flag --joint",
-		"status --config missing.toml":      "missing.toml",
-		"metadata --name a --listen :1":     "--data-dir",
-		"key grant ID --actions read-write": "--bucket",
+		"dev":                                "--dir is required",
+		"dev --demo --storage-nodes 1":       "--storage-nodes 1",
+		"dev --demo --erasure-code 4":        `"4" is not a code`,
+		"dev --demo --erasure-code 40+3":     "erasure code is 40+3",
+		"dev --demo --min-part-size large":   "--min-part-size",
+		"dev --demo --repair-delay 30":       "--repair-delay",
+		"dev --demo --range-max-size 1,5GiB": "without a comma",
+		"dev --demo --range-max-size 9EiB":   "at most 1 EiB",
+		"dev --demo --repair-delay=-1s":      "zero or more",
+		"dev --dir a --dir b":                "--dir is given twice",
+		"status --joint a:1":                 "unknown flag --joint",
+		"status --config missing.toml":       "missing.toml",
+		"metadata --name a --listen :1":      "--data-dir",
+		"key grant ID --actions read-write":  "--bucket",
 
-		"gateway --name a --s3-listen :1 --tls-cert c": "--tls-cert and --tls-key must be used together",
+		"gateway --name a --s3-listen :1 --stop-delay=-5s":                           "--stop-delay",
+		"gateway --name a --s3-listen :1 --buffer-size 512":                          "--buffer-size is 512 bytes",
+		"metadata --name a --listen :1 --data-dir a --cache-size 512":                "--cache-size is 512 bytes",
+		"storage --name a --listen :1 --s3-listen :2 --data-dir a --buffer-size 512": "--buffer-size is 512 bytes",
+		"storage --name a --listen :1 --s3-listen :2 --data-dir a,,b":                "a path is empty",
+		"gateway --name a --s3-listen :1 --tls-cert c":                               "--tls-cert and --tls-key must be used together",
 	} {
 		_, err := parseArguments(t, strings.Fields(arguments)...)
 		require.ErrorContains(t, err, expected, arguments)

@@ -46,7 +46,7 @@ type settingsFlags struct {
 	CommitFloor   *time.Duration `group:"Cluster settings" placeholder:"12h" help:"Longest time that one PUT or part may take."`
 	RepairDelay   *time.Duration `group:"Cluster settings" placeholder:"30m" help:"Time that a node may be away before its data is rebuilt elsewhere."`
 	ScrubInterval *time.Duration `group:"Cluster settings" placeholder:"720h" help:"Time between two checks of every stored byte."`
-	LifecycleDay  *time.Duration `group:"Cluster settings" placeholder:"24h" help:"For tests only: length of a day in lifecycle rules."`
+	LifecycleDay  *time.Duration `group:"Cluster settings" placeholder:"24h" help:"For tests only: length of a day in lifecycle rules. Only a new cluster can shorten it."`
 }
 
 func (f *settingsFlags) applyFlags(settings *pb.Settings) {
@@ -90,9 +90,8 @@ func (f *joinFlags) readSecret() ([]byte, error) {
 	if len(f.Join) == 0 || f.SecretFile == "" {
 		return nil, errors.New("--join and --secret-file are required")
 	}
-	for index, address := range f.Join {
-		f.Join[index] = strings.TrimSpace(address)
-		if _, port, err := net.SplitHostPort(f.Join[index]); err != nil || port == "" || strings.Contains(address, "/") {
+	for _, address := range f.Join {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.Contains(address, "/") {
 			return nil, fmt.Errorf("--join: %q does not have the form HOST:PORT", address)
 		}
 	}

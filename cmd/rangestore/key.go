@@ -96,7 +96,7 @@ func (c *keyListCommand) Run(ctx context.Context) error {
 type grantFlags struct {
 	ID         string `arg:"" help:"Access key."`
 	Bucket     string `required:"" help:"Bucket name, or * for all buckets."`
-	Prefix     string `help:"Object key prefix."`
+	Prefix     string `type:"verbatim" help:"Object key prefix."`
 	adminFlags `embed:""`
 }
 

@@ -47,9 +47,9 @@ type commandLine struct {
 }
 
 func newParser(ctx context.Context, target *commandLine) *kong.Kong {
-	return kong.Must(target, kong.Name("rangestore"), kong.Description("A distributed S3-compatible object store."),
+	return kong.Must(target, append(getValueMappers(), kong.Name("rangestore"), kong.Description("A distributed S3-compatible object store."),
 		kong.DefaultEnvars(environmentPrefix),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)))...)
 }
 
 func main() {

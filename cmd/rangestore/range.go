@@ -19,7 +19,7 @@ type rangeCommands struct {
 
 type rangeListCommand struct {
 	Bucket     string `help:"List only the ranges of this bucket."`
-	Key        string `help:"List only the range of this object key."`
+	Key        string `type:"verbatim" help:"List only the range of this object key."`
 	adminFlags `embed:""`
 }
 
@@ -57,7 +57,7 @@ func (c *rangeListCommand) Run(ctx context.Context) error {
 
 type rangeSplitCommand struct {
 	Bucket     string `required:"" help:"Bucket of the key."`
-	Key        string `required:"" help:"First object key of the new range."`
+	Key        string `required:"" type:"verbatim" help:"First object key of the new range."`
 	adminFlags `embed:""`
 }
 

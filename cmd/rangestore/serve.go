@@ -2,16 +2,24 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/node"
 )
 
 const (
+	// minBufferSize holds one chunk in each direction.
+	minBufferSize = 16 << 20
+	minCacheSize  = 1 << 20
+
 	drainTimeout            = 30 * time.Second
 	clockOffsetPollInterval = 100 * time.Millisecond
 )
@@ -41,6 +49,24 @@ type gatewayFlags struct {
 	CacheSize  byteSize `default:"64MiB" help:"Memory for recently used small chunks."`
 }
 
+func (f *gatewayFlags) Validate() error {
+	return errors.Join(checkMinSize("--buffer-size", f.BufferSize, minBufferSize), checkCacheSize(f.CacheSize))
+}
+
+func checkCacheSize(size byteSize) error {
+	if size == 0 {
+		return nil
+	}
+	return checkMinSize("--cache-size", size, minCacheSize)
+}
+
+func checkMinSize(flagName string, size, minimum byteSize) error {
+	if size < minimum {
+		return fmt.Errorf("%s is %d bytes, expected at least %s; a number without a unit counts bytes", flagName, size, humanize.IBytes(uint64(minimum)))
+	}
+	return nil
+}
+
 func (f *gatewayFlags) getOptions() node.GatewayOptions {
 	return node.GatewayOptions{S3Address: f.S3Listen, CertificateFile: f.TLSCert, KeyFile: f.TLSKey, Domains: f.Domain,
 		BufferSize: int64(f.BufferSize), CacheSize: int64(f.CacheSize)}
@@ -52,6 +78,8 @@ type metadataCommand struct {
 	DataDir     string   `required:"" type:"path" placeholder:"DIR" help:"Directory of the node's replicas."`
 	CacheSize   byteSize `default:"256MiB" help:"Memory for cached metadata blocks."`
 }
+
+func (c *metadataCommand) Validate() error { return checkCacheSize(c.CacheSize) }
 
 func (c *metadataCommand) Run(ctx context.Context) error {
 	return c.runNode(ctx, c.memberFlags, c.CacheSize, func(options node.Options) (*node.Node, error) {

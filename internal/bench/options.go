@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/url"
@@ -35,14 +36,21 @@ type Options struct {
 // reservedCharacter matches what the client would have to escape in a request path.
 var reservedCharacter = regexp.MustCompile(`[^A-Za-z0-9/._-]`)
 
+// maxByteSize lets callers add a few sizes in an int64.
+const maxByteSize = 1 << 60
+
 // ByteSize is a number of bytes that parses from text such as "4KiB" or "5 MB".
 type ByteSize uint64
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *ByteSize) UnmarshalText(text []byte) error {
-	size, err := humanize.ParseBytes(string(text))
+	// The library drops commas, so 1,5GiB would become 15 GiB.
+	size, err := humanize.ParseBytes(strings.TrimSpace(string(text)))
+	if err != nil || size > maxByteSize || bytes.ContainsRune(text, ',') {
+		return fmt.Errorf("%q is not a size such as 512MiB or 1.5 GB, without a comma and at most 1 EiB", text)
+	}
 	*s = ByteSize(size)
-	return err
+	return nil
 }
 
 func (o *Options) validateValues() error {

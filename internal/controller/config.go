@@ -47,6 +47,9 @@ func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*
 }
 
 func (t *term) updateSettings(ctx context.Context, settings *pb.Settings, requestID []byte) (*pb.Settings, error) {
+	if err := systemstate.ValidateLifecycleDay(t.GetSettings(), settings); err != nil {
+		return nil, err
+	}
 	result, err := t.proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_PutSettings{PutSettings: settings}})
 	if err != nil {
 		return nil, err

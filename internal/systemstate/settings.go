@@ -64,6 +64,16 @@ func ValidateSettings(settings *pb.Settings) error {
 	return nil
 }
 
+// ValidateLifecycleDay refuses to shorten the lifecycle day of an existing cluster, which would expire its versions early.
+func ValidateLifecycleDay(stored, updated *pb.Settings) error {
+	if day := updated.GetLifecycleDayUs(); day != stored.GetLifecycleDayUs() &&
+		(day != GetDefaultSettings().LifecycleDayUs || day < stored.GetLifecycleDayUs()) {
+		return object.NewError(object.InvalidArgument, "lifecycle day %v can be set only when a cluster is created; later it can only return to 24h",
+			time.Duration(day)*time.Microsecond)
+	}
+	return nil
+}
+
 // initializeCluster changes nothing in an initialized cluster, and returns what is stored.
 func (t *transaction) initializeCluster(request *pb.Initialize) (*pb.SystemResult, error) {
 	if t.state.ConfigVersion == 0 {

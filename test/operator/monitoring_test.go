@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -128,6 +129,11 @@ func TestConsole(t *testing.T) {
 	require.Equal(t, "Rangestore, 0 images", evaluateScript("`${document.title}, ${document.images.length} images`"))
 	saveScreenshot("load")
 	require.NoError(t, stopLoad())
+
+	cluster.GetNode("storage-0").SendSignal(syscall.SIGSTOP)
+	waitForText("#health", "No answer from this node")
+	cluster.GetNode("storage-0").SendSignal(syscall.SIGCONT)
+	waitForText("#health", "^Healthy")
 
 	cluster.GetNode("storage-3").Kill()
 	cluster.GetNode("metadata-2").Kill()

@@ -3,6 +3,8 @@
 import { drawPlot } from "./plot.js";
 
 const refreshMilliseconds = 2000;
+// The node gives up on the controller after 5 s, so a longer silence is its own.
+const timeoutMilliseconds = 6000;
 // The range list is polled less often in a large cluster.
 const rangesPerRefresh = 2000;
 const busiestRangeCount = 20;
@@ -142,10 +144,13 @@ function renderRanges(ranges) {
       [range.content, formatCount(range.requests_per_second), formatBytes(range.size), range.leader, range.replicas.join(", ")]));
 }
 
+// ControllerError means that the node answered, but had no status.
+class ControllerError extends Error {}
+
 async function fetchJSON(path) {
   // A relative URL would inherit the credentials of the page's URL, which fetch refuses.
-  const response = await fetch(location.origin + path);
-  if (!response.ok) throw new Error(await response.text());
+  const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(timeoutMilliseconds) });
+  if (!response.ok) throw new ControllerError(await response.text());
   return response.json();
 }
 
@@ -158,7 +163,11 @@ async function refreshPage(refreshCount) {
   } catch (error) {
     console.warn(error);
     document.body.className = "stale";
-    renderHealth("critical", "No answer from the controller", "The data below is out of date. Run rangestore status for the cause.");
+    if (error instanceof ControllerError) {
+      renderHealth("critical", "No answer from the controller", "The data below is out of date. Run rangestore status for the cause.");
+    } else {
+      renderHealth("critical", "No answer from this node", "The data below is out of date. Open the console of another node.");
+    }
   }
   setTimeout(refreshPage, refreshMilliseconds, refreshCount + 1);
 }
