@@ -94,7 +94,8 @@ func New(options Options) *Controller {
 		},
 		newVolumePlanner: func(cluster volumeplanner.Cluster) volumePlanner {
 			return volumeplanner.New(volumeplanner.Options{
-				Cluster: cluster, Metadata: options.Metadata, Client: options.Client, Clock: options.Clock, Logger: options.Logger,
+				Cluster: cluster, Metadata: options.Metadata.RequireMajority(), Client: options.Client,
+				Clock: options.Clock, Logger: options.Logger,
 			})
 		},
 		leadershipChanged: make(chan struct{}, 1),

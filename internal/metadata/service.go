@@ -7,6 +7,7 @@
 //     refuses those of a newer build, and some on a full disk, with a code that leaves the outcome unknown.
 //  2. A precondition check answers "proceed" from unconfirmed state, but rejects only through the log.
 //  3. A cluster has one bootstrap plan, which every store in it persists with its first replicas.
+//  4. No single replica's records let bytes be deleted or given up; see runConfirmedQuery.
 package metadata
 
 import (
@@ -28,6 +29,7 @@ import (
 // Options configure the service.
 type Options struct {
 	Server        *rpc.Server
+	Client        *rpc.Client
 	Credentials   *rpc.Credentials
 	Store         *replica.Store
 	FailureDomain string
@@ -39,6 +41,7 @@ type Options struct {
 	GetDisk func() *pb.DiskReport
 	// AuditLogger receives the operator's splits and disk confirmations.
 	AuditLogger *slog.Logger
+	Logger      *slog.Logger
 }
 
 type service struct {
@@ -60,6 +63,7 @@ func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
 func RegisterService(options Options) {
 	s := &service{Options: options, contention: contentionTable{read: options.Store.Read}}
 	rpc.ExecuteRange.HandleAsync(s.Server, s.executeRequest)
+	queryReplica.Handle(s.Server, s.answerReplicaQuery)
 	rpc.ChangeRange.Handle(s.Server, s.changeRange)
 	rpc.ManageStore.Handle(s.Server, s.manageStore)
 }
@@ -94,6 +98,11 @@ func (s *service) executeRequest(request *pb.RangeRequest, _ buffer.Slice, reply
 				result, err = runQuery(view, key, request.Body)
 			}
 			reply.Send(s.makeResponse(key, result, err))
+		})
+	case pb.RequestKind_REQUEST_KIND_CONFIRMED_QUERY:
+		reply.Run(s.Server, func(ctx context.Context) (*pb.RangeResponse, error) {
+			result, err := s.runConfirmedQuery(ctx, key, request.Body)
+			return s.makeResponse(key, result, err)
 		})
 	case pb.RequestKind_REQUEST_KIND_PRECONDITION:
 		reply.Run(s.Server, func(ctx context.Context) (*pb.RangeResponse, error) {

@@ -10,9 +10,15 @@ import (
 
 const volumePageSize = 1000
 
+type systemReader = func(context.Context, keys.RangeKey, *pb.SystemQuery) (*pb.SystemResult, error)
+
 // GetVolume returns the current record of a volume, or object.NotFound.
 func (c *Client) GetVolume(ctx context.Context, volumeID uint64) (*pb.Volume, error) {
-	result, err := c.QuerySystem(ctx, keys.MakeVolumeKey(volumeID), &pb.SystemQuery{Operation: &pb.SystemQuery_ScanVolumes{ScanVolumes: 1}})
+	return getVolume(ctx, c.QuerySystem, volumeID)
+}
+
+func getVolume(ctx context.Context, querySystem systemReader, volumeID uint64) (*pb.Volume, error) {
+	result, err := querySystem(ctx, keys.MakeVolumeKey(volumeID), &pb.SystemQuery{Operation: &pb.SystemQuery_ScanVolumes{ScanVolumes: 1}})
 	if err != nil {
 		return nil, err
 	}
@@ -31,9 +37,13 @@ func (c *Client) PutVolume(ctx context.Context, volume *pb.Volume) error {
 
 // ScanVolumes calls visit for each volume record from firstVolumeID, in ID order.
 func (c *Client) ScanVolumes(ctx context.Context, firstVolumeID uint64, visit func(*pb.Volume)) error {
+	return scanVolumes(ctx, c.QuerySystem, firstVolumeID, visit)
+}
+
+func scanVolumes(ctx context.Context, querySystem systemReader, firstVolumeID uint64, visit func(*pb.Volume)) error {
 	query := &pb.SystemQuery{Operation: &pb.SystemQuery_ScanVolumes{ScanVolumes: volumePageSize}}
 	for key := keys.MakeVolumeKey(firstVolumeID); key.GetSpace() == keys.SpaceVolume; {
-		result, err := c.QuerySystem(ctx, key, query)
+		result, err := querySystem(ctx, key, query)
 		if err != nil {
 			return err
 		}

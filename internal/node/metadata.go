@@ -74,12 +74,14 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		report.Disks = []*pb.DiskReport{store.DescribeDisk()}
 		disk.Store(report.Disks[0])
 	}, store.SetClusterID)
-	maintainer = maintenance.New(maintenance.Options{Store: store, Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger})
+	maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
+		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
 		AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), OnFatal: n.reportFailure})
 	startedController.Store(control)
 	control.NotifyLeadershipChange()
-	metadata.RegisterService(metadata.Options{Server: n.server, Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
+	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger,
+		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
 		AuditLogger: logger.With("log", "audit"), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
 	admin.RegisterService(n.server, n.options.Name, store)
 	n.startWorker(control.Run)

@@ -38,8 +38,8 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	n.closeOnStop(n.server.Close)
 	n.credentials.SetClusterID(service.GetClusterID())
 	volumes := n.startVolumeClient(n.address, gatewayOptions.CacheSize)
-	repairer := repair.New(repair.Options{Server: n.server, Client: n.client, Metadata: n.metadata, Volumes: volumes, Cluster: n.member,
-		ListDisks: service.ListDisks, Logger: n.options.Logger})
+	repairer := repair.New(repair.Options{Server: n.server, Client: n.client, Metadata: n.metadata.RequireMajority(), Volumes: volumes,
+		Cluster: n.member, ListDisks: service.ListDisks, Logger: n.options.Logger})
 	n.startWorker(service.Run)
 	n.startWorker(n.member.Run)
 	n.startContactExchange(locateNoReplica)

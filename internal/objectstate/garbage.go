@@ -2,6 +2,8 @@ package objectstate
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
 
 	"github.com/rangestore/rangestore/internal/keys"
@@ -104,8 +106,20 @@ type ChunkAddress struct {
 
 // Garbage is a garbage record and its chunks. Once they are deleted, pb.RemoveGarbage drops the record.
 type Garbage struct {
-	ID     *pb.GarbageID
-	Chunks []ChunkAddress
+	ID            *pb.GarbageID
+	CreatedUptime int64
+	Chunks        []ChunkAddress
+}
+
+// ComputeDigest returns a value that is equal on two replicas only if both would delete the same chunks at the same time.
+func (g *Garbage) ComputeDigest() []byte {
+	encoded := binary.BigEndian.AppendUint64(nil, uint64(g.CreatedUptime))
+	for _, chunk := range g.Chunks {
+		encoded = binary.BigEndian.AppendUint64(append(encoded, chunk.WriteID[:]...), chunk.VolumeID)
+		encoded = binary.BigEndian.AppendUint32(encoded, chunk.Index)
+	}
+	digest := sha256.Sum256(encoded)
+	return digest[:]
 }
 
 // GarbagePage is a bounded part of the garbage column.
@@ -156,7 +170,7 @@ func ScanGarbage(view statemachine.View, cursor []byte, dueUptime int64) (Garbag
 
 func (r *reader) collectChunks(recordKey []byte, record *pb.GarbageRecord) Garbage {
 	key, id := r.parseRecordKey(nil, recordKey)
-	garbage := Garbage{ID: &pb.GarbageID{RangeKey: key, Id: id}}
+	garbage := Garbage{ID: &pb.GarbageID{RangeKey: key, Id: id}, CreatedUptime: record.CreatedUptimeUs}
 	addChunks := func(part *partRecord) bool {
 		for index, volumeID := range part.getVolumeIDs() {
 			garbage.Chunks = append(garbage.Chunks, ChunkAddress{VolumeID: volumeID, WriteID: part.writeID, Index: uint32(index)})
@@ -174,6 +188,22 @@ func (r *reader) collectChunks(recordKey []byte, record *pb.GarbageRecord) Garba
 		addChunks(&part)
 	}
 	return garbage
+}
+
+func (r *reader) checkGarbage(request *pb.CheckGarbage) *pb.QueryResult {
+	result := &pb.QueryResult{}
+	for _, id := range request.Records {
+		if !r.span.Contains(id.RangeKey) {
+			break
+		}
+		var digest []byte
+		if record := r.getGarbage(id.RangeKey, id.Id); record != nil {
+			garbage := r.collectChunks(append(keys.AppendRecordKey(nil, keys.ColumnGarbage, id.RangeKey), id.Id...), record)
+			digest = garbage.ComputeDigest()
+		}
+		result.GarbageDigests = append(result.GarbageDigests, digest)
+	}
+	return result
 }
 
 func (r *reader) checkChunks(request *pb.CheckChunks) *pb.QueryResult {

@@ -36,6 +36,9 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	if request := query.GetCheckChunks(); request != nil {
 		return r.checkChunks(request), nil
 	}
+	if request := query.GetCheckGarbage(); request != nil {
+		return r.checkGarbage(request), nil
+	}
 	if request := query.GetScanTokens(); request != nil {
 		return r.scanTokens(key, request), nil
 	}

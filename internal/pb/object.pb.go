@@ -2364,6 +2364,7 @@ type Query struct {
 	//	*Query_List
 	//	*Query_CheckChunks
 	//	*Query_ScanTokens
+	//	*Query_CheckGarbage
 	Operation     isQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2451,6 +2452,15 @@ func (x *Query) GetScanTokens() *ScanTokens {
 	return nil
 }
 
+func (x *Query) GetCheckGarbage() *CheckGarbage {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_CheckGarbage); ok {
+			return x.CheckGarbage
+		}
+	}
+	return nil
+}
+
 type isQuery_Operation interface {
 	isQuery_Operation()
 }
@@ -2475,6 +2485,10 @@ type Query_ScanTokens struct {
 	ScanTokens *ScanTokens `protobuf:"bytes,5,opt,name=scan_tokens,json=scanTokens,proto3,oneof"`
 }
 
+type Query_CheckGarbage struct {
+	CheckGarbage *CheckGarbage `protobuf:"bytes,50,opt,name=check_garbage,json=checkGarbage,proto3,oneof"`
+}
+
 func (*Query_GetObject) isQuery_Operation() {}
 
 func (*Query_GetParts) isQuery_Operation() {}
@@ -2484,6 +2498,8 @@ func (*Query_List) isQuery_Operation() {}
 func (*Query_CheckChunks) isQuery_Operation() {}
 
 func (*Query_ScanTokens) isQuery_Operation() {}
+
+func (*Query_CheckGarbage) isQuery_Operation() {}
 
 // ByteRange is an HTTP range: first-last, first- or, without first, the final `last` bytes.
 type ByteRange struct {
@@ -3181,6 +3197,51 @@ func (x *CheckChunks) GetChunks() []*ChunkReference {
 	return nil
 }
 
+// CheckGarbage holds garbage records in key order. The result covers the leading ones that lie in the range.
+type CheckGarbage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*GarbageID           `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckGarbage) Reset() {
+	*x = CheckGarbage{}
+	mi := &file_object_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckGarbage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckGarbage) ProtoMessage() {}
+
+func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckGarbage.ProtoReflect.Descriptor instead.
+func (*CheckGarbage) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *CheckGarbage) GetRecords() []*GarbageID {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 type QueryResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -3197,13 +3258,15 @@ type QueryResult struct {
 	List            *ListResult  `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
 	ChunkStates     []ChunkState `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
 	TokenPage       *TokenPage   `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// check_garbage: the digest of each record and its chunks, or an empty one if there is no such record.
+	GarbageDigests [][]byte `protobuf:"bytes,50,rep,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3278,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3291,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *QueryResult) GetError() *Error {
@@ -3318,6 +3381,13 @@ func (x *QueryResult) GetChunkStates() []ChunkState {
 func (x *QueryResult) GetTokenPage() *TokenPage {
 	if x != nil {
 		return x.TokenPage
+	}
+	return nil
+}
+
+func (x *QueryResult) GetGarbageDigests() [][]byte {
+	if x != nil {
+		return x.GarbageDigests
 	}
 	return nil
 }
@@ -3488,7 +3558,7 @@ const file_object_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\x03 \x01(\fR\n" +
-	"nextSuffix\"\xa2\x02\n" +
+	"nextSuffix\"\xe3\x02\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x15.rangestore.GetObjectH\x00R\tgetObject\x123\n" +
@@ -3496,7 +3566,8 @@ const file_object_proto_rawDesc = "" +
 	"\x04list\x18\x03 \x01(\v2\x10.rangestore.ListH\x00R\x04list\x12<\n" +
 	"\fcheck_chunks\x18\x04 \x01(\v2\x17.rangestore.CheckChunksH\x00R\vcheckChunks\x129\n" +
 	"\vscan_tokens\x18\x05 \x01(\v2\x16.rangestore.ScanTokensH\x00R\n" +
-	"scanTokensB\v\n" +
+	"scanTokens\x12?\n" +
+	"\rcheck_garbage\x182 \x01(\v2\x18.rangestore.CheckGarbageH\x00R\fcheckGarbageB\v\n" +
 	"\toperation\"R\n" +
 	"\tByteRange\x12\x19\n" +
 	"\x05first\x18\x01 \x01(\x03H\x00R\x05first\x88\x01\x01\x12\x17\n" +
@@ -3558,7 +3629,9 @@ const file_object_proto_rawDesc = "" +
 	"chunkIndex\"^\n" +
 	"\vCheckChunks\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x122\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\"\xb8\x04\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\"?\n" +
+	"\fCheckGarbage\x12/\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xe1\x04\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -3576,7 +3649,8 @@ const file_object_proto_rawDesc = "" +
 	"\x04list\x18\v \x01(\v2\x16.rangestore.ListResultR\x04list\x129\n" +
 	"\fchunk_states\x18\f \x03(\x0e2\x16.rangestore.ChunkStateR\vchunkStates\x124\n" +
 	"\n" +
-	"token_page\x18\r \x01(\v2\x15.rangestore.TokenPageR\ttokenPage*\xcb\x01\n" +
+	"token_page\x18\r \x01(\v2\x15.rangestore.TokenPageR\ttokenPage\x12'\n" +
+	"\x0fgarbage_digests\x182 \x03(\fR\x0egarbageDigests*\xcb\x01\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
 	"\x17CHECKSUM_ALGORITHM_NONE\x10\x00\x12\x1c\n" +
 	"\x18CHECKSUM_ALGORITHM_CRC32\x10\x01\x12\x1d\n" +
@@ -3611,7 +3685,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
 	(LegalHold)(0),           // 1: rangestore.LegalHold
@@ -3658,20 +3732,21 @@ var file_object_proto_goTypes = []any{
 	(*ChunkOwner)(nil),       // 42: rangestore.ChunkOwner
 	(*ChunkReference)(nil),   // 43: rangestore.ChunkReference
 	(*CheckChunks)(nil),      // 44: rangestore.CheckChunks
-	(*QueryResult)(nil),      // 45: rangestore.QueryResult
-	(RetentionMode)(0),       // 46: rangestore.RetentionMode
-	(*Attribute)(nil),        // 47: rangestore.Attribute
-	(*CommandTime)(nil),      // 48: rangestore.CommandTime
-	(*Empty)(nil),            // 49: rangestore.Empty
-	(*BucketConfig)(nil),     // 50: rangestore.BucketConfig
-	(*Error)(nil),            // 51: rangestore.Error
-	(Versioning)(0),          // 52: rangestore.Versioning
+	(*CheckGarbage)(nil),     // 45: rangestore.CheckGarbage
+	(*QueryResult)(nil),      // 46: rangestore.QueryResult
+	(RetentionMode)(0),       // 47: rangestore.RetentionMode
+	(*Attribute)(nil),        // 48: rangestore.Attribute
+	(*CommandTime)(nil),      // 49: rangestore.CommandTime
+	(*Empty)(nil),            // 50: rangestore.Empty
+	(*BucketConfig)(nil),     // 51: rangestore.BucketConfig
+	(*Error)(nil),            // 52: rangestore.Error
+	(Versioning)(0),          // 53: rangestore.Versioning
 }
 var file_object_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	46, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	47, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	47, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	47, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	48, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	48, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
 	6,  // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
 	1,  // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
 	4,  // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
@@ -3679,7 +3754,7 @@ var file_object_proto_depIdxs = []int32{
 	5,  // 8: rangestore.Version.etag:type_name -> rangestore.ETag
 	7,  // 9: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
 	4,  // 10: rangestore.Version.checksum:type_name -> rangestore.Checksum
-	48, // 11: rangestore.Command.time:type_name -> rangestore.CommandTime
+	49, // 11: rangestore.Command.time:type_name -> rangestore.CommandTime
 	11, // 12: rangestore.Command.token:type_name -> rangestore.RequestToken
 	12, // 13: rangestore.Command.precondition:type_name -> rangestore.Precondition
 	14, // 14: rangestore.Command.put_object:type_name -> rangestore.PutObject
@@ -3691,13 +3766,13 @@ var file_object_proto_depIdxs = []int32{
 	21, // 20: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
 	22, // 21: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
 	23, // 22: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	49, // 23: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	50, // 24: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	50, // 23: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	51, // 24: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
 	24, // 25: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
 	26, // 26: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
 	27, // 27: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
 	28, // 28: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	51, // 29: rangestore.Command.reject_request:type_name -> rangestore.Error
+	52, // 29: rangestore.Command.reject_request:type_name -> rangestore.Error
 	31, // 30: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
 	7,  // 31: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
 	8,  // 32: rangestore.PutObject.part:type_name -> rangestore.Part
@@ -3713,11 +3788,11 @@ var file_object_proto_depIdxs = []int32{
 	9,  // 42: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
 	1,  // 43: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
 	9,  // 44: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	47, // 45: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	48, // 45: rangestore.PutTags.tags:type_name -> rangestore.Attribute
 	25, // 46: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	51, // 47: rangestore.Outcome.error:type_name -> rangestore.Error
+	52, // 47: rangestore.Outcome.error:type_name -> rangestore.Error
 	10, // 48: rangestore.Outcome.version:type_name -> rangestore.Version
-	52, // 49: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	53, // 49: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
 	30, // 50: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
 	30, // 51: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
 	36, // 52: rangestore.Query.get_object:type_name -> rangestore.GetObject
@@ -3725,27 +3800,29 @@ var file_object_proto_depIdxs = []int32{
 	39, // 54: rangestore.Query.list:type_name -> rangestore.List
 	44, // 55: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
 	32, // 56: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	9,  // 57: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	35, // 58: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	4,  // 59: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	2,  // 60: rangestore.List.kind:type_name -> rangestore.ListKind
-	9,  // 61: rangestore.List.after_version:type_name -> rangestore.VersionID
-	40, // 62: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	42, // 63: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	43, // 64: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	51, // 65: rangestore.QueryResult.error:type_name -> rangestore.Error
-	10, // 66: rangestore.QueryResult.version:type_name -> rangestore.Version
-	52, // 67: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	8,  // 68: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	38, // 69: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	41, // 70: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	3,  // 71: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	33, // 72: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	45, // 57: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	9,  // 58: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	35, // 59: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	4,  // 60: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	2,  // 61: rangestore.List.kind:type_name -> rangestore.ListKind
+	9,  // 62: rangestore.List.after_version:type_name -> rangestore.VersionID
+	40, // 63: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	42, // 64: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	43, // 65: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	25, // 66: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	52, // 67: rangestore.QueryResult.error:type_name -> rangestore.Error
+	10, // 68: rangestore.QueryResult.version:type_name -> rangestore.Version
+	53, // 69: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	8,  // 70: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	38, // 71: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	41, // 72: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	3,  // 73: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	33, // 74: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3781,6 +3858,7 @@ func file_object_proto_init() {
 		(*Query_List)(nil),
 		(*Query_CheckChunks)(nil),
 		(*Query_ScanTokens)(nil),
+		(*Query_CheckGarbage)(nil),
 	}
 	file_object_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
@@ -3789,7 +3867,7 @@ func file_object_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -49,7 +50,11 @@ func (w *Worker) runReclaimPass(ctx context.Context, startKey keys.RangeKey) (pa
 		if page.WaitingCount > 0 {
 			result.dueUptime = min(result.dueUptime, page.OldestWaitingUptime+delay)
 		}
-		deleted := w.deleteGarbage(ctx, page.Due)
+		confirmed, err := w.confirmGarbage(ctx, page.Due)
+		if err != nil {
+			return result, err
+		}
+		deleted := w.deleteGarbage(ctx, confirmed)
 		if len(deleted) < len(page.Due) {
 			result.dueUptime = now.UptimeUs
 		}
@@ -65,6 +70,27 @@ func (w *Worker) runReclaimPass(ctx context.Context, startKey keys.RangeKey) (pa
 		}
 	}
 	return result, ctx.Err()
+}
+
+// confirmGarbage returns the records that a majority of the range has too, with the same chunks.
+func (w *Worker) confirmGarbage(ctx context.Context, records []objectstate.Garbage) (confirmed []objectstate.Garbage, err error) {
+	if len(records) == 0 {
+		return nil, nil
+	}
+	check := &pb.CheckGarbage{Records: make([]*pb.GarbageID, len(records))}
+	for index := range records {
+		check.Records[index] = records[index].ID
+	}
+	result, err := w.options.Majority.Query(ctx, records[0].ID.RangeKey, &pb.Query{Operation: &pb.Query_CheckGarbage{CheckGarbage: check}})
+	if err != nil {
+		return nil, err
+	}
+	for index, digest := range result.GarbageDigests {
+		if bytes.Equal(digest, records[index].ComputeDigest()) {
+			confirmed = append(confirmed, records[index])
+		}
+	}
+	return confirmed, nil
 }
 
 // deleteGarbage sends one request per volume, and returns the records whose chunks are all deleted.

@@ -5,8 +5,8 @@
 //
 //  1. The worker finds work in the leader's applied state, which may be stale, and changes records
 //     only through commands that apply checks again.
-//  2. Only chunks of a garbage record are deleted, after the grace period. The record is removed only
-//     after every member of every volume has acknowledged.
+//  2. Only chunks of a garbage record are deleted, after the grace period, and once a majority of the
+//     range has confirmed the record. The record is removed only after every member has acknowledged.
 //  3. A range without due work gets no proposal, so it stays quiescent.
 package maintenance
 
@@ -46,6 +46,11 @@ type ChunkDeleter interface {
 	DeleteChunks(ctx context.Context, volumeID uint64, chunks []*pb.ChunkID) error
 }
 
+// MajorityReader is *metadataclient.MajorityClient.
+type MajorityReader interface {
+	Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error)
+}
+
 // Cluster provides the cluster time and settings. Both are nil until the node is ready.
 type Cluster interface {
 	GetTime() *pb.CommandTime
@@ -54,10 +59,11 @@ type Cluster interface {
 
 // Options are the dependencies of a Worker.
 type Options struct {
-	Store   RangeStore
-	Chunks  ChunkDeleter
-	Cluster Cluster
-	Logger  *slog.Logger
+	Store    RangeStore
+	Majority MajorityReader
+	Chunks   ChunkDeleter
+	Cluster  Cluster
+	Logger   *slog.Logger
 }
 
 // job is one kind of pass over a range.

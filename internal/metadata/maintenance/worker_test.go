@@ -51,7 +51,7 @@ func runWithWorker(t *testing.T, lifecycle *pb.Lifecycle, test func(*testing.T, 
 		require.Nil(t, f.ConfigureBucket(bucketID, &pb.BucketConfig{Generation: 1, IsLockEnabled: true, Lifecycle: lifecycle}))
 		f.SplitRange(makeKey("m"))
 		f.reclaimDelayUs.Store(reclaimDelay.Microseconds())
-		f.worker = maintenance.New(maintenance.Options{Store: f, Chunks: f, Cluster: f, Logger: slog.New(slog.DiscardHandler)})
+		f.worker = maintenance.New(maintenance.Options{Store: f, Majority: f, Chunks: f, Cluster: f, Logger: slog.New(slog.DiscardHandler)})
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		running.Go(func() { f.worker.Run(ctx) })
@@ -83,6 +83,10 @@ func (f *fixture) Propose(key keys.RangeKey, command []byte, done func([]byte, e
 		return
 	}
 	done(f.ApplyBatch(objectstatetest.Request{Key: key, Command: command})[0], nil)
+}
+
+func (f *fixture) Query(_ context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error) {
+	return f.RunQuery(key, query), nil
 }
 
 func (f *fixture) GetTime() *pb.CommandTime {

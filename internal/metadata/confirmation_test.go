@@ -1,0 +1,229 @@
+package metadata
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata/maintenance"
+	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/rpc/rpctest"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+const confirmationTimeout = time.Minute
+
+// damagedNode is a metadata node whose records a test can change behind the log.
+type damagedNode struct {
+	store    *replica.Store
+	endpoint *rpctest.Endpoint
+	// db is the store's database, which Machine.Optimize reveals.
+	db                atomic.Pointer[pebble.DB]
+	disagreementCount atomic.Int64
+}
+
+type exposedMachine struct {
+	statemachine.Machine
+	node *damagedNode
+}
+
+func (m exposedMachine) Optimize(db *pebble.DB) error {
+	m.node.db.Store(db)
+	return m.Machine.Optimize(db)
+}
+
+// Write receives the log of the node.
+func (n *damagedNode) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("replicas disagree")) {
+		n.disagreementCount.Add(1)
+	}
+	return len(line), nil
+}
+
+func (n *damagedNode) stopNode() {
+	n.endpoint.Close()
+	_ = n.store.Close()
+}
+
+func (n *damagedNode) deleteColumn(t *testing.T, column keys.Column, space keys.Space) {
+	lower, upper := space.GetSpan().GetBounds(column)
+	require.NoError(t, n.db.Load().DeleteRange(lower, upper, pebble.NoSync))
+}
+
+// damagedRange is three nodes, and the cluster and the volumes of a maintenance worker.
+type damagedRange struct {
+	*testing.T
+	nodes  []*damagedNode
+	client *metadataclient.Client
+	// deleted has the write ID of every deleted chunk.
+	deleted sync.Map
+}
+
+func startDamagedRange(t *testing.T) *damagedRange {
+	t.Parallel()
+	d := &damagedRange{T: t}
+	var addresses []string
+	for range 3 {
+		n := &damagedNode{endpoint: rpctest.Start(t, "", nil)}
+		var err error
+		n.store, err = replica.Open(replica.Options{Directory: "store", FS: vfs.NewMem(), Address: n.endpoint.Address, Server: n.endpoint.Server,
+			Client: n.endpoint.Client, Clock: new(clock.Local), NewMachine: func(span keys.Span, state []byte) (statemachine.Machine, error) {
+				machine, err := NewMachine(span, state)
+				return exposedMachine{machine, n}, err
+			}})
+		require.NoError(t, err)
+		t.Cleanup(n.stopNode)
+		RegisterService(Options{Server: n.endpoint.Server, Client: n.endpoint.Client, Credentials: n.endpoint.Credentials, Store: n.store,
+			Logger: slog.New(slog.NewTextHandler(n, nil)), HandleControl: func(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error) {
+				return &pb.ControlResponse{}, nil
+			}})
+		d.nodes, addresses = append(d.nodes, n), append(addresses, n.endpoint.Address)
+	}
+	transport := rpctest.Start(t, "", nil).Client
+	require.NoError(t, BootstrapStores(t.Context(), transport, addresses))
+	d.client = metadataclient.New(transport, addresses)
+	d.proposeCommand("", &pb.Command{Operation: &pb.Command_ConfigureBucket{ConfigureBucket: &pb.BucketConfig{Generation: 1}}})
+	return d
+}
+
+func makeTestKey(objectKey string) keys.RangeKey { return keys.MakeObjectKey(1, objectKey) }
+
+func (d *damagedRange) proposeCommand(objectKey string, command *pb.Command) {
+	_, err := d.client.Propose(d.Context(), makeTestKey(objectKey), command)
+	require.NoError(d, err)
+}
+
+func (d *damagedRange) putObject(objectKey string) *pb.Part {
+	part := objectstatetest.NewPart(1, 1, 0, 1)
+	d.proposeCommand(objectKey, objectstatetest.NewPut(&pb.CommandTime{}, part, nil))
+	return part
+}
+
+// waitForReplicas returns the leader and the followers of key's range, once all have applied its log.
+func (d *damagedRange) waitForReplicas(key keys.RangeKey) (leader *damagedNode, followers []*damagedNode) {
+	var voters *replica.Voters
+	for _, n := range d.nodes {
+		if current, err := n.store.GetVoters(key); err == nil {
+			leader, voters = n, current
+		} else {
+			followers = append(followers, n)
+		}
+	}
+	for _, n := range followers {
+		view, err := n.store.ReadReplica(d.Context(), voters.Range.RangeId, voters.AppliedIndex, key)
+		require.NoError(d, err)
+		require.NoError(d, view.Iterator.Close())
+	}
+	return leader, followers
+}
+
+func (*damagedRange) GetTime() *pb.CommandTime {
+	return &pb.CommandTime{UptimeUs: time.Hour.Microseconds()}
+}
+
+func (*damagedRange) GetSettings() *pb.Settings {
+	return &pb.Settings{CommitFloorUs: time.Hour.Microseconds(), LifecycleDayUs: time.Hour.Microseconds()}
+}
+
+func (d *damagedRange) DeleteChunks(_ context.Context, _ uint64, chunks []*pb.ChunkID) error {
+	for _, chunk := range chunks {
+		d.deleted.Store(string(chunk.WriteId), true)
+	}
+	return nil
+}
+
+func (d *damagedRange) isDeleted(part *pb.Part) bool {
+	_, isFound := d.deleted.Load(string(part.WriteId))
+	return isFound
+}
+
+func TestLeaderWithoutPartRecordsReleasesNoChunk(t *testing.T) {
+	d := startDamagedRange(t)
+	key, check := makeTestKey("image"), &pb.CheckChunks{VolumeId: 1}
+	for _, part := range []*pb.Part{d.putObject("image"), objectstatetest.NewPart(1, 1, 0, 1)} {
+		owner := &pb.ChunkOwner{RangeKey: key, ContentId: part.WriteId, PartNumber: 1}
+		check.Chunks = append(check.Chunks, &pb.ChunkReference{Owner: owner, WriteId: part.WriteId})
+	}
+	query := &pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: check}}
+	d.proposeCommand("image", &pb.Command{Time: d.GetTime(), Operation: &pb.Command_AdvanceFloor{AdvanceFloor: &pb.AdvanceFloor{LagUs: 1}}})
+	leader, followers := d.waitForReplicas(key)
+	leader.deleteColumn(t, keys.ColumnPart, keys.SpaceObject)
+	result, err := d.client.Query(t.Context(), key, query)
+	require.NoError(t, err)
+	require.Equal(t, pb.ChunkState_CHUNK_STATE_RECLAIMABLE, result.ChunkStates[0], "the answer of the leader alone")
+
+	expected := []pb.ChunkState{pb.ChunkState_CHUNK_STATE_REFERENCED, pb.ChunkState_CHUNK_STATE_RECLAIMABLE}
+	result, err = d.client.RequireMajority().Query(t.Context(), key, query)
+	require.NoError(t, err)
+	require.Equal(t, expected, result.ChunkStates)
+	require.NotZero(t, leader.disagreementCount.Load())
+
+	followers[0].stopNode()
+	result, err = d.client.RequireMajority().Query(t.Context(), key, query)
+	require.NoError(t, err)
+	require.Equal(t, expected, result.ChunkStates, "with a minority down")
+}
+
+func TestLeaderWithWrongGarbageRecordDeletesNoChunk(t *testing.T) {
+	d := startDamagedRange(t)
+	live, replaced := d.putObject("live"), d.putObject("replaced")
+	d.putObject("replaced")
+	leader, followers := d.waitForReplicas(makeTestKey("live"))
+	record, err := (&pb.GarbageRecord{CreatedUptimeUs: 1}).MarshalVT()
+	require.NoError(t, err)
+	recordKey := append(keys.AppendRecordKey(nil, keys.ColumnGarbage, makeTestKey("live")), live.WriteId...)
+	require.NoError(t, leader.db.Load().Set(recordKey, record, pebble.NoSync))
+	followers[0].stopNode()
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() {
+		maintenance.New(maintenance.Options{Store: leader.store, Majority: d.client.RequireMajority(), Chunks: d, Cluster: d,
+			Logger: slog.New(slog.DiscardHandler)}).Run(ctx)
+	})
+	require.Eventually(t, func() bool { return d.isDeleted(replaced) }, confirmationTimeout, 10*time.Millisecond)
+	require.False(t, d.isDeleted(live))
+	require.NotZero(t, leader.disagreementCount.Load())
+}
+
+func TestLeaderWithoutVolumeRecordsIsNotConfirmed(t *testing.T) {
+	d := startDamagedRange(t)
+	majority := d.client.RequireMajority()
+	require.NoError(t, d.client.PutVolume(t.Context(), &pb.Volume{Id: 7, Generation: 1}))
+	leader, followers := d.waitForReplicas(keys.MakeVolumeKey(7))
+	_, err := majority.GetVolume(t.Context(), 7)
+	require.NoError(t, err)
+	_, err = majority.GetVolume(t.Context(), 8)
+	require.ErrorIs(t, err, object.NotFound)
+
+	leader.deleteColumn(t, keys.ColumnVolume, keys.SpaceVolume)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	failures := make(chan error, 2)
+	go func() { failures <- majority.ScanVolumes(ctx, 0, func(*pb.Volume) {}) }()
+	go func() {
+		_, err := majority.GetVolume(ctx, 7)
+		failures <- err
+	}()
+	require.Eventually(t, func() bool { return leader.disagreementCount.Load() > 4 }, confirmationTimeout, 10*time.Millisecond)
+	followers[0].stopNode()
+	cancel()
+	require.ErrorIs(t, <-failures, object.ServiceUnavailable)
+	require.ErrorIs(t, <-failures, object.ServiceUnavailable)
+}
