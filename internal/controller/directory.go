@@ -71,6 +71,22 @@ func isNewerReport(reported, known *pb.RangeLocation, reporterStoreID uint64) bo
 	}
 }
 
+// listNewerDescriptors returns the current descriptor of each range that is reported with an older one.
+// That is how a replica learns of its removal when none of its former peers remains.
+func (d *directory) listNewerDescriptors(reports []*pb.RangeReport) (descriptors []*pb.RangeDescriptor) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for _, report := range reports {
+		// A range keeps its ID and its start key through splits.
+		reported := report.GetLocation().GetRange()
+		known, _ := d.entries.Get(string(reported.GetStartKey()))
+		if current := known.GetLocation().GetRange(); current.GetRangeId() == reported.GetRangeId() && current.GetGeneration() > reported.GetGeneration() {
+			descriptors = append(descriptors, current)
+		}
+	}
+	return descriptors
+}
+
 // visitSpan visits the entries that overlap span in key order, while visit returns true. A nil
 // span.End is unbounded. The caller holds the mutex.
 func (d *directory) visitSpan(span keys.Span, visit func(*pb.RangeReport) bool) {

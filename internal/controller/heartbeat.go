@@ -129,6 +129,7 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	if published := t.contacts.Load(); heartbeat.ContactsDigest != published.digest || heartbeat.ConfigVersion == 0 {
 		response.Contacts = published.contacts
 	}
+	response.NewerRanges = t.directory.listNewerDescriptors(heartbeat.ChangedRanges)
 	if heartbeat.ConfigVersion != confirmed.config.Version {
 		response.Config = confirmed.config
 	}

@@ -51,6 +51,7 @@ func (t *term) runRangeChange(change *rangeplanner.Change) {
 		}
 	}()
 	startedAt := time.Now()
+	change.Request.TimeoutUs = change.Timeout.Microseconds()
 	err := t.changeRange(ctx, change.LeaderAddress, change.Request)
 	t.ranges.FinishChange(change, err, t.clock.GetMonotonic())
 	if t.ctx.Err() == nil {

@@ -48,6 +48,8 @@ type Options struct {
 	Report func() *pb.NodeReport
 	// ListRanges returns every local replica. It is nil unless the node has a store.
 	ListRanges func() []*pb.RangeReport
+	// OnNewerRanges receives the current descriptors of the listed ranges that are outdated. It may be nil.
+	OnNewerRanges func([]*pb.RangeDescriptor)
 	// OnClusterID is called before the first configuration is accepted. It may be nil.
 	OnClusterID func(uint64) error
 	// OnConfig is called with each new configuration, which is read-only. It may be nil.
@@ -108,7 +110,7 @@ func (m *Member) Run(ctx context.Context) {
 			m.options.Logger.Info("heartbeats succeed again")
 			failureLoggedAt = time.Time{}
 		case err != nil && ctx.Err() == nil && time.Since(succeededAt) > maxConfigAge && time.Since(failureLoggedAt) > failureLogInterval:
-			m.options.Logger.Warn("heartbeat failed: the cluster is unreachable, has no quorum or awaits `rangestore init`", "error", err)
+			m.options.Logger.Warn("heartbeat failed: no controller answers; `rangestore status` names the cause", "error", err)
 			failureLoggedAt = time.Now()
 		}
 		interval := HeartbeatInterval
@@ -164,6 +166,9 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 			m.ranges = rangeTracker{}
 			m.SendHeartbeatSoon()
 		}
+	}
+	if m.options.OnNewerRanges != nil {
+		m.options.OnNewerRanges(response.NewerRanges)
 	}
 	m.acceptResponse(response, requestedAt)
 	return nil

@@ -10,6 +10,8 @@ import (
 const (
 	// refreshPeriod is the number of heartbeats after which an unchanged range is reported again.
 	refreshPeriod = 120
+	// leaderlessRefreshPeriod is shorter, because the answer may be that the replica has been removed.
+	leaderlessRefreshPeriod = 10
 	// Sizes and request rates are reported when they change by 1/changeDivisor and by these minimums.
 	changeDivisor = 8
 	minSizeChange = 16 << 10
@@ -54,7 +56,11 @@ func (t *rangeTracker) collectChanges(replicas []*pb.RangeReport, node *pb.NodeR
 			t.sent[rangeID] = sent
 		}
 		sent.listedAt = sequence
-		if sent.report == nil || hasChanged(sent.report, report) || rangeID%refreshPeriod == sequence%refreshPeriod {
+		period := uint64(refreshPeriod)
+		if leaderStoreID == 0 {
+			period = leaderlessRefreshPeriod
+		}
+		if sent.report == nil || hasChanged(sent.report, report) || rangeID%period == sequence%period {
 			sent.report = report
 			changes = append(changes, report)
 		}

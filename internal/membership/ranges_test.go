@@ -33,4 +33,10 @@ func TestOnlyChangedRangesAreReported(t *testing.T) {
 		reportCount += len(collectReports(localStoreID, 0))
 	}
 	require.Equal(t, 3, reportCount)
+
+	reportCount = 0
+	for range 2 * leaderlessRefreshPeriod {
+		reportCount += len(collectReports(0, 0))
+	}
+	require.Equal(t, 3, reportCount, "a new controller may not have known the current descriptor at the first report")
 }

@@ -67,8 +67,8 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	var maintainer *maintenance.Worker
 	var disk atomic.Pointer[pb.DiskReport]
 	n.joinCluster(membership.Options{
-		ListRanges: store.ListReplicas,
-		OnConfig:   func(config *pb.ClusterConfig) { store.SetRangeMaxSize(config.Settings.RangeMaxSize) },
+		ListRanges: store.ListReplicas, OnNewerRanges: store.LearnDescriptors,
+		OnConfig: func(config *pb.ClusterConfig) { store.SetRangeMaxSize(config.Settings.RangeMaxSize) },
 	}, func(report *pb.NodeReport) {
 		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), maintainer.GetReclaimBacklog()
 		report.Disks = []*pb.DiskReport{store.DescribeDisk()}

@@ -566,8 +566,10 @@ type ChangeRangeRequest struct {
 	Voters            []*ReplicaDescriptor `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	TransferToStoreId uint64               `protobuf:"varint,4,opt,name=transfer_to_store_id,json=transferToStoreId,proto3" json:"transfer_to_store_id,omitempty"`
 	SplitKey          []byte               `protobuf:"bytes,5,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The leader gives up after this time, so that a later change can begin. 0 selects a default.
+	TimeoutUs     int64 `protobuf:"varint,6,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeRangeRequest) Reset() {
@@ -633,6 +635,13 @@ func (x *ChangeRangeRequest) GetSplitKey() []byte {
 		return x.SplitKey
 	}
 	return nil
+}
+
+func (x *ChangeRangeRequest) GetTimeoutUs() int64 {
+	if x != nil {
+		return x.TimeoutUs
+	}
+	return 0
 }
 
 // BootstrapPlan is the initial state of a cluster. Every store in it creates its own replicas.
@@ -858,7 +867,7 @@ const file_range_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1f\n" +
 	"\vis_redirect\x18\x02 \x01(\bR\n" +
 	"isRedirect\x12/\n" +
-	"\x05hints\x18\x03 \x03(\v2\x19.rangestore.RangeLocationR\x05hints\"\xd4\x01\n" +
+	"\x05hints\x18\x03 \x03(\v2\x19.rangestore.RangeLocationR\x05hints\"\xf3\x01\n" +
 	"\x12ChangeRangeRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +
@@ -866,7 +875,9 @@ const file_range_proto_rawDesc = "" +
 	"generation\x125\n" +
 	"\x06voters\x18\x03 \x03(\v2\x1d.rangestore.ReplicaDescriptorR\x06voters\x12/\n" +
 	"\x14transfer_to_store_id\x18\x04 \x01(\x04R\x11transferToStoreId\x12\x1b\n" +
-	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\"c\n" +
+	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\x12\x1d\n" +
+	"\n" +
+	"timeout_us\x18\x06 \x01(\x03R\ttimeoutUs\"c\n" +
 	"\rBootstrapPlan\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x123\n" +

@@ -184,6 +184,7 @@ func (m *ChangeRangeRequest) CloneVT() *ChangeRangeRequest {
 	r.RangeId = m.RangeId
 	r.Generation = m.Generation
 	r.TransferToStoreId = m.TransferToStoreId
+	r.TimeoutUs = m.TimeoutUs
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]*ReplicaDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -505,6 +506,9 @@ func (this *ChangeRangeRequest) EqualVT(that *ChangeRangeRequest) bool {
 		return false
 	}
 	if string(this.SplitKey) != string(that.SplitKey) {
+		return false
+	}
+	if this.TimeoutUs != that.TimeoutUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1015,6 +1019,11 @@ func (m *ChangeRangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeoutUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutUs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.SplitKey) > 0 {
 		i -= len(m.SplitKey)
 		copy(dAtA[i:], m.SplitKey)
@@ -1396,6 +1405,9 @@ func (m *ChangeRangeRequest) SizeVT() (n int) {
 	l = len(m.SplitKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TimeoutUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2592,6 +2604,25 @@ func (m *ChangeRangeRequest) UnmarshalVT(dAtA []byte) error {
 				m.SplitKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutUs", wireType)
+			}
+			m.TimeoutUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeoutUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4127,6 +4158,25 @@ func (m *ChangeRangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SplitKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutUs", wireType)
+			}
+			m.TimeoutUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeoutUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -852,6 +852,8 @@ type HeartbeatResponse struct {
 	// Present if the node's version differs.
 	Config *ClusterConfig `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
 	State  NodeState      `protobuf:"varint,6,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
+	// The current descriptors of the ranges that the heartbeat reported with an older generation.
+	NewerRanges []*RangeDescriptor `protobuf:"bytes,20,rep,name=newer_ranges,json=newerRanges,proto3" json:"newer_ranges,omitempty"`
 	// Present if the node's digest differs.
 	Contacts      *Contacts `protobuf:"bytes,40,opt,name=contacts,proto3" json:"contacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -928,6 +930,13 @@ func (x *HeartbeatResponse) GetState() NodeState {
 		return x.State
 	}
 	return NodeState_NODE_STATE_ACTIVE
+}
+
+func (x *HeartbeatResponse) GetNewerRanges() []*RangeDescriptor {
+	if x != nil {
+		return x.NewerRanges
+	}
+	return nil
 }
 
 func (x *HeartbeatResponse) GetContacts() *Contacts {
@@ -3130,7 +3139,7 @@ const file_system_proto_rawDesc = "" +
 	"\vaccess_keys\x18\x03 \x03(\v2\x15.rangestore.AccessKeyR\n" +
 	"accessKeys\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xbd\x02\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xfd\x02\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -3138,7 +3147,8 @@ const file_system_proto_rawDesc = "" +
 	"\x06sample\x18\x03 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12\"\n" +
 	"\rsample_age_us\x18\x04 \x01(\x03R\vsampleAgeUs\x121\n" +
 	"\x06config\x18\x05 \x01(\v2\x19.rangestore.ClusterConfigR\x06config\x12+\n" +
-	"\x05state\x18\x06 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\x120\n" +
+	"\x05state\x18\x06 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\x12>\n" +
+	"\fnewer_ranges\x18\x14 \x03(\v2\x1b.rangestore.RangeDescriptorR\vnewerRanges\x120\n" +
 	"\bcontacts\x18( \x01(\v2\x14.rangestore.ContactsR\bcontacts\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -3383,17 +3393,18 @@ var file_system_proto_goTypes = []any{
 	(*RangeReport)(nil),           // 33: rangestore.RangeReport
 	(*Settings)(nil),              // 34: rangestore.Settings
 	(*TimeSample)(nil),            // 35: rangestore.TimeSample
-	(*Contacts)(nil),              // 36: rangestore.Contacts
-	(*BucketChange)(nil),          // 37: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 38: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 39: rangestore.Empty
-	(*VolumeStatus)(nil),          // 40: rangestore.VolumeStatus
-	(*Error)(nil),                 // 41: rangestore.Error
-	(*RangeLocation)(nil),         // 42: rangestore.RangeLocation
-	(*Bucket)(nil),                // 43: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 44: rangestore.VolumeControlResponse
-	(*CommandTime)(nil),           // 45: rangestore.CommandTime
-	(*Volume)(nil),                // 46: rangestore.Volume
+	(*RangeDescriptor)(nil),       // 36: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 37: rangestore.Contacts
+	(*BucketChange)(nil),          // 38: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 39: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 40: rangestore.Empty
+	(*VolumeStatus)(nil),          // 41: rangestore.VolumeStatus
+	(*Error)(nil),                 // 42: rangestore.Error
+	(*RangeLocation)(nil),         // 43: rangestore.RangeLocation
+	(*Bucket)(nil),                // 44: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 45: rangestore.VolumeControlResponse
+	(*CommandTime)(nil),           // 46: rangestore.CommandTime
+	(*Volume)(nil),                // 47: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -3409,78 +3420,79 @@ var file_system_proto_depIdxs = []int32{
 	35, // 10: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
 	9,  // 11: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
 	1,  // 12: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	36, // 13: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	8,  // 14: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	11, // 15: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	37, // 16: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	38, // 17: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	13, // 18: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	39, // 19: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	39, // 20: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	34, // 21: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	14, // 22: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	39, // 23: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	39, // 24: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	15, // 25: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	16, // 26: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	34, // 27: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 28: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 29: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 30: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 31: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 32: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 33: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 34: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 35: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	17, // 36: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	7,  // 37: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	40, // 38: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	18, // 39: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	35, // 40: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	17, // 41: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	41, // 42: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	10, // 43: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	42, // 44: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	43, // 45: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	44, // 46: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	34, // 47: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 48: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	19, // 49: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	33, // 50: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	20, // 51: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	35, // 52: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	34, // 53: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 54: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 55: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	43, // 56: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	41, // 57: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	37, // 58: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	45, // 59: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	4,  // 60: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	46, // 61: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	39, // 62: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	35, // 63: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	13, // 64: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	34, // 65: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	14, // 66: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	27, // 67: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	5,  // 68: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	16, // 69: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	25, // 70: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	26, // 71: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	30, // 72: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	41, // 73: rangestore.SystemResult.error:type_name -> rangestore.Error
-	43, // 74: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	46, // 75: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	22, // 76: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 77: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	23, // 78: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	24, // 79: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	36, // 13: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	37, // 14: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	8,  // 15: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	11, // 16: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	38, // 17: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	39, // 18: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	13, // 19: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	40, // 20: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	40, // 21: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	34, // 22: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	14, // 23: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	40, // 24: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	40, // 25: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	15, // 26: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	16, // 27: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	34, // 28: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 29: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 30: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 31: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 32: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 33: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 34: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 35: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 36: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	17, // 37: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	7,  // 38: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	41, // 39: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	18, // 40: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	35, // 41: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	17, // 42: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	42, // 43: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	10, // 44: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	43, // 45: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	44, // 46: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	45, // 47: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	34, // 48: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 49: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	19, // 50: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	33, // 51: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	20, // 52: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	35, // 53: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	34, // 54: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 55: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 56: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	44, // 57: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	42, // 58: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	38, // 59: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	46, // 60: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	4,  // 61: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	47, // 62: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	40, // 63: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	35, // 64: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	13, // 65: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	34, // 66: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	14, // 67: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	27, // 68: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	5,  // 69: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	16, // 70: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	25, // 71: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	26, // 72: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	30, // 73: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	42, // 74: rangestore.SystemResult.error:type_name -> rangestore.Error
+	44, // 75: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	47, // 76: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	22, // 77: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 78: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	23, // 79: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	24, // 80: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,7 +16,8 @@ import (
 )
 
 const (
-	changePollInterval = 5 * time.Millisecond
+	changePollInterval   = 5 * time.Millisecond
+	defaultChangeTimeout = 10 * time.Minute
 	// changeElectionTicks is how long a change waits for a leader after this replica was deposed.
 	changeElectionTicks = 30
 )
@@ -43,7 +45,8 @@ func (s *Store) ChangeRange(ctx context.Context, request *pb.ChangeRangeRequest)
 		return nil, err
 	}
 	defer s.endUse()
-	ctx, cancel := context.WithCancel(ctx)
+	// The caller's cancellation does not cross the network, and the range refuses other changes meanwhile.
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(request.TimeoutUs)*time.Microsecond, defaultChangeTimeout))
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 
@@ -249,6 +252,8 @@ func (r *replica) proposeChange(change *rangeChange, control *pb.RangeControl, i
 func (s *Store) forwardChange(ctx context.Context, r *replica, change *rangeChange) (*pb.RangeLocation, error) {
 	request := change.request.CloneVT()
 	request.Generation = r.getStatus().descriptor.Generation
+	deadline, _ := ctx.Deadline()
+	request.TimeoutUs = max(1, time.Until(deadline).Microseconds())
 	response, err := methodForwardChange.Call(ctx, s.options.Client, change.forwardAddress, request)
 	if err == nil && response.IsRedirect {
 		err = r.makeRedirectError()

@@ -48,11 +48,7 @@ func (s *Store) receiveBatch(batch *pb.RaftBatch) {
 			sender.sendDescriptor(descriptor)
 		}
 	}
-	for _, descriptor := range batch.Descriptors {
-		if r := s.registry.findByID(descriptor.RangeId); r != nil {
-			r.postCall(func() { r.learnDescriptor(descriptor) })
-		}
-	}
+	s.LearnDescriptors(batch.Descriptors)
 }
 
 func (s *Store) dispatchMessage(m message) {

@@ -17,6 +17,16 @@ func (r *replica) checkRecipient(replicaID uint64) bool {
 	return replicaID == r.replicaID
 }
 
+// LearnDescriptors passes descriptors that other replicas have applied to the local replicas of their
+// ranges. One that has been removed is destroyed. The descriptors must not be modified afterward.
+func (s *Store) LearnDescriptors(descriptors []*pb.RangeDescriptor) {
+	for _, descriptor := range descriptors {
+		if r := s.registry.findByID(descriptor.RangeId); r != nil {
+			r.postCall(func() { r.learnDescriptor(descriptor) })
+		}
+	}
+}
+
 // learnDescriptor records a descriptor that some replica has applied.
 func (r *replica) learnDescriptor(descriptor *pb.RangeDescriptor) {
 	if descriptor.Generation > r.newest.Generation {
