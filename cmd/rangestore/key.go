@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
@@ -120,6 +121,10 @@ func (f *grantFlags) changeGrant(ctx context.Context, actionNames []string, isRe
 		if grant.Actions, err = auth.ParseActions(actionNames); err != nil {
 			return err
 		}
+	}
+	// Earlier releases stored grants on any name, and those can still be revoked.
+	if err := object.CheckBucketName(f.Bucket); err != nil && f.Bucket != auth.Wildcard && !isRevocation {
+		return fmt.Errorf("--bucket takes one bucket name, or * for all buckets: %w", err)
 	}
 	change := &pb.AccessKeyChange{Id: f.ID, Change: &pb.AccessKeyChange_Grant{Grant: grant}}
 	if isRevocation {

@@ -36,6 +36,7 @@ type commandLine struct {
 	Status     statusCommand     `cmd:"" group:"Operate" help:"Show the health of the cluster."`
 	Node       nodeCommands      `cmd:"" group:"Operate" help:"List, drain and decommission nodes."`
 	Range      rangeCommands     `cmd:"" group:"Operate" help:"List and split metadata ranges."`
+	Bucket     bucketCommands    `cmd:"" group:"Operate" help:"Show and change the settings of a bucket."`
 	Key        keyCommands       `cmd:"" group:"Operate" help:"Manage access keys and their grants."`
 	Verify     verifyCommand     `cmd:"" group:"Operate" help:"Read every version of a bucket and check its bytes."`
 	Settings   settingsCommand   `cmd:"" group:"Operate" help:"Show or change the cluster-wide settings."`

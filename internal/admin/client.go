@@ -112,7 +112,7 @@ func (c *Client) SetNodeState(ctx context.Context, name string, state pb.NodeSta
 	return err
 }
 
-// GetBucket returns the record of a bucket.
+// GetBucket returns the record of a bucket, without its tags and lifecycle.
 func (c *Client) GetBucket(ctx context.Context, name string) (*pb.Bucket, error) {
 	result, err := c.Metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}})
 	if err != nil {

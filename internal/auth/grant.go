@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -28,12 +29,12 @@ const (
 const (
 	ReadBucketConfig  Action = "read-bucket-config"
 	WriteBucketConfig Action = "write-bucket-config"
-	CreateBucket      Action = "create-bucket"
+	CreateBucket      Action = object.CreateBucketAction
 	DeleteBucket      Action = "delete-bucket"
 )
 
 // Wildcard stands for every bucket or every action in a grant.
-const Wildcard = "*"
+const Wildcard = object.GrantWildcard
 
 // ActionDescription documents an action for help texts.
 type ActionDescription struct {
@@ -125,4 +126,20 @@ func IsBucketVisible(accessKey *pb.AccessKey, bucket string) bool {
 
 func matchesBucket(grant *pb.Grant, bucket string) bool {
 	return grant.Bucket == bucket || grant.Bucket == Wildcard
+}
+
+// EndsWithBucket reports whether accessKey has action, or without one any access, only through grants that end when
+// bucket is deleted. The caller has checked that it has it.
+func EndsWithBucket(accessKey *pb.AccessKey, action Action, bucket, objectKey string) bool {
+	isLasting := IsAllowed(accessKey, action, Wildcard, objectKey) || action == "" && IsBucketVisible(accessKey, Wildcard)
+	return !isLasting && !object.MayCreateBucket(accessKey, bucket)
+}
+
+// ListGrantedBuckets returns the sorted bucket names in the grants of accessKey.
+func ListGrantedBuckets(accessKey *pb.AccessKey) (names []string) {
+	for _, grant := range accessKey.Grants {
+		names = append(names, grant.Bucket)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }

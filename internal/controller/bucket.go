@@ -104,6 +104,11 @@ func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange) (*pb.B
 	if rejection != nil {
 		return nil, rejection
 	}
+	// Gateways audit the changes that come from S3 requests.
+	if maximum := change.GetSetMaxRetention(); maximum != nil {
+		t.logAudit("maximum retention changed", "bucket", change.Name, "is_default", maximum.SizeVT() == 0,
+			"max_retention", object.FormatPeriod(object.GetMaxRetention(result.Buckets[0].Config)))
+	}
 	return result.Buckets[0], nil
 }
 

@@ -11,9 +11,25 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// GetBucket reads the published record of a bucket linearizably.
+// GetBucket reads the published record of a bucket linearizably, without its tags and lifecycle.
 func (g *Gateway) GetBucket(ctx context.Context, name string) (*pb.Bucket, error) {
-	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}}
+	return g.queryBucket(ctx, name, &pb.SystemQuery{})
+}
+
+// GetBucketTags returns the tags of a bucket.
+func (g *Gateway) GetBucketTags(ctx context.Context, name string) ([]*pb.Attribute, error) {
+	bucket, err := g.queryBucket(ctx, name, &pb.SystemQuery{IncludesTags: true})
+	return bucket.GetTags(), err
+}
+
+// GetBucketLifecycle returns the lifecycle rules of a bucket.
+func (g *Gateway) GetBucketLifecycle(ctx context.Context, name string) ([]*pb.LifecycleRule, error) {
+	bucket, err := g.queryBucket(ctx, name, &pb.SystemQuery{IncludesLifecycle: true})
+	return bucket.GetConfig().GetLifecycle().GetRules(), err
+}
+
+func (g *Gateway) queryBucket(ctx context.Context, name string, query *pb.SystemQuery) (*pb.Bucket, error) {
+	query.Operation = &pb.SystemQuery_GetBucket{GetBucket: name}
 	result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
 	if err != nil {
 		if errors.Is(err, object.NoSuchBucket) {
@@ -24,26 +40,32 @@ func (g *Gateway) GetBucket(ctx context.Context, name string) (*pb.Bucket, error
 	if len(result.Buckets) != 1 {
 		return nil, object.NewError(object.InternalError, "lookup of bucket %q returned %d records", name, len(result.Buckets))
 	}
-	g.bucketIDs.setID(name, result.Buckets[0].Id)
-	return result.Buckets[0], nil
+	bucket := result.Buckets[0]
+	g.bucketIDs.setID(name, bucketIdentity{id: bucket.Id, minConfigVersion: bucket.MinConfigVersion})
+	if err := checkGrantVersion(ctx, name, bucket.MinConfigVersion); err != nil {
+		return nil, err
+	}
+	return bucket, nil
 }
 
-// ListBuckets returns all buckets in name order.
-func (g *Gateway) ListBuckets(ctx context.Context) ([]*pb.Bucket, error) {
-	var buckets []*pb.Bucket
-	page := &pb.ListBuckets{Limit: MaxPageSize}
-	for {
-		query := &pb.SystemQuery{Operation: &pb.SystemQuery_ListBuckets{ListBuckets: page}}
-		result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
+// ListBuckets returns, in name order, the first maxCount of the buckets that selection selects and isVisible accepts.
+func (g *Gateway) ListBuckets(ctx context.Context, selection *pb.ListBuckets, maxCount int, isVisible func(*pb.Bucket) bool) (buckets []*pb.Bucket, err error) {
+	for page := selection.CloneVT(); len(buckets) < maxCount; {
+		page.Limit = uint32(min(maxCount-len(buckets), MaxPageSize))
+		result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_ListBuckets{ListBuckets: page}})
 		if err != nil {
 			return nil, convertMetadataError(err)
 		}
-		buckets = append(buckets, result.Buckets...)
-		if len(result.Buckets) < MaxPageSize {
-			return buckets, nil
+		for _, bucket := range result.Buckets {
+			if page.AfterName = bucket.Name; isVisible(bucket) {
+				buckets = append(buckets, bucket)
+			}
 		}
-		page.AfterName = buckets[len(buckets)-1].Name
+		if len(result.Buckets) < int(page.Limit) {
+			break
+		}
 	}
+	return buckets, nil
 }
 
 // CreateBucket creates a bucket. Object lock implies versioning.
@@ -56,12 +78,34 @@ func (g *Gateway) CreateBucket(ctx context.Context, caller Caller, name string, 
 // If a write arrives meanwhile, it fails with BucketNotEmpty, and those uploads stay aborted.
 func (g *Gateway) DeleteBucket(ctx context.Context, caller Caller, name string) error {
 	defer g.bucketIDs.removeID(name)
-	change := &pb.BucketChange{Name: name, Change: &pb.BucketChange_Delete{Delete: true}}
-	// NoSuchBucket is left to the controller, which may have a recorded success for this request.
-	if err := g.abortUploadsOfEmptyBucket(ctx, name, deriveChangeID(&caller, change)); err != nil && !errors.Is(err, object.NoSuchBucket) {
+	// These two refusals are left to the controller, which may have a recorded success for this request.
+	err := g.abortUploadsOfEmptyBucket(ctx, name, deriveChangeID(&caller, makeBucketDeletion(name)))
+	if err != nil && !errors.Is(err, object.NoSuchBucket) && !errors.Is(err, object.AccessDenied) {
 		return err
 	}
-	return g.changeBucket(ctx, &caller, change)
+	return g.changeBucket(ctx, &caller, makeBucketDeletion(name))
+}
+
+func makeBucketDeletion(name string) *pb.BucketChange {
+	return &pb.BucketChange{Name: name, Change: &pb.BucketChange_Delete{Delete: true}}
+}
+
+// ReplayDeleteBucket answers a DeleteBucket that the caller's grants do not allow, with its recorded outcome or else with
+// denial. The first attempt of the same request may have ended those grants.
+func (g *Gateway) ReplayDeleteBucket(ctx context.Context, caller Caller, name string, denial error) error {
+	if token, _ := caller.getToken(); token == "" {
+		return denial
+	}
+	if err := g.findChangeOutcome(ctx, deriveChangeID(&caller, makeBucketDeletion(name))); !errors.Is(err, object.NotFound) {
+		return err
+	}
+	return denial
+}
+
+// findChangeOutcome returns the recorded outcome of a bucket change, or NotFound.
+func (g *Gateway) findChangeOutcome(ctx context.Context, requestID []byte) error {
+	_, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_FindOutcome{FindOutcome: requestID}})
+	return convertMetadataError(err)
 }
 
 // abortUploadsOfEmptyBucket does nothing once it sees a version, or an outcome of requestID. S3 counts
@@ -77,9 +121,8 @@ func (g *Gateway) abortUploadsOfEmptyBucket(ctx context.Context, name string, re
 			return err
 		}
 		// After the listing, which may show a bucket that was created since the first attempt.
-		_, err = g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_FindOutcome{FindOutcome: requestID}})
-		if !errors.Is(err, object.NotFound) {
-			return convertMetadataError(err)
+		if err := g.findChangeOutcome(ctx, requestID); !errors.Is(err, object.NotFound) {
+			return err
 		}
 		var aborts errgroup.Group
 		aborts.SetLimit(maxDeleteConcurrency)
@@ -124,8 +167,12 @@ func (g *Gateway) PutBucketTags(ctx context.Context, caller Caller, name string,
 
 // changeBucket returns once every range of the bucket applies the change.
 func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.BucketChange) error {
+	// The system range would store the name, of any length, in the outcome.
+	if object.CheckBucketName(change.Name) != nil {
+		return object.NewError(object.NoSuchBucket, "no bucket is named %.64q", change.Name)
+	}
 	change.RequestId = deriveChangeID(caller, change)
-	change.SignedAtUs = caller.SignedAt
+	change.TokenId, change.SignedAtUs, change.ConfigVersion = deriveChangeTokenID(caller, change), caller.SignedAt, getGrantVersion(ctx, change.Name)
 	_, err := g.metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})
 	return convertMetadataError(err)
 }

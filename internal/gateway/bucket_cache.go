@@ -15,21 +15,24 @@ const maxCachedBucketCount = 100_000
 // answer NoSuchBucket for it. Absent names are not cached.
 type bucketCache struct {
 	mutex sync.RWMutex
-	ids   map[string]uint64
+	ids   map[string]bucketIdentity
 }
 
-func (c *bucketCache) getID(name string) (id uint64, found bool) {
+// bucketIdentity holds the fields of a bucket that never change.
+type bucketIdentity struct{ id, minConfigVersion uint64 }
+
+func (c *bucketCache) getID(name string) (id bucketIdentity, found bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	id, found = c.ids[name]
 	return id, found
 }
 
-func (c *bucketCache) setID(name string, id uint64) {
+func (c *bucketCache) setID(name string, id bucketIdentity) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ids == nil || len(c.ids) >= maxCachedBucketCount {
-		c.ids = make(map[string]uint64)
+		c.ids = make(map[string]bucketIdentity)
 	}
 	// name may be a substring of a large request.
 	c.ids[strings.Clone(name)] = id
@@ -43,8 +46,8 @@ func (c *bucketCache) removeID(name string) {
 
 // resolveBucket returns the ID of a bucket, which is possibly stale.
 func (g *Gateway) resolveBucket(ctx context.Context, name string) (uint64, error) {
-	if id, found := g.bucketIDs.getID(name); found {
-		return id, nil
+	if cached, found := g.bucketIDs.getID(name); found {
+		return cached.id, checkGrantVersion(ctx, name, cached.minConfigVersion)
 	}
 	bucket, err := g.GetBucket(ctx, name)
 	return bucket.GetId(), err

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,34 +18,60 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 	if source.ObjectName == request.ObjectName && source.VersionID == "" && !request.ReplaceHeaders && request.ChecksumAlgorithm == checksum.None {
 		return CopyObjectResult{}, object.NewError(object.InvalidRequest, "a copy of key %q onto itself must replace its metadata or checksum", request.Key)
 	}
-	description := fmt.Sprintf("%q %q %q %q %q %d %d %t %t %d", source.Bucket, source.Key, source.VersionID,
-		source.Conditions.IfMatch, source.Conditions.IfNoneMatch, source.Conditions.IfModifiedSince, source.Conditions.IfUnmodifiedSince,
-		request.ReplaceHeaders, request.ReplaceTags, request.ChecksumAlgorithm)
+	description := fmt.Sprintf("%s %t %t %d", source.describeRequest(), request.ReplaceHeaders, request.ReplaceTags, request.ChecksumAlgorithm)
 	token, err := g.newToken(&request.Caller, 0, makePutCommand(request.Attributes, request.Precondition), description)
 	if err != nil {
 		return CopyObjectResult{}, err
 	}
-	result, err := g.copyObject(ctx, request, token)
-	if err == nil || token.IsGenerated || !isRejection(err) {
-		return result, err
-	}
-	// An earlier attempt may have succeeded before the source changed, or may still be running.
-	rejection := &pb.Command{Token: token, Operation: &pb.Command_RejectRequest{RejectRequest: object.EncodeError(err)}}
-	var recorded *pb.Outcome
-	err = g.runInBucket(ctx, request.Bucket, func(bucketID uint64) (err error) {
-		recorded, err = g.proposeCommand(ctx, &request.Caller, keys.MakeObjectKey(bucketID, request.Key), rejection)
-		return err
+	outcome, err := g.copyOnce(ctx, &request.Caller, request.ObjectName, source, token, func() (*pb.Outcome, error) {
+		return g.copyObject(ctx, request, token)
 	})
 	if err != nil {
 		return CopyObjectResult{}, err
 	}
-	return CopyObjectResult{VersionResult: describeNewVersion(recorded), SourceVersionID: source.VersionID}, nil
+	// An outcome of format 1 names no source version.
+	return CopyObjectResult{VersionResult: describeNewVersion(outcome), SourceVersionID: cmp.Or(outcome.SourceVersionId, source.VersionID)}, nil
 }
 
-func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, token *pb.RequestToken) (CopyObjectResult, error) {
+// describeRequest returns text that is part of stored fingerprints, and so must never change.
+func (s *CopySource) describeRequest() string {
+	return fmt.Sprintf("%q %q %q %q %q %d %d", s.Bucket, s.Key, s.VersionID,
+		s.Conditions.IfMatch, s.Conditions.IfNoneMatch, s.Conditions.IfModifiedSince, s.Conditions.IfUnmodifiedSince)
+}
+
+// copyOnce returns the recorded outcome of token, and calls execute only if it has none yet.
+func (g *Gateway) copyOnce(
+	ctx context.Context, caller *Caller, target ObjectName, source *CopySource, token *pb.RequestToken, execute func() (*pb.Outcome, error),
+) (*pb.Outcome, error) {
+	if !token.IsGenerated {
+		result, err := g.queryObject(ctx, target, &pb.Query{Operation: &pb.Query_FindOutcome{FindOutcome: token}})
+		if err != nil {
+			return nil, err
+		}
+		if result.Outcome != nil {
+			return result.Outcome, object.DecodeError(result.Outcome.Error)
+		}
+	}
+	if source.Refusal != nil {
+		return nil, source.Refusal
+	}
+	outcome, err := execute()
+	if err == nil || token.IsGenerated || !isRejection(err) {
+		return outcome, err
+	}
+	// Another attempt may have succeeded before the source changed, or may still be running.
+	rejection := &pb.Command{Token: token, Operation: &pb.Command_RejectRequest{RejectRequest: object.EncodeError(err)}}
+	err = g.runInBucket(ctx, target.Bucket, func(bucketID uint64) (err error) {
+		outcome, err = g.proposeCommand(ctx, caller, keys.MakeObjectKey(bucketID, target.Key), rejection)
+		return err
+	})
+	return outcome, err
+}
+
+func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, token *pb.RequestToken) (*pb.Outcome, error) {
 	source, err := g.openCopySource(ctx, &request.Source, nil)
 	if err != nil {
-		return CopyObjectResult{}, err
+		return nil, err
 	}
 	defer source.Body.Close()
 	attributes := &pb.ObjectAttributes{
@@ -61,28 +88,53 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, to
 	if body.ChecksumAlgorithm == checksum.None {
 		body.ChecksumAlgorithm = source.Version.Checksum.GetAlgorithm()
 	}
-	result, err := g.putObject(ctx, &PutObjectRequest{
+	outcome, err := g.putObject(ctx, &PutObjectRequest{
 		Caller: request.Caller, ObjectName: request.ObjectName, Attributes: attributes, Precondition: request.Precondition, Body: body,
-	}, token)
-	return CopyObjectResult{VersionResult: result, SourceVersionID: source.VersionID}, err
+	}, token, source.VersionID)
+	if err == nil && token.IsGenerated {
+		// No record holds this outcome, so a repeated proposal gets it without the source.
+		outcome.SourceVersionId = source.VersionID
+	}
+	return outcome, err
 }
 
-// CopyPart stores bytes of the source as a part of an upload.
+// CopyPart stores bytes of the source as a part of an upload. The part number scopes its request token.
 func (g *Gateway) CopyPart(ctx context.Context, request *CopyPartRequest) (CopyPartResult, error) {
-	source, err := g.openCopySource(ctx, &request.Source, request.Range)
+	description := fmt.Sprintf("%s %q %t %d %d", request.Source.describeRequest(), request.UploadID,
+		request.Range != nil, request.Range.GetFirst(), request.Range.GetLast())
+	token, err := g.newToken(&request.Caller, int(request.PartNumber), &pb.Command{Operation: &pb.Command_CommitPart{CommitPart: &pb.CommitPart{}}}, description)
 	if err != nil {
 		return CopyPartResult{}, err
 	}
+	outcome, err := g.copyOnce(ctx, &request.Caller, request.ObjectName, &request.Source, token, func() (*pb.Outcome, error) {
+		return g.copyPart(ctx, request, token)
+	})
+	return CopyPartResult{Part: outcome.GetPart(), SourceVersionID: outcome.GetSourceVersionId()}, err
+}
+
+func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, token *pb.RequestToken) (*pb.Outcome, error) {
+	source, err := g.openCopySource(ctx, &request.Source, request.Range)
+	if err != nil {
+		return nil, err
+	}
 	defer source.Body.Close()
 	if request.Range != nil && request.Range.GetLast() >= source.Version.Size {
-		return CopyPartResult{}, object.NewError(object.InvalidRange, "the copy range ends at byte %d, but the source has %d bytes",
+		return nil, object.NewError(object.InvalidRange, "the copy range ends at byte %d, but the source has %d bytes",
 			request.Range.GetLast(), source.Version.Size)
 	}
-	part, err := g.UploadPart(ctx, &UploadPartRequest{
+	if token.IsGenerated {
+		// The write ID makes the gateway's own retries idempotent.
+		token = nil
+	}
+	part, outcome, err := g.uploadPart(ctx, &UploadPartRequest{
 		Caller: request.Caller, UploadName: request.UploadName, PartNumber: request.PartNumber,
 		Body: Body{Reader: source.Body, Size: source.Length},
-	})
-	return CopyPartResult{Part: part, SourceVersionID: source.VersionID}, err
+	}, token, source.VersionID)
+	if err == nil && outcome.Part == nil {
+		// This attempt's own write has committed.
+		outcome = &pb.Outcome{Part: part, SourceVersionId: source.VersionID}
+	}
+	return outcome, err
 }
 
 // openCopySource is GetObject with the errors that S3 gives for the source of a copy.

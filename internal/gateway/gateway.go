@@ -13,6 +13,7 @@
 //     its first reservation from a pool, and a copy reserves its read before its write, so waits
 //     cannot form a cycle.
 //  5. A read delivers every selected byte or fails.
+//  6. A request never reaches a bucket through a grant on an earlier bucket of its name; see WithGrantVersion.
 //
 // Errors are *object.Error values, except that an error of a Body's reader is returned unchanged.
 package gateway
@@ -124,6 +125,7 @@ func (g *Gateway) proposeCommand(ctx context.Context, caller *Caller, key keys.R
 
 // mutateObject proposes a command that stores no bytes, under the caller's request token.
 func (g *Gateway) mutateObject(ctx context.Context, caller *Caller, name ObjectName, itemIndex int, command *pb.Command) (outcome *pb.Outcome, err error) {
+	command.IsRetentionBounded = !caller.MayConfigureLock
 	if command.Token, err = g.newToken(caller, itemIndex, command, ""); err != nil {
 		return nil, err
 	}

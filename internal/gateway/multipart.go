@@ -35,12 +35,18 @@ func (g *Gateway) resolveUpload(ctx context.Context, name *UploadName) (uploadID
 // UploadPart stores a part, and returns its record. The part's ETag is its MD5. It has the upload's
 // checksum even if the request names none.
 func (g *Gateway) UploadPart(ctx context.Context, request *UploadPartRequest) (*pb.Part, error) {
+	part, _, err := g.uploadPart(ctx, request, nil, "")
+	return part, err
+}
+
+// uploadPart returns the part that it has stored. Only a copy has a token, whose outcome may describe another part.
+func (g *Gateway) uploadPart(ctx context.Context, request *UploadPartRequest, token *pb.RequestToken, sourceVersionID string) (*pb.Part, *pb.Outcome, error) {
 	if request.PartNumber < 1 || request.PartNumber > object.MaxPartCount {
-		return nil, object.NewError(object.InvalidArgument, "part number %d is not between 1 and %d", request.PartNumber, object.MaxPartCount)
+		return nil, nil, object.NewError(object.InvalidArgument, "part number %d is not between 1 and %d", request.PartNumber, object.MaxPartCount)
 	}
 	id, err := g.resolveUpload(ctx, &request.UploadName)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// One allocation holds the whole command.
 	state := &struct {
@@ -51,7 +57,7 @@ func (g *Gateway) UploadPart(ctx context.Context, request *UploadPartRequest) (*
 	}{partWrite: partWrite{gateway: g, caller: request.Caller, name: request.ObjectName, body: request.Body}, id: id}
 	if algorithm := id.getChecksumAlgorithm(); algorithm != checksum.None {
 		if given := request.Body.ChecksumAlgorithm; given != checksum.None && given != algorithm {
-			return nil, object.NewError(object.InvalidRequest, "the part has a %s checksum, but the upload was created with %s",
+			return nil, nil, object.NewError(object.InvalidRequest, "the part has a %s checksum, but the upload was created with %s",
 				checksum.GetAlgorithmName(given), checksum.GetAlgorithmName(algorithm))
 		}
 		state.body.ChecksumAlgorithm = algorithm
@@ -59,12 +65,13 @@ func (g *Gateway) UploadPart(ctx context.Context, request *UploadPartRequest) (*
 	state.contentID, state.part.Number = state.id[:], request.PartNumber
 	state.commit.UploadId, state.commit.Part = state.contentID, &state.part
 	state.operation.CommitPart = &state.commit
-	state.command.Operation = &state.operation
-	if _, err := state.storeAndCommitPart(ctx); err != nil {
-		return nil, err
+	state.command.Operation, state.command.Token, state.command.SourceVersionId = &state.operation, token, sourceVersionID
+	outcome, err := state.storeAndCommitPart(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	state.part.LastModifiedUs = state.command.Time.WallUs + state.command.Time.ElapsedUs
-	return &state.part, nil
+	return &state.part, outcome, nil
 }
 
 // CompleteUpload makes the listed parts a new version. A repeated call returns the same version.

@@ -13,7 +13,11 @@ func (g *Gateway) PutObject(ctx context.Context, request *PutObjectRequest) (Ver
 	if err != nil {
 		return VersionResult{}, err
 	}
-	return g.putObject(ctx, request, token)
+	outcome, err := g.putObject(ctx, request, token, "")
+	if err != nil {
+		return VersionResult{}, err
+	}
+	return describeNewVersion(outcome), nil
 }
 
 // makePutCommand returns the fields of a PutObject that its fingerprint covers.
@@ -21,21 +25,18 @@ func makePutCommand(attributes *pb.ObjectAttributes, precondition *pb.Preconditi
 	return &pb.Command{Precondition: precondition, Operation: &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: attributes}}}
 }
 
-func (g *Gateway) putObject(ctx context.Context, request *PutObjectRequest, token *pb.RequestToken) (VersionResult, error) {
+func (g *Gateway) putObject(ctx context.Context, request *PutObjectRequest, token *pb.RequestToken, sourceVersionID string) (*pb.Outcome, error) {
 	if len(request.Precondition.GetIfMatch())+len(request.Precondition.GetIfNoneMatch()) > 0 {
 		if err := g.checkPrecondition(ctx, request, token); err != nil {
-			return VersionResult{}, err
+			return nil, err
 		}
 	}
 	write := &partWrite{gateway: g, caller: request.Caller, name: request.ObjectName, body: request.Body}
 	write.part.Number = 1
 	write.command.Token, write.command.Precondition = token, request.Precondition
 	write.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: request.Attributes, Part: &write.part}}
-	outcome, err := write.storeAndCommitPart(ctx)
-	if err != nil {
-		return VersionResult{}, err
-	}
-	return describeNewVersion(outcome), nil
+	write.command.IsRetentionBounded, write.command.SourceVersionId = !request.MayConfigureLock, sourceVersionID
+	return write.storeAndCommitPart(ctx)
 }
 
 // checkPrecondition keeps a writer that has already lost from storing its bytes.

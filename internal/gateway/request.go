@@ -19,6 +19,8 @@ type Caller struct {
 	SignedAt int64
 	// ClientToken is x-amz-client-token and InvocationID is amz-sdk-invocation-id; both may be empty.
 	ClientToken, InvocationID string
+	// MayConfigureLock exempts the request from the bucket's default and maximum retention.
+	MayConfigureLock bool
 }
 
 // ObjectName names an object key in a bucket.
@@ -106,6 +108,8 @@ type DeleteObjectRequest struct {
 	VersionName
 	Precondition     *pb.Precondition
 	BypassGovernance bool
+	// KeepsNullVersion refuses a deletion without a version ID that would remove a version of a suspended bucket.
+	KeepsNullVersion bool
 }
 
 // DeleteItem is one entry of DeleteObjects.
@@ -113,6 +117,7 @@ type DeleteItem struct {
 	Key, VersionID   string
 	Precondition     *pb.Precondition
 	BypassGovernance bool
+	KeepsNullVersion bool
 	// Refusal, unless nil, is the item's result: the caller has rejected it. Keeping such items in
 	// the list keeps the indexes, which scope the request token, equal across retries.
 	Refusal error
@@ -172,6 +177,8 @@ type CompleteUploadRequest struct {
 type CopySource struct {
 	VersionName
 	Conditions ReadConditions
+	// Refusal, unless nil, is the result of a copy that has no recorded outcome: the caller may not read the source.
+	Refusal error
 }
 
 // CopyObjectRequest is the input of CopyObject.

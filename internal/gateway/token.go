@@ -64,6 +64,17 @@ func deriveChangeID(caller *Caller, change *pb.BucketChange) []byte {
 	return digestFields(token, caller.AccessKeyID, string(encoded))[:tokenIDSize]
 }
 
+// deriveChangeTokenID returns the ID of the client's token in the scope of a bucket change, or nil.
+func deriveChangeTokenID(caller *Caller, change *pb.BucketChange) []byte {
+	token, window := caller.getToken()
+	if token == "" {
+		return nil
+	}
+	message := change.ProtoReflect()
+	operation := message.WhichOneof(message.Descriptor().Oneofs().ByName("change")).Number()
+	return digestFields(token, window.String(), caller.AccessKeyID, change.Name, strconv.Itoa(int(operation)))[:tokenIDSize]
+}
+
 func newRandomToken() []byte {
 	token := binary.BigEndian.AppendUint64(make([]byte, 0, tokenIDSize), rand.Uint64())
 	return binary.BigEndian.AppendUint64(token, rand.Uint64())
@@ -86,6 +97,8 @@ func getOperationName(command *pb.Command) string {
 		return "put"
 	case *pb.Command_CreateUpload:
 		return "create-upload"
+	case *pb.Command_CommitPart:
+		return "copy-part"
 	case *pb.Command_CompleteUpload:
 		return "complete-upload"
 	case *pb.Command_AbortUpload:
@@ -106,6 +119,8 @@ func getOperationName(command *pb.Command) string {
 // encodeStableFields encodes a command without the fields that may differ between two attempts.
 func encodeStableFields(command *pb.Command) string {
 	stable := command.CloneVT()
+	// The caller's grants are not part of its request.
+	stable.IsRetentionBounded, stable.KeepsNullVersion = false, false
 	switch operation := stable.Operation.(type) {
 	case *pb.Command_PutObject:
 		sortAttributes(operation.PutObject.Attributes)

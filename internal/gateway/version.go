@@ -16,7 +16,10 @@ const maxDeleteConcurrency = 128
 // DeleteObject removes the named version or, without one, follows the bucket's versioning state.
 // Version.IsDeleteMarker in the result says whether a marker was created or removed.
 func (g *Gateway) DeleteObject(ctx context.Context, request *DeleteObjectRequest) (VersionResult, error) {
-	item := DeleteItem{Key: request.Key, VersionID: request.VersionID, Precondition: request.Precondition, BypassGovernance: request.BypassGovernance}
+	item := DeleteItem{
+		Key: request.Key, VersionID: request.VersionID, Precondition: request.Precondition,
+		BypassGovernance: request.BypassGovernance, KeepsNullVersion: request.KeepsNullVersion,
+	}
 	return g.deleteItem(ctx, &request.Caller, request.Bucket, 0, &item)
 }
 
@@ -70,8 +73,8 @@ func (g *Gateway) deleteItem(ctx context.Context, caller *Caller, bucket string,
 		return VersionResult{}, err
 	}
 	outcome, err := g.mutateObject(ctx, caller, ObjectName{Bucket: bucket, Key: item.Key}, itemIndex, &pb.Command{
-		Precondition: item.Precondition,
-		Operation:    &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{Version: versionID, BypassGovernance: item.BypassGovernance}},
+		Precondition: item.Precondition, KeepsNullVersion: item.KeepsNullVersion,
+		Operation: &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{Version: versionID, BypassGovernance: item.BypassGovernance}},
 	})
 	if err != nil {
 		return VersionResult{}, err

@@ -201,6 +201,7 @@ func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt time
 		next.config = response.Config
 		next.accessKeys = make(map[string]*pb.AccessKey, len(next.config.AccessKeys))
 		for _, key := range next.config.AccessKeys {
+			key.ConfigVersion = next.config.Version
 			next.accessKeys[key.Id] = key
 		}
 		if m.options.OnConfig != nil {

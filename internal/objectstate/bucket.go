@@ -1,6 +1,11 @@
 package objectstate
 
 import (
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -12,19 +17,87 @@ func (r *reader) getBucketSpan(bucketID uint64) keys.Span {
 	return keys.Span{Start: selectGreater(bucket.Start, r.span.Start), End: selectLesser(bucket.End, r.span.End)}
 }
 
-// readBucket returns the range's copy of the configuration of the bucket of key, or nil.
-func (r *reader) readBucket(key keys.RangeKey) *pb.BucketConfig {
+// A bucket has one record for its configuration and, after it, one for each lifecycle rule, so that no request
+// reads the rules. A record that a command of format 1 has written holds the rules itself.
+
+// getBucketKey returns the range key of the records of the bucket of key.
+func (r *reader) getBucketKey(key keys.RangeKey) (bucketKey keys.RangeKey, ok bool) {
 	_, objectKey, ok := key.ParseObjectKey()
+	return selectGreater(key[:len(key)-len(objectKey)], r.span.Start), ok
+}
+
+var lifecycleFieldNumber = (&pb.BucketConfig{}).ProtoReflect().Descriptor().Fields().ByName("lifecycle").Number()
+
+// readBucket returns the range's copy of the configuration of the bucket of key, without its lifecycle, or nil.
+func (r *reader) readBucket(key keys.RangeKey) *pb.BucketConfig {
+	bucketKey, ok := r.getBucketKey(key)
 	if !ok {
 		return nil
 	}
-	value, found := r.getRecord(keys.ColumnBucket, selectGreater(key[:len(key)-len(objectKey)], r.span.Start), nil)
+	value, found := r.getRecord(keys.ColumnBucket, bucketKey, nil)
 	if !found {
 		return nil
 	}
 	bucket := &pb.BucketConfig{}
-	r.decodeMessage(bucket, value)
+	for len(value) > 0 && r.err == nil {
+		number, _, size := protowire.ConsumeField(value)
+		if r.checkDecoded(size > 0, "bucket", value); size > 0 && number != lifecycleFieldNumber {
+			r.decodeMessage(bucket, value[:size])
+		}
+		value = value[max(size, 0):]
+	}
 	return bucket
+}
+
+// readLifecycleRules returns the range's copy of the rules of the bucket of key.
+func (r *reader) readLifecycleRules(key keys.RangeKey) (rules []*pb.LifecycleRule) {
+	bucketKey, ok := r.getBucketKey(key)
+	if !ok {
+		return nil
+	}
+	lower, upper := getKeyBounds(keys.ColumnBucket, bucketKey)
+	for recordKey, value := range r.scanRecords(lower, upper) {
+		if len(recordKey) == len(lower) {
+			config := &pb.BucketConfig{}
+			r.decodeMessage(config, value)
+			rules = config.Lifecycle.GetRules()
+		} else {
+			rules = append(rules, &pb.LifecycleRule{})
+			r.decodeMessage(rules[len(rules)-1], value)
+		}
+	}
+	return rules
+}
+
+// saveBucket replaces the records of the command's bucket.
+func (t *transaction) saveBucket(bucketKey keys.RangeKey, config *pb.BucketConfig, rules []*pb.LifecycleRule) {
+	if t.isFormat1Command() {
+		t.setMessage(keys.ColumnBucket, bucketKey, nil, t.command.GetConfigureBucket())
+		return
+	}
+	t.setMessage(keys.ColumnBucket, bucketKey, nil, config)
+	if t.hasLifecycleRules(rules) {
+		return
+	}
+	_, upper := getKeyBounds(keys.ColumnBucket, bucketKey)
+	t.deleteRecords(makeRecordKey(keys.ColumnBucket, bucketKey, []byte{0}), upper)
+	for index, rule := range rules {
+		t.setMessage(keys.ColumnBucket, bucketKey, binary.BigEndian.AppendUint32(nil, uint32(index)), rule)
+	}
+}
+
+func (t *transaction) hasLifecycleRules(rules []*pb.LifecycleRule) bool {
+	return slices.EqualFunc(t.readLifecycleRules(t.key), rules, (*pb.LifecycleRule).EqualVT)
+}
+
+// copyBucket copies the records of the bucket that the transaction's key divides to that key.
+func (t *transaction) copyBucket() {
+	bucketKey, _ := t.getBucketKey(t.key)
+	lower, upper := getKeyBounds(keys.ColumnBucket, bucketKey)
+	// The iterator does not see these writes.
+	for recordKey, value := range t.scanRecords(lower, upper) {
+		t.setRecord(keys.ColumnBucket, t.key, recordKey[len(lower):], value)
+	}
 }
 
 // getBucket is readBucket for the command's key, through the cache.
@@ -65,7 +138,10 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 	if !ok {
 		return object.NewError(object.InvalidArgument, "key %s is not in a bucket", t.key)
 	}
-	if stored := t.getBucket(); stored.EqualVT(config) {
+	rules := config.Lifecycle.GetRules()
+	config = config.CloneVT()
+	config.Lifecycle = nil
+	if stored := t.getBucket(); stored.EqualVT(config) && t.hasLifecycleRules(rules) {
 		return nil
 	} else if stored != nil && config.Generation <= stored.Generation {
 		return object.NewError(object.Conflict, "bucket configuration has generation %d, but the range has generation %d", config.Generation, stored.Generation)
@@ -83,10 +159,10 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 	if config.State == pb.BucketState_BUCKET_STATE_DELETED {
 		t.deleteRecords(span.GetBounds(keys.ColumnETag))
 	}
-	if len(config.Lifecycle.GetRules()) > 0 {
+	if len(rules) > 0 {
 		t.state.LifecycleWriteCount++
 	}
-	t.setMessage(keys.ColumnBucket, span.Start, nil, config)
+	t.saveBucket(span.Start, config, rules)
 	delete(t.cache.buckets, bucketID)
 	return nil
 }

@@ -122,7 +122,10 @@ func (t *transaction) completeUpload(bucket *pb.BucketConfig, request *pb.Comple
 		details:   upload.Details,
 	}
 	v.details.Checksum = parts.checksum
-	applyDefaultRetention(bucket, v.details, t.now)
+	// The key that creates an upload chooses its retention, and the key that completes it chooses its content.
+	if err := t.lockNewVersion(bucket, v.details, upload.IsRetentionBounded || t.command.IsRetentionBounded); err != nil {
+		return nil, err
+	}
 	if err := t.addVersion(bucket, &h, v, consumesETag); err != nil {
 		return nil, err
 	}

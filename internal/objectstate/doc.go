@@ -16,6 +16,8 @@
 //     legal hold. A retention ends only when both the wall time and the uptime have passed it.
 //  7. A bucket with a version or an open upload in the range is neither frozen nor deleted there.
 //  8. An upload ID is never reused, so an upload that is not open never accepts a part again.
+//  9. A command with is_retention_bounded stores no version with less than the bucket's COMPLIANCE
+//     default, and no retention beyond its maximum.
 //
 // docs/metadata-format.md describes the records.
 package objectstate

@@ -56,12 +56,12 @@ func affectsColumn(rule *pb.LifecycleRule, column keys.Column) bool {
 
 // findLifecycleActions scans from cursor, a record key of key in the upload or version column, to at
 // most the end of the bucket. It returns the cursor of the first record that it has not examined.
-func (r *reader) findLifecycleActions(bucket *pb.BucketConfig, key keys.RangeKey, cursor []byte, now commandTime, day int64) (actions []lifecycleAction, nextCursor []byte) {
+func (r *reader) findLifecycleActions(key keys.RangeKey, cursor []byte, now commandTime, day int64) (actions []lifecycleAction, nextCursor []byte) {
 	column := keys.Column(cursor[0])
 	bucketID, _, _ := key.ParseObjectKey()
 	_, upper := r.getBucketSpan(bucketID).GetBounds(column)
 	scan := &lifecycleScan{reader: r, now: now, day: day}
-	for _, rule := range bucket.GetLifecycle().GetRules() {
+	for _, rule := range r.readLifecycleRules(key) {
 		if rule.IsEnabled && affectsColumn(rule, column) {
 			scan.rules = append(scan.rules, rule)
 		}
@@ -208,7 +208,7 @@ func (t *transaction) applyLifecycle(request *pb.ApplyLifecycle) error {
 		return object.NewError(object.InvalidArgument, "lifecycle cursor %x or day length %d µs is invalid for key %s", request.Cursor, request.DayUs, t.key)
 	}
 	bucket := t.getBucket()
-	actions, _ := t.findLifecycleActions(bucket, t.key, request.Cursor, t.now, request.DayUs)
+	actions, _ := t.findLifecycleActions(t.key, request.Cursor, t.now, request.DayUs)
 	for _, action := range actions {
 		// A refused action changes nothing and does not affect the others.
 		_ = t.executeLifecycleAction(bucket, action)
@@ -248,7 +248,7 @@ func ScanLifecycle(view statemachine.View, cursor []byte, now *pb.CommandTime, d
 		}
 		var actions []lifecycleAction
 		step.Key, _ = r.parseRecordKey(nil, start)
-		actions, step.NextCursor = r.findLifecycleActions(r.readBucket(step.Key), step.Key, start, observeTime(r.state, now), day)
+		actions, step.NextCursor = r.findLifecycleActions(step.Key, start, observeTime(r.state, now), day)
 		if len(actions) > 0 {
 			step.Command = &pb.Command{Time: now, Operation: &pb.Command_ApplyLifecycle{ApplyLifecycle: &pb.ApplyLifecycle{Cursor: start, DayUs: day}}}
 		}

@@ -118,11 +118,17 @@ func (t *transaction) putRetention(bucket *pb.BucketConfig, request *pb.PutReten
 				return err
 			}
 		}
-		var end int64
 		if requested != nil {
 			if err := validateRetention(requested, t.now); err != nil {
 				return err
 			}
+		}
+		requested, err := t.boundRetentionChange(bucket, request.Version, active, requested)
+		if err != nil {
+			return err
+		}
+		var end int64
+		if requested != nil {
 			end = computeRetentionEnd(requested.RetainUntilUs, t.now)
 		}
 		if active != nil && requested.GetRetainUntilUs() >= active.RetainUntilUs {

@@ -74,14 +74,12 @@ func (m *machine) Apply(batch *pebble.Batch, key keys.RangeKey, command []byte, 
 
 // Split implements statemachine.Machine. It copies the configuration of the bucket that splitKey divides.
 func (m *machine) Split(batch *pebble.Batch, splitKey keys.RangeKey) error {
-	bucketID, objectKey, ok := splitKey.ParseObjectKey()
+	_, objectKey, ok := splitKey.ParseObjectKey()
 	if !ok || len(objectKey) == 0 {
 		return nil
 	}
 	t := m.beginTransaction(batch, splitKey)
-	if value, found := t.getRecord(keys.ColumnBucket, t.getBucketSpan(bucketID).Start, nil); found {
-		t.setRecord(keys.ColumnBucket, splitKey, nil, value)
-	}
+	t.copyBucket()
 	return t.endTransaction()
 }
 

@@ -34,7 +34,7 @@ func (t *transaction) putObject(request *pb.PutObject) *pb.Outcome {
 			return nil, err
 		}
 		isCommitted = true
-		return &pb.Outcome{Version: v.describeOutcome()}, nil
+		return &pb.Outcome{Version: v.describeOutcome(), SourceVersionId: t.command.SourceVersionId}, nil
 	})
 	if isFinal && !isCommitted {
 		t.discardWrite(writeID, t.appendPart(nil, part, 0), outcome)
@@ -67,7 +67,9 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 	if err != nil {
 		return nil, err
 	}
-	applyDefaultRetention(bucket, details, t.now)
+	if err := t.lockNewVersion(bucket, details, t.command.IsRetentionBounded); err != nil {
+		return nil, err
+	}
 	v := &version{
 		summary:   summary{size: part.Size, etag: etag{digest: [md5.Size]byte(part.Md5)}},
 		contentID: identifier(part.WriteId),

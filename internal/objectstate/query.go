@@ -42,6 +42,12 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	if request := query.GetScanTokens(); request != nil {
 		return r.scanTokens(key, request), nil
 	}
+	// A deleted bucket keeps its outcomes.
+	if token := query.GetFindOutcome(); token != nil {
+		if record, err := r.findToken(key, token, nil, max(r.state.UptimeUs, token.StartedUptimeUs)); record != nil {
+			return &pb.QueryResult{Outcome: record.Outcome, Error: object.EncodeError(err)}, nil
+		}
+	}
 	bucket := r.readBucket(key)
 	err := checkBucketExists(bucket)
 	if err != nil {
@@ -55,6 +61,7 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 		err = r.getParts(result, key, operation.GetParts)
 	case *pb.Query_List:
 		encodedList, err = r.listEntries(key, operation.List)
+	case *pb.Query_FindOutcome:
 	default:
 		err = object.NewError(object.NotImplemented, "query has no operation that this build knows")
 	}

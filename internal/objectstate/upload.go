@@ -75,13 +75,16 @@ func (t *transaction) createUpload(bucket *pb.BucketConfig, request *pb.CreateUp
 		return nil, object.NewError(object.InvalidArgument, "checksum algorithm %d is unknown", request.Checksum.Algorithm)
 	}
 	details, err := makeDetails(bucket, request.Attributes, request.Checksum, t.now)
+	if err == nil && t.command.IsRetentionBounded {
+		err = t.checkMaxRetention(bucket, request.Attributes.GetRetention())
+	}
 	if err != nil {
 		return nil, err
 	}
 	uploadID := binary.BigEndian.AppendUint64(make([]byte, 0, object.IDSize), t.allocateSequence())
 	uploadID = binary.BigEndian.AppendUint64(uploadID, request.Nonce)
 	t.setMessage(keys.ColumnUpload, t.key, uploadID, &pb.UploadRecord{
-		InitiatedAtUs: t.now.latestWall, InitiatedUptimeUs: t.now.latestUptime, Details: details,
+		InitiatedAtUs: t.now.latestWall, InitiatedUptimeUs: t.now.latestUptime, Details: details, IsRetentionBounded: t.command.IsRetentionBounded,
 	})
 	t.cacheUpload(identifier(uploadID), details)
 	return &pb.Outcome{UploadId: uploadID}, nil
@@ -89,7 +92,7 @@ func (t *transaction) createUpload(bucket *pb.BucketConfig, request *pb.CreateUp
 
 // commitPart reads nothing for a new part number of a cached upload. A write ID belongs to one part
 // number, and an open upload never loses a part number, so such a write ID is neither among the parts
-// nor fenced. The open upload also proves that the bucket is writable.
+// nor fenced, unless a request token has refused it. The open upload also proves that the bucket is writable.
 func (t *transaction) commitPart(request *pb.CommitPart) *pb.Outcome {
 	part := request.Part
 	if err := validatePart(part); err != nil {
@@ -103,7 +106,7 @@ func (t *transaction) commitPart(request *pb.CommitPart) *pb.Outcome {
 	rejection := checkPartAccepted(upload, part)
 
 	var replaced partRecord
-	if rejection != nil || upload.mayHavePart(part.Number) {
+	if rejection != nil || upload.mayHavePart(part.Number) || t.command.Token != nil {
 		var found bool
 		if replaced, found = t.getPart(t.key, uploadID, part.Number); found && replaced.writeID == writeID {
 			return nil
@@ -116,11 +119,17 @@ func (t *transaction) commitPart(request *pb.CommitPart) *pb.Outcome {
 	if err := t.checkFloor(writeID); err != nil {
 		return makeRejection(err)
 	}
-	if rejection != nil {
+	var outcome *pb.Outcome
+	if t.command.Token != nil {
+		var isAccepted bool
+		if outcome, isAccepted = t.admitCopiedPart(part, rejection); !isAccepted {
+			return outcome
+		}
+	} else if rejection != nil {
 		if err := checkBucketWritable(t.getBucket()); err != nil {
 			return makeRejection(err)
 		}
-		outcome := makeRejection(rejection)
+		outcome = makeRejection(rejection)
 		t.discardWrite(writeID, t.appendPart(nil, part, 0), outcome)
 		return outcome
 	}
@@ -129,7 +138,21 @@ func (t *transaction) commitPart(request *pb.CommitPart) *pb.Outcome {
 	}
 	t.savePart(uploadID, part, 0)
 	upload.markPart(part.Number)
-	return nil
+	return outcome
+}
+
+// admitCopiedPart records the outcome of a part with a request token, and discards a part that is not accepted.
+func (t *transaction) admitCopiedPart(part *pb.Part, rejection error) (outcome *pb.Outcome, isAccepted bool) {
+	outcome, isFinal := t.executeOnce(t.command.Token, nil, func(*pb.BucketConfig) (*pb.Outcome, error) {
+		isAccepted = rejection == nil
+		described := &pb.Part{Number: part.Number, Size: part.Size, Md5: part.Md5, Checksum: part.Checksum}
+		described.LastModifiedUs = t.command.Time.GetWallUs() + t.command.Time.GetElapsedUs()
+		return &pb.Outcome{Part: described, SourceVersionId: t.command.SourceVersionId}, rejection
+	})
+	if isFinal && !isAccepted {
+		t.discardWrite(object.WriteID(part.WriteId), t.appendPart(nil, part, 0), outcome)
+	}
+	return outcome, isAccepted
 }
 
 // checkPartAccepted gives the same rejection for every later duplicate of part.

@@ -190,6 +190,15 @@ func (t *transaction) deleteCurrent(bucket *pb.BucketConfig, h *head, consumesET
 	return v, t.deleteVersion(h, v, false, consumesETag)
 }
 
+// wouldReplaceObject reports whether a delete marker would take the place of a null version with content.
+func (t *transaction) wouldReplaceObject(bucket *pb.BucketConfig, h *head) bool {
+	if bucket.Versioning != pb.Versioning_VERSIONING_SUSPENDED {
+		return false
+	}
+	replaced := t.getVersion(h.key, h.nullSequence)
+	return replaced != nil && !replaced.isDeleteMarker
+}
+
 // deleteObject tests the precondition against the named version, or without one against the current.
 func (t *transaction) deleteObject(bucket *pb.BucketConfig, request *pb.DeleteObject) (*pb.Outcome, error) {
 	h := t.getHead(t.key)
@@ -206,6 +215,9 @@ func (t *transaction) deleteObject(bucket *pb.BucketConfig, request *pb.DeleteOb
 	consumesETag, err := evaluatePrecondition(t.command.Precondition, &target)
 	switch {
 	case err != nil:
+	case selectsCurrent(request.Version) && t.command.KeepsNullVersion && t.wouldReplaceObject(bucket, &h):
+		err = object.NewError(object.AccessDenied,
+			"versioning is suspended, so this deletion would remove the null version permanently, which needs the action delete-version")
 	case selectsCurrent(request.Version):
 		v, err = t.deleteCurrent(bucket, &h, consumesETag)
 	case v != nil:

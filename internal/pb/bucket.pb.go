@@ -233,6 +233,59 @@ func (x *DefaultRetention) GetYears() uint32 {
 	return 0
 }
 
+// RetentionPeriod is a calendar period. The zero value means none.
+type RetentionPeriod struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Days          uint32                 `protobuf:"varint,1,opt,name=days,proto3" json:"days,omitempty"`
+	Years         uint32                 `protobuf:"varint,2,opt,name=years,proto3" json:"years,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionPeriod) Reset() {
+	*x = RetentionPeriod{}
+	mi := &file_bucket_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionPeriod) ProtoMessage() {}
+
+func (x *RetentionPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_bucket_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionPeriod.ProtoReflect.Descriptor instead.
+func (*RetentionPeriod) Descriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RetentionPeriod) GetDays() uint32 {
+	if x != nil {
+		return x.Days
+	}
+	return 0
+}
+
+func (x *RetentionPeriod) GetYears() uint32 {
+	if x != nil {
+		return x.Years
+	}
+	return 0
+}
+
 type Attribute struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -244,7 +297,7 @@ type Attribute struct {
 
 func (x *Attribute) Reset() {
 	*x = Attribute{}
-	mi := &file_bucket_proto_msgTypes[1]
+	mi := &file_bucket_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +309,7 @@ func (x *Attribute) String() string {
 func (*Attribute) ProtoMessage() {}
 
 func (x *Attribute) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[1]
+	mi := &file_bucket_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +322,7 @@ func (x *Attribute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attribute.ProtoReflect.Descriptor instead.
 func (*Attribute) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{1}
+	return file_bucket_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Attribute) GetName() string {
@@ -295,7 +348,7 @@ type AttributeList struct {
 
 func (x *AttributeList) Reset() {
 	*x = AttributeList{}
-	mi := &file_bucket_proto_msgTypes[2]
+	mi := &file_bucket_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +360,7 @@ func (x *AttributeList) String() string {
 func (*AttributeList) ProtoMessage() {}
 
 func (x *AttributeList) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[2]
+	mi := &file_bucket_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +373,7 @@ func (x *AttributeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeList.ProtoReflect.Descriptor instead.
 func (*AttributeList) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{2}
+	return file_bucket_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AttributeList) GetAttributes() []*Attribute {
@@ -354,7 +407,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_bucket_proto_msgTypes[3]
+	mi := &file_bucket_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +419,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[3]
+	mi := &file_bucket_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +432,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{3}
+	return file_bucket_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -489,7 +542,7 @@ type Lifecycle struct {
 
 func (x *Lifecycle) Reset() {
 	*x = Lifecycle{}
-	mi := &file_bucket_proto_msgTypes[4]
+	mi := &file_bucket_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +554,7 @@ func (x *Lifecycle) String() string {
 func (*Lifecycle) ProtoMessage() {}
 
 func (x *Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[4]
+	mi := &file_bucket_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +567,7 @@ func (x *Lifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifecycle.ProtoReflect.Descriptor instead.
 func (*Lifecycle) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{4}
+	return file_bucket_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lifecycle) GetRules() []*LifecycleRule {
@@ -533,13 +586,15 @@ type BucketConfig struct {
 	IsLockEnabled    bool                   `protobuf:"varint,4,opt,name=is_lock_enabled,json=isLockEnabled,proto3" json:"is_lock_enabled,omitempty"`
 	DefaultRetention *DefaultRetention      `protobuf:"bytes,5,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
 	Lifecycle        *Lifecycle             `protobuf:"bytes,6,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent for the default; see object.GetMaxRetention.
+	MaxRetention  *RetentionPeriod `protobuf:"bytes,7,opt,name=max_retention,json=maxRetention,proto3" json:"max_retention,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketConfig) Reset() {
 	*x = BucketConfig{}
-	mi := &file_bucket_proto_msgTypes[5]
+	mi := &file_bucket_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +606,7 @@ func (x *BucketConfig) String() string {
 func (*BucketConfig) ProtoMessage() {}
 
 func (x *BucketConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[5]
+	mi := &file_bucket_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +619,7 @@ func (x *BucketConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketConfig.ProtoReflect.Descriptor instead.
 func (*BucketConfig) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{5}
+	return file_bucket_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BucketConfig) GetGeneration() uint64 {
@@ -609,20 +664,30 @@ func (x *BucketConfig) GetLifecycle() *Lifecycle {
 	return nil
 }
 
+func (x *BucketConfig) GetMaxRetention() *RetentionPeriod {
+	if x != nil {
+		return x.MaxRetention
+	}
+	return nil
+}
+
 type Bucket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	CreatedAtUs   int64                  `protobuf:"varint,3,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
-	Config        *BucketConfig          `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
-	Tags          []*Attribute           `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id          uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	CreatedAtUs int64                  `protobuf:"varint,3,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
+	Config      *BucketConfig          `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
+	Tags        []*Attribute           `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty"`
+	// The version of the cluster configuration from which no access key has a grant that ended with
+	// an earlier bucket of this name; 0 if there was none.
+	MinConfigVersion uint64 `protobuf:"varint,6,opt,name=min_config_version,json=minConfigVersion,proto3" json:"min_config_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_bucket_proto_msgTypes[6]
+	mi := &file_bucket_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +699,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[6]
+	mi := &file_bucket_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +712,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{6}
+	return file_bucket_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Bucket) GetName() string {
@@ -685,11 +750,18 @@ func (x *Bucket) GetTags() []*Attribute {
 	return nil
 }
 
+func (x *Bucket) GetMinConfigVersion() uint64 {
+	if x != nil {
+		return x.MinConfigVersion
+	}
+	return 0
+}
+
 // BucketChange is one idempotent request to the controller.
 type BucketChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Random, and the same on every retry.
+	// The same on every retry, and different for any other change.
 	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
@@ -699,15 +771,20 @@ type BucketChange struct {
 	//	*BucketChange_SetObjectLock
 	//	*BucketChange_SetLifecycle
 	//	*BucketChange_SetTags
-	Change        isBucketChange_Change `protobuf_oneof:"change"`
-	SignedAtUs    int64                 `protobuf:"varint,9,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
+	//	*BucketChange_SetMaxRetention
+	Change     isBucketChange_Change `protobuf_oneof:"change"`
+	SignedAtUs int64                 `protobuf:"varint,9,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
+	// Digest of the client's request token, if any, and its scope. A token ID admits one request_id.
+	TokenId []byte `protobuf:"bytes,11,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// Unless 0, the change is refused for a bucket with a higher min_config_version.
+	ConfigVersion uint64 `protobuf:"varint,12,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketChange) Reset() {
 	*x = BucketChange{}
-	mi := &file_bucket_proto_msgTypes[7]
+	mi := &file_bucket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +796,7 @@ func (x *BucketChange) String() string {
 func (*BucketChange) ProtoMessage() {}
 
 func (x *BucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[7]
+	mi := &file_bucket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +809,7 @@ func (x *BucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketChange.ProtoReflect.Descriptor instead.
 func (*BucketChange) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{7}
+	return file_bucket_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BucketChange) GetName() string {
@@ -810,9 +887,32 @@ func (x *BucketChange) GetSetTags() *AttributeList {
 	return nil
 }
 
+func (x *BucketChange) GetSetMaxRetention() *RetentionPeriod {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_SetMaxRetention); ok {
+			return x.SetMaxRetention
+		}
+	}
+	return nil
+}
+
 func (x *BucketChange) GetSignedAtUs() int64 {
 	if x != nil {
 		return x.SignedAtUs
+	}
+	return 0
+}
+
+func (x *BucketChange) GetTokenId() []byte {
+	if x != nil {
+		return x.TokenId
+	}
+	return nil
+}
+
+func (x *BucketChange) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
 	}
 	return 0
 }
@@ -846,6 +946,11 @@ type BucketChange_SetTags struct {
 	SetTags *AttributeList `protobuf:"bytes,8,opt,name=set_tags,json=setTags,proto3,oneof"`
 }
 
+type BucketChange_SetMaxRetention struct {
+	// The zero value restores the default.
+	SetMaxRetention *RetentionPeriod `protobuf:"bytes,10,opt,name=set_max_retention,json=setMaxRetention,proto3,oneof"`
+}
+
 func (*BucketChange_Create) isBucketChange_Change() {}
 
 func (*BucketChange_Delete) isBucketChange_Change() {}
@@ -858,6 +963,8 @@ func (*BucketChange_SetLifecycle) isBucketChange_Change() {}
 
 func (*BucketChange_SetTags) isBucketChange_Change() {}
 
+func (*BucketChange_SetMaxRetention) isBucketChange_Change() {}
+
 type CreateBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsLockEnabled bool                   `protobuf:"varint,1,opt,name=is_lock_enabled,json=isLockEnabled,proto3" json:"is_lock_enabled,omitempty"`
@@ -867,7 +974,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_bucket_proto_msgTypes[8]
+	mi := &file_bucket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +986,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[8]
+	mi := &file_bucket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +999,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{8}
+	return file_bucket_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateBucket) GetIsLockEnabled() bool {
@@ -911,7 +1018,7 @@ type SetObjectLock struct {
 
 func (x *SetObjectLock) Reset() {
 	*x = SetObjectLock{}
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1030,7 @@ func (x *SetObjectLock) String() string {
 func (*SetObjectLock) ProtoMessage() {}
 
 func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1043,7 @@ func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetObjectLock.ProtoReflect.Descriptor instead.
 func (*SetObjectLock) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{9}
+	return file_bucket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetObjectLock) GetDefaultRetention() *DefaultRetention {
@@ -955,7 +1062,10 @@ const file_bucket_proto_rawDesc = "" +
 	"\x10DefaultRetention\x12-\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x19.rangestore.RetentionModeR\x04mode\x12\x12\n" +
 	"\x04days\x18\x02 \x01(\rR\x04days\x12\x14\n" +
-	"\x05years\x18\x03 \x01(\rR\x05years\"5\n" +
+	"\x05years\x18\x03 \x01(\rR\x05years\";\n" +
+	"\x0fRetentionPeriod\x12\x12\n" +
+	"\x04days\x18\x01 \x01(\rR\x04days\x12\x14\n" +
+	"\x05years\x18\x02 \x01(\rR\x05years\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"F\n" +
@@ -985,7 +1095,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x0f_size_less_thanB\x1f\n" +
 	"\x1d_expired_object_delete_marker\"<\n" +
 	"\tLifecycle\x12/\n" +
-	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\"\xbd\x02\n" +
+	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\"\xff\x02\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -996,13 +1106,15 @@ const file_bucket_proto_rawDesc = "" +
 	"versioning\x12&\n" +
 	"\x0fis_lock_enabled\x18\x04 \x01(\bR\risLockEnabled\x12I\n" +
 	"\x11default_retention\x18\x05 \x01(\v2\x1c.rangestore.DefaultRetentionR\x10defaultRetention\x123\n" +
-	"\tlifecycle\x18\x06 \x01(\v2\x15.rangestore.LifecycleR\tlifecycle\"\xad\x01\n" +
+	"\tlifecycle\x18\x06 \x01(\v2\x15.rangestore.LifecycleR\tlifecycle\x12@\n" +
+	"\rmax_retention\x18\a \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\"\xdb\x01\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\"\n" +
 	"\rcreated_at_us\x18\x03 \x01(\x03R\vcreatedAtUs\x120\n" +
 	"\x06config\x18\x04 \x01(\v2\x18.rangestore.BucketConfigR\x06config\x12)\n" +
-	"\x04tags\x18\x05 \x03(\v2\x15.rangestore.AttributeR\x04tags\"\xb7\x03\n" +
+	"\x04tags\x18\x05 \x03(\v2\x15.rangestore.AttributeR\x04tags\x12,\n" +
+	"\x12min_config_version\x18\x06 \x01(\x04R\x10minConfigVersion\"\xc4\x04\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1012,9 +1124,13 @@ const file_bucket_proto_rawDesc = "" +
 	"\x0eset_versioning\x18\x05 \x01(\x0e2\x16.rangestore.VersioningH\x00R\rsetVersioning\x12C\n" +
 	"\x0fset_object_lock\x18\x06 \x01(\v2\x19.rangestore.SetObjectLockH\x00R\rsetObjectLock\x12<\n" +
 	"\rset_lifecycle\x18\a \x01(\v2\x15.rangestore.LifecycleH\x00R\fsetLifecycle\x126\n" +
-	"\bset_tags\x18\b \x01(\v2\x19.rangestore.AttributeListH\x00R\asetTags\x12 \n" +
+	"\bset_tags\x18\b \x01(\v2\x19.rangestore.AttributeListH\x00R\asetTags\x12I\n" +
+	"\x11set_max_retention\x18\n" +
+	" \x01(\v2\x1b.rangestore.RetentionPeriodH\x00R\x0fsetMaxRetention\x12 \n" +
 	"\fsigned_at_us\x18\t \x01(\x03R\n" +
-	"signedAtUsB\b\n" +
+	"signedAtUs\x12\x19\n" +
+	"\btoken_id\x18\v \x01(\fR\atokenId\x12%\n" +
+	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersionB\b\n" +
 	"\x06change\"6\n" +
 	"\fCreateBucket\x12&\n" +
 	"\x0fis_lock_enabled\x18\x01 \x01(\bR\risLockEnabled\"Z\n" +
@@ -1047,44 +1163,47 @@ func file_bucket_proto_rawDescGZIP() []byte {
 }
 
 var file_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_bucket_proto_goTypes = []any{
 	(Versioning)(0),          // 0: rangestore.Versioning
 	(RetentionMode)(0),       // 1: rangestore.RetentionMode
 	(BucketState)(0),         // 2: rangestore.BucketState
 	(*DefaultRetention)(nil), // 3: rangestore.DefaultRetention
-	(*Attribute)(nil),        // 4: rangestore.Attribute
-	(*AttributeList)(nil),    // 5: rangestore.AttributeList
-	(*LifecycleRule)(nil),    // 6: rangestore.LifecycleRule
-	(*Lifecycle)(nil),        // 7: rangestore.Lifecycle
-	(*BucketConfig)(nil),     // 8: rangestore.BucketConfig
-	(*Bucket)(nil),           // 9: rangestore.Bucket
-	(*BucketChange)(nil),     // 10: rangestore.BucketChange
-	(*CreateBucket)(nil),     // 11: rangestore.CreateBucket
-	(*SetObjectLock)(nil),    // 12: rangestore.SetObjectLock
+	(*RetentionPeriod)(nil),  // 4: rangestore.RetentionPeriod
+	(*Attribute)(nil),        // 5: rangestore.Attribute
+	(*AttributeList)(nil),    // 6: rangestore.AttributeList
+	(*LifecycleRule)(nil),    // 7: rangestore.LifecycleRule
+	(*Lifecycle)(nil),        // 8: rangestore.Lifecycle
+	(*BucketConfig)(nil),     // 9: rangestore.BucketConfig
+	(*Bucket)(nil),           // 10: rangestore.Bucket
+	(*BucketChange)(nil),     // 11: rangestore.BucketChange
+	(*CreateBucket)(nil),     // 12: rangestore.CreateBucket
+	(*SetObjectLock)(nil),    // 13: rangestore.SetObjectLock
 }
 var file_bucket_proto_depIdxs = []int32{
 	1,  // 0: rangestore.DefaultRetention.mode:type_name -> rangestore.RetentionMode
-	4,  // 1: rangestore.AttributeList.attributes:type_name -> rangestore.Attribute
-	4,  // 2: rangestore.LifecycleRule.tags:type_name -> rangestore.Attribute
-	6,  // 3: rangestore.Lifecycle.rules:type_name -> rangestore.LifecycleRule
+	5,  // 1: rangestore.AttributeList.attributes:type_name -> rangestore.Attribute
+	5,  // 2: rangestore.LifecycleRule.tags:type_name -> rangestore.Attribute
+	7,  // 3: rangestore.Lifecycle.rules:type_name -> rangestore.LifecycleRule
 	2,  // 4: rangestore.BucketConfig.state:type_name -> rangestore.BucketState
 	0,  // 5: rangestore.BucketConfig.versioning:type_name -> rangestore.Versioning
 	3,  // 6: rangestore.BucketConfig.default_retention:type_name -> rangestore.DefaultRetention
-	7,  // 7: rangestore.BucketConfig.lifecycle:type_name -> rangestore.Lifecycle
-	8,  // 8: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
-	4,  // 9: rangestore.Bucket.tags:type_name -> rangestore.Attribute
-	11, // 10: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
-	0,  // 11: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
-	12, // 12: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
-	7,  // 13: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
-	5,  // 14: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
-	3,  // 15: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 7: rangestore.BucketConfig.lifecycle:type_name -> rangestore.Lifecycle
+	4,  // 8: rangestore.BucketConfig.max_retention:type_name -> rangestore.RetentionPeriod
+	9,  // 9: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
+	5,  // 10: rangestore.Bucket.tags:type_name -> rangestore.Attribute
+	12, // 11: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
+	0,  // 12: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
+	13, // 13: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
+	8,  // 14: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
+	6,  // 15: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
+	4,  // 16: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
+	3,  // 17: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_bucket_proto_init() }
@@ -1092,14 +1211,15 @@ func file_bucket_proto_init() {
 	if File_bucket_proto != nil {
 		return
 	}
-	file_bucket_proto_msgTypes[3].OneofWrappers = []any{}
-	file_bucket_proto_msgTypes[7].OneofWrappers = []any{
+	file_bucket_proto_msgTypes[4].OneofWrappers = []any{}
+	file_bucket_proto_msgTypes[8].OneofWrappers = []any{
 		(*BucketChange_Create)(nil),
 		(*BucketChange_Delete)(nil),
 		(*BucketChange_SetVersioning)(nil),
 		(*BucketChange_SetObjectLock)(nil),
 		(*BucketChange_SetLifecycle)(nil),
 		(*BucketChange_SetTags)(nil),
+		(*BucketChange_SetMaxRetention)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1107,7 +1227,7 @@ func file_bucket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bucket_proto_rawDesc), len(file_bucket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

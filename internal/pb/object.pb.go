@@ -477,7 +477,7 @@ type Part struct {
 	Checksum *Checksum              `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// One per chunk; none for an empty part.
 	VolumeIds []uint64 `protobuf:"varint,6,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
-	// When the write began. Set only by GetParts with require_upload.
+	// When the write began. Set only by GetParts with require_upload, and in an Outcome.
 	LastModifiedUs int64 `protobuf:"varint,7,opt,name=last_modified_us,json=lastModifiedUs,proto3" json:"last_modified_us,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -886,6 +886,12 @@ type Command struct {
 	//	*Command_RejectRequest
 	//	*Command_InheritTokens
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
+	// The sender may not change the bucket's lock configuration, so its default and maximum retention bind it.
+	IsRetentionBounded bool `protobuf:"varint,25,opt,name=is_retention_bounded,json=isRetentionBounded,proto3" json:"is_retention_bounded,omitempty"`
+	// delete_object: the sender may not delete versions, so its delete marker must not replace a null version.
+	KeepsNullVersion bool `protobuf:"varint,26,opt,name=keeps_null_version,json=keepsNullVersion,proto3" json:"keeps_null_version,omitempty"`
+	// A copy: the version ID of its source, which the outcome repeats.
+	SourceVersionId string `protobuf:"bytes,27,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
 	// The cluster version that introduced the newest feature of this command. 0 in the commands of format 1.
 	RequiredVersion uint32 `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1101,6 +1107,27 @@ func (x *Command) GetInheritTokens() *TokenRecords {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetIsRetentionBounded() bool {
+	if x != nil {
+		return x.IsRetentionBounded
+	}
+	return false
+}
+
+func (x *Command) GetKeepsNullVersion() bool {
+	if x != nil {
+		return x.KeepsNullVersion
+	}
+	return false
+}
+
+func (x *Command) GetSourceVersionId() string {
+	if x != nil {
+		return x.SourceVersionId
+	}
+	return ""
 }
 
 func (x *Command) GetRequiredVersion() uint32 {
@@ -2071,7 +2098,10 @@ type Outcome struct {
 	Versioning Versioning `protobuf:"varint,3,opt,name=versioning,proto3,enum=rangestore.Versioning" json:"versioning,omitempty"`
 	UploadId   []byte     `protobuf:"bytes,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// configure_bucket and inherit_tokens: the end key of the range.
-	RangeEndKey   []byte `protobuf:"bytes,5,opt,name=range_end_key,json=rangeEndKey,proto3" json:"range_end_key,omitempty"`
+	RangeEndKey     []byte `protobuf:"bytes,5,opt,name=range_end_key,json=rangeEndKey,proto3" json:"range_end_key,omitempty"`
+	SourceVersionId string `protobuf:"bytes,10,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
+	// commit_part with a token: the part, without its write ID and volumes.
+	Part          *Part `protobuf:"bytes,11,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2137,6 +2167,20 @@ func (x *Outcome) GetUploadId() []byte {
 func (x *Outcome) GetRangeEndKey() []byte {
 	if x != nil {
 		return x.RangeEndKey
+	}
+	return nil
+}
+
+func (x *Outcome) GetSourceVersionId() string {
+	if x != nil {
+		return x.SourceVersionId
+	}
+	return ""
+}
+
+func (x *Outcome) GetPart() *Part {
+	if x != nil {
+		return x.Part
 	}
 	return nil
 }
@@ -2365,6 +2409,7 @@ type Query struct {
 	//	*Query_CheckChunks
 	//	*Query_ScanTokens
 	//	*Query_CheckGarbage
+	//	*Query_FindOutcome
 	Operation     isQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2461,6 +2506,15 @@ func (x *Query) GetCheckGarbage() *CheckGarbage {
 	return nil
 }
 
+func (x *Query) GetFindOutcome() *RequestToken {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_FindOutcome); ok {
+			return x.FindOutcome
+		}
+	}
+	return nil
+}
+
 type isQuery_Operation interface {
 	isQuery_Operation()
 }
@@ -2489,6 +2543,11 @@ type Query_CheckGarbage struct {
 	CheckGarbage *CheckGarbage `protobuf:"bytes,50,opt,name=check_garbage,json=checkGarbage,proto3,oneof"`
 }
 
+type Query_FindOutcome struct {
+	// Returns the recorded outcome of the token, if it has one.
+	FindOutcome *RequestToken `protobuf:"bytes,10,opt,name=find_outcome,json=findOutcome,proto3,oneof"`
+}
+
 func (*Query_GetObject) isQuery_Operation() {}
 
 func (*Query_GetParts) isQuery_Operation() {}
@@ -2500,6 +2559,8 @@ func (*Query_CheckChunks) isQuery_Operation() {}
 func (*Query_ScanTokens) isQuery_Operation() {}
 
 func (*Query_CheckGarbage) isQuery_Operation() {}
+
+func (*Query_FindOutcome) isQuery_Operation() {}
 
 // ByteRange is an HTTP range: first-last, first- or, without first, the final `last` bytes.
 type ByteRange struct {
@@ -3260,6 +3321,7 @@ type QueryResult struct {
 	TokenPage       *TokenPage   `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
 	// check_garbage: the digest of each record and its chunks, or an empty one if there is no such record.
 	GarbageDigests [][]byte `protobuf:"bytes,50,rep,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
+	Outcome        *Outcome `protobuf:"bytes,20,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3392,6 +3454,13 @@ func (x *QueryResult) GetGarbageDigests() [][]byte {
 	return nil
 }
 
+func (x *QueryResult) GetOutcome() *Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
 var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
@@ -3449,8 +3518,7 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xa5\n" +
-	"\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xb1\v\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -3474,7 +3542,10 @@ const file_object_proto_rawDesc = "" +
 	"\x0eexpire_records\x18\x11 \x01(\v2\x19.rangestore.ExpireRecordsH\x00R\rexpireRecords\x12E\n" +
 	"\x0fapply_lifecycle\x18\x12 \x01(\v2\x1a.rangestore.ApplyLifecycleH\x00R\x0eapplyLifecycle\x12:\n" +
 	"\x0ereject_request\x18\x13 \x01(\v2\x11.rangestore.ErrorH\x00R\rrejectRequest\x12A\n" +
-	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokens\x12)\n" +
+	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokens\x120\n" +
+	"\x14is_retention_bounded\x18\x19 \x01(\bR\x12isRetentionBounded\x12,\n" +
+	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
+	"\x11source_version_id\x18\x1b \x01(\tR\x0fsourceVersionId\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
 	"\toperation\"o\n" +
 	"\tPutObject\x12<\n" +
@@ -3535,7 +3606,7 @@ const file_object_proto_rawDesc = "" +
 	"floorLagUs\"?\n" +
 	"\x0eApplyLifecycle\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
-	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\"\xda\x01\n" +
+	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\"\xac\x02\n" +
 	"\aOutcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -3543,7 +3614,10 @@ const file_object_proto_rawDesc = "" +
 	"versioning\x18\x03 \x01(\x0e2\x16.rangestore.VersioningR\n" +
 	"versioning\x12\x1b\n" +
 	"\tupload_id\x18\x04 \x01(\fR\buploadId\x12\"\n" +
-	"\rrange_end_key\x18\x05 \x01(\fR\vrangeEndKey\"_\n" +
+	"\rrange_end_key\x18\x05 \x01(\fR\vrangeEndKey\x12*\n" +
+	"\x11source_version_id\x18\n" +
+	" \x01(\tR\x0fsourceVersionId\x12$\n" +
+	"\x04part\x18\v \x01(\v2\x10.rangestore.PartR\x04part\"_\n" +
 	"\vTokenRecord\x12\x1d\n" +
 	"\n" +
 	"object_key\x18\x01 \x01(\fR\tobjectKey\x12\x19\n" +
@@ -3558,7 +3632,7 @@ const file_object_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\x03 \x01(\fR\n" +
-	"nextSuffix\"\xe3\x02\n" +
+	"nextSuffix\"\xa2\x03\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x15.rangestore.GetObjectH\x00R\tgetObject\x123\n" +
@@ -3567,7 +3641,9 @@ const file_object_proto_rawDesc = "" +
 	"\fcheck_chunks\x18\x04 \x01(\v2\x17.rangestore.CheckChunksH\x00R\vcheckChunks\x129\n" +
 	"\vscan_tokens\x18\x05 \x01(\v2\x16.rangestore.ScanTokensH\x00R\n" +
 	"scanTokens\x12?\n" +
-	"\rcheck_garbage\x182 \x01(\v2\x18.rangestore.CheckGarbageH\x00R\fcheckGarbageB\v\n" +
+	"\rcheck_garbage\x182 \x01(\v2\x18.rangestore.CheckGarbageH\x00R\fcheckGarbage\x12=\n" +
+	"\ffind_outcome\x18\n" +
+	" \x01(\v2\x18.rangestore.RequestTokenH\x00R\vfindOutcomeB\v\n" +
 	"\toperation\"R\n" +
 	"\tByteRange\x12\x19\n" +
 	"\x05first\x18\x01 \x01(\x03H\x00R\x05first\x88\x01\x01\x12\x17\n" +
@@ -3631,7 +3707,7 @@ const file_object_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x122\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xe1\x04\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\x90\x05\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -3650,7 +3726,8 @@ const file_object_proto_rawDesc = "" +
 	"\fchunk_states\x18\f \x03(\x0e2\x16.rangestore.ChunkStateR\vchunkStates\x124\n" +
 	"\n" +
 	"token_page\x18\r \x01(\v2\x15.rangestore.TokenPageR\ttokenPage\x12'\n" +
-	"\x0fgarbage_digests\x182 \x03(\fR\x0egarbageDigests*\xcb\x01\n" +
+	"\x0fgarbage_digests\x182 \x03(\fR\x0egarbageDigests\x12-\n" +
+	"\aoutcome\x18\x14 \x01(\v2\x13.rangestore.OutcomeR\aoutcome*\xcb\x01\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
 	"\x17CHECKSUM_ALGORITHM_NONE\x10\x00\x12\x1c\n" +
 	"\x18CHECKSUM_ALGORITHM_CRC32\x10\x01\x12\x1d\n" +
@@ -3793,36 +3870,39 @@ var file_object_proto_depIdxs = []int32{
 	52, // 47: rangestore.Outcome.error:type_name -> rangestore.Error
 	10, // 48: rangestore.Outcome.version:type_name -> rangestore.Version
 	53, // 49: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	30, // 50: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	30, // 51: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	36, // 52: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	37, // 53: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	39, // 54: rangestore.Query.list:type_name -> rangestore.List
-	44, // 55: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	32, // 56: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	45, // 57: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	9,  // 58: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	35, // 59: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	4,  // 60: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	2,  // 61: rangestore.List.kind:type_name -> rangestore.ListKind
-	9,  // 62: rangestore.List.after_version:type_name -> rangestore.VersionID
-	40, // 63: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	42, // 64: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	43, // 65: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	25, // 66: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	52, // 67: rangestore.QueryResult.error:type_name -> rangestore.Error
-	10, // 68: rangestore.QueryResult.version:type_name -> rangestore.Version
-	53, // 69: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	8,  // 70: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	38, // 71: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	41, // 72: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	3,  // 73: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	33, // 74: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	8,  // 50: rangestore.Outcome.part:type_name -> rangestore.Part
+	30, // 51: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	30, // 52: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	36, // 53: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	37, // 54: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	39, // 55: rangestore.Query.list:type_name -> rangestore.List
+	44, // 56: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	32, // 57: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	45, // 58: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	11, // 59: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	9,  // 60: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	35, // 61: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	4,  // 62: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	2,  // 63: rangestore.List.kind:type_name -> rangestore.ListKind
+	9,  // 64: rangestore.List.after_version:type_name -> rangestore.VersionID
+	40, // 65: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	42, // 66: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	43, // 67: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	25, // 68: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	52, // 69: rangestore.QueryResult.error:type_name -> rangestore.Error
+	10, // 70: rangestore.QueryResult.version:type_name -> rangestore.Version
+	53, // 71: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	8,  // 72: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	38, // 73: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	41, // 74: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	3,  // 75: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	33, // 76: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	29, // 77: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3859,6 +3939,7 @@ func file_object_proto_init() {
 		(*Query_CheckChunks)(nil),
 		(*Query_ScanTokens)(nil),
 		(*Query_CheckGarbage)(nil),
+		(*Query_FindOutcome)(nil),
 	}
 	file_object_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}

@@ -215,9 +215,11 @@ type UploadRecord struct {
 	InitiatedAtUs     int64                  `protobuf:"varint,1,opt,name=initiated_at_us,json=initiatedAtUs,proto3" json:"initiated_at_us,omitempty"`
 	InitiatedUptimeUs int64                  `protobuf:"varint,2,opt,name=initiated_uptime_us,json=initiatedUptimeUs,proto3" json:"initiated_uptime_us,omitempty"`
 	// The details of the future version; the checksum has no value yet.
-	Details       *VersionDetails `protobuf:"bytes,3,opt,name=details,proto3" json:"details,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Details *VersionDetails `protobuf:"bytes,3,opt,name=details,proto3" json:"details,omitempty"`
+	// That of the command that created the upload.
+	IsRetentionBounded bool `protobuf:"varint,8,opt,name=is_retention_bounded,json=isRetentionBounded,proto3" json:"is_retention_bounded,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *UploadRecord) Reset() {
@@ -269,6 +271,13 @@ func (x *UploadRecord) GetDetails() *VersionDetails {
 		return x.Details
 	}
 	return nil
+}
+
+func (x *UploadRecord) GetIsRetentionBounded() bool {
+	if x != nil {
+		return x.IsRetentionBounded
+	}
+	return false
 }
 
 // OutcomeRecord is the value of a request token and of a write ID fence.
@@ -418,11 +427,12 @@ const file_object_record_proto_rawDesc = "" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
 	"attributes\x120\n" +
 	"\bchecksum\x18\x02 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\x125\n" +
-	"\x17retention_end_uptime_us\x18\x03 \x01(\x03R\x14retentionEndUptimeUs\"\x9c\x01\n" +
+	"\x17retention_end_uptime_us\x18\x03 \x01(\x03R\x14retentionEndUptimeUs\"\xce\x01\n" +
 	"\fUploadRecord\x12&\n" +
 	"\x0finitiated_at_us\x18\x01 \x01(\x03R\rinitiatedAtUs\x12.\n" +
 	"\x13initiated_uptime_us\x18\x02 \x01(\x03R\x11initiatedUptimeUs\x124\n" +
-	"\adetails\x18\x03 \x01(\v2\x1a.rangestore.VersionDetailsR\adetails\"\xa5\x01\n" +
+	"\adetails\x18\x03 \x01(\v2\x1a.rangestore.VersionDetailsR\adetails\x120\n" +
+	"\x14is_retention_bounded\x18\b \x01(\bR\x12isRetentionBounded\"\xa5\x01\n" +
 	"\rOutcomeRecord\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x19\n" +

@@ -72,6 +72,7 @@ func (m *UploadRecord) CloneVT() *UploadRecord {
 	r.InitiatedAtUs = m.InitiatedAtUs
 	r.InitiatedUptimeUs = m.InitiatedUptimeUs
 	r.Details = m.Details.CloneVT()
+	r.IsRetentionBounded = m.IsRetentionBounded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -217,6 +218,9 @@ func (this *UploadRecord) EqualVT(that *UploadRecord) bool {
 		return false
 	}
 	if !this.Details.EqualVT(that.Details) {
+		return false
+	}
+	if this.IsRetentionBounded != that.IsRetentionBounded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -455,6 +459,16 @@ func (m *UploadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRetentionBounded {
+		i--
+		if m.IsRetentionBounded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Details != nil {
 		size, err := m.Details.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -661,6 +675,9 @@ func (m *UploadRecord) SizeVT() (n int) {
 	if m.Details != nil {
 		l = m.Details.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRetentionBounded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1195,6 +1212,26 @@ func (m *UploadRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetentionBounded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetentionBounded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1982,6 +2019,26 @@ func (m *UploadRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetentionBounded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetentionBounded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

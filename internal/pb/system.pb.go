@@ -247,7 +247,9 @@ type AccessKey struct {
 	Grants      []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
 	CreatedAtUs int64    `protobuf:"varint,5,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
 	// The secret as it is logged and stored, sealed by the cluster key.
-	SealedSecret  []byte `protobuf:"bytes,15,opt,name=sealed_secret,json=sealedSecret,proto3" json:"sealed_secret,omitempty"`
+	SealedSecret []byte `protobuf:"bytes,15,opt,name=sealed_secret,json=sealedSecret,proto3" json:"sealed_secret,omitempty"`
+	// The version of the ClusterConfig that delivered this copy. Package membership sets it; it is not stored.
+	ConfigVersion uint64 `protobuf:"varint,12,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,13 @@ func (x *AccessKey) GetSealedSecret() []byte {
 		return x.SealedSecret
 	}
 	return nil
+}
+
+func (x *AccessKey) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
 }
 
 // NodeReport is what a node says of itself in each heartbeat. Package membership sets wall_us,
@@ -2099,8 +2108,10 @@ type SystemState struct {
 	// 0 in format 1.
 	ClusterVersion    uint32 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	WrappedClusterKey []byte `protobuf:"bytes,15,opt,name=wrapped_cluster_key,json=wrappedClusterKey,proto3" json:"wrapped_cluster_key,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Every bucket has a header record. Format 1 has none.
+	HasBucketHeaders bool `protobuf:"varint,20,opt,name=has_bucket_headers,json=hasBucketHeaders,proto3" json:"has_bucket_headers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SystemState) Reset() {
@@ -2180,6 +2191,13 @@ func (x *SystemState) GetWrappedClusterKey() []byte {
 		return x.WrappedClusterKey
 	}
 	return nil
+}
+
+func (x *SystemState) GetHasBucketHeaders() bool {
+	if x != nil {
+		return x.HasBucketHeaders
+	}
+	return false
 }
 
 // NodeRecord is a node's registration. Its report holds identity only, no measurements.
@@ -2799,9 +2817,12 @@ type SystemQuery struct {
 	//	*SystemQuery_ListBuckets
 	//	*SystemQuery_ScanVolumes
 	//	*SystemQuery_FindOutcome
-	Operation     isSystemQuery_Operation `protobuf_oneof:"operation"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Operation isSystemQuery_Operation `protobuf_oneof:"operation"`
+	// These two extend get_bucket.
+	IncludesTags      bool `protobuf:"varint,20,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
+	IncludesLifecycle bool `protobuf:"varint,21,opt,name=includes_lifecycle,json=includesLifecycle,proto3" json:"includes_lifecycle,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SystemQuery) Reset() {
@@ -2877,17 +2898,31 @@ func (x *SystemQuery) GetFindOutcome() []byte {
 	return nil
 }
 
+func (x *SystemQuery) GetIncludesTags() bool {
+	if x != nil {
+		return x.IncludesTags
+	}
+	return false
+}
+
+func (x *SystemQuery) GetIncludesLifecycle() bool {
+	if x != nil {
+		return x.IncludesLifecycle
+	}
+	return false
+}
+
 type isSystemQuery_Operation interface {
 	isSystemQuery_Operation()
 }
 
 type SystemQuery_GetBucket struct {
-	// System range: the published bucket with this name, or NoSuchBucket.
+	// System range: the published bucket with this name, without tags and lifecycle, or NoSuchBucket.
 	GetBucket string `protobuf:"bytes,1,opt,name=get_bucket,json=getBucket,proto3,oneof"`
 }
 
 type SystemQuery_ListBuckets struct {
-	// System range: published buckets in name order.
+	// System range: published buckets in name order, without tags and lifecycle.
 	ListBuckets *ListBuckets `protobuf:"bytes,2,opt,name=list_buckets,json=listBuckets,proto3,oneof"`
 }
 
@@ -2897,7 +2932,7 @@ type SystemQuery_ScanVolumes struct {
 }
 
 type SystemQuery_FindOutcome struct {
-	// System range: succeeds if this request ID has a recorded outcome, and is NotFound otherwise.
+	// System range: the recorded error or success of this request ID, or NotFound.
 	FindOutcome []byte `protobuf:"bytes,4,opt,name=find_outcome,json=findOutcome,proto3,oneof"`
 }
 
@@ -2910,9 +2945,13 @@ func (*SystemQuery_ScanVolumes) isSystemQuery_Operation() {}
 func (*SystemQuery_FindOutcome) isSystemQuery_Operation() {}
 
 type ListBuckets struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterName     string                 `protobuf:"bytes,1,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AfterName string                 `protobuf:"bytes,1,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
+	// 0 means no limit.
+	Limit  uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Unless empty, only these buckets are read. Ascending.
+	Names         []string `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2961,6 +3000,20 @@ func (x *ListBuckets) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListBuckets) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListBuckets) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type SystemResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -2972,9 +3025,11 @@ type SystemResult struct {
 	Node          *NodeRecord            `protobuf:"bytes,7,opt,name=node,proto3" json:"node,omitempty"`
 	PendingChange *PendingBucketChange   `protobuf:"bytes,8,opt,name=pending_change,json=pendingChange,proto3" json:"pending_change,omitempty"`
 	// The command came from a controller that is not the current one.
-	IsDeposed     bool `protobuf:"varint,9,opt,name=is_deposed,json=isDeposed,proto3" json:"is_deposed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDeposed bool `protobuf:"varint,9,opt,name=is_deposed,json=isDeposed,proto3" json:"is_deposed,omitempty"`
+	// Only in the record of a token ID: the request that has used the token.
+	TokenRequestId []byte `protobuf:"bytes,20,opt,name=token_request_id,json=tokenRequestId,proto3" json:"token_request_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SystemResult) Reset() {
@@ -3070,6 +3125,13 @@ func (x *SystemResult) GetIsDeposed() bool {
 	return false
 }
 
+func (x *SystemResult) GetTokenRequestId() []byte {
+	if x != nil {
+		return x.TokenRequestId
+	}
+	return nil
+}
+
 var File_system_proto protoreflect.FileDescriptor
 
 const file_system_proto_rawDesc = "" +
@@ -3079,14 +3141,15 @@ const file_system_proto_rawDesc = "" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
-	"\aactions\x18\x03 \x03(\tR\aactions\"\xbb\x01\n" +
+	"\aactions\x18\x03 \x03(\tR\aactions\"\xe2\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12)\n" +
 	"\x06grants\x18\x04 \x03(\v2\x11.rangestore.GrantR\x06grants\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
-	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\"\xdf\x04\n" +
+	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\x12%\n" +
+	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\xdf\x04\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3245,7 +3308,7 @@ const file_system_proto_rawDesc = "" +
 	"\bnext_key\x18\n" +
 	" \x01(\fR\anextKey\x127\n" +
 	"\vstop_safety\x18\v \x01(\v2\x16.rangestore.StopSafetyR\n" +
-	"stopSafety\"\xb4\x02\n" +
+	"stopSafety\"\xe2\x02\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
@@ -3253,7 +3316,8 @@ const file_system_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x14.rangestore.SettingsR\bsettings\x12\x1e\n" +
 	"\vroot_key_id\x18\x06 \x01(\tR\trootKeyId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"i\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\x12,\n" +
+	"\x12has_bucket_headers\x18\x14 \x01(\bR\x10hasBucketHeaders\"i\n" +
 	"\n" +
 	"NodeRecord\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -3304,18 +3368,22 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
-	"\toperation\"\xc3\x01\n" +
+	"\toperation\"\x97\x02\n" +
 	"\vSystemQuery\x12\x1f\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\tH\x00R\tgetBucket\x12<\n" +
 	"\flist_buckets\x18\x02 \x01(\v2\x17.rangestore.ListBucketsH\x00R\vlistBuckets\x12#\n" +
 	"\fscan_volumes\x18\x03 \x01(\rH\x00R\vscanVolumes\x12#\n" +
-	"\ffind_outcome\x18\x04 \x01(\fH\x00R\vfindOutcomeB\v\n" +
-	"\toperation\"B\n" +
+	"\ffind_outcome\x18\x04 \x01(\fH\x00R\vfindOutcome\x12#\n" +
+	"\rincludes_tags\x18\x14 \x01(\bR\fincludesTags\x12-\n" +
+	"\x12includes_lifecycle\x18\x15 \x01(\bR\x11includesLifecycleB\v\n" +
+	"\toperation\"p\n" +
 	"\vListBuckets\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xaf\x03\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\"\xd9\x03\n" +
 	"\fSystemResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12,\n" +
 	"\abuckets\x18\x02 \x03(\v2\x12.rangestore.BucketR\abuckets\x12,\n" +
@@ -3327,7 +3395,8 @@ const file_system_proto_rawDesc = "" +
 	"\x04node\x18\a \x01(\v2\x16.rangestore.NodeRecordR\x04node\x12F\n" +
 	"\x0epending_change\x18\b \x01(\v2\x1f.rangestore.PendingBucketChangeR\rpendingChange\x12\x1d\n" +
 	"\n" +
-	"is_deposed\x18\t \x01(\bR\tisDeposed*P\n" +
+	"is_deposed\x18\t \x01(\bR\tisDeposed\x12(\n" +
+	"\x10token_request_id\x18\x14 \x01(\fR\x0etokenRequestId*P\n" +
 	"\bNodeRole\x12\x15\n" +
 	"\x11NODE_ROLE_GATEWAY\x10\x00\x12\x16\n" +
 	"\x12NODE_ROLE_METADATA\x10\x01\x12\x15\n" +

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
 )
 
@@ -22,6 +23,7 @@ func (c *call) authorizeOperation() error {
 			return object.NewError(object.InvalidArgument, "x-amz-bypass-governance-retention must be true or false, not %q.", text)
 		}
 	}
+	c.mayConfigureLock = c.operation.setsRetention && c.useGrant(auth.WriteBucketConfig, c.bucket, "")
 	switch action := c.operation.action; action {
 	case anyKey:
 		return nil
@@ -29,6 +31,10 @@ func (c *call) authorizeOperation() error {
 		if !auth.IsBucketVisible(c.identity.AccessKey, c.bucket) {
 			return object.NewError(object.AccessDenied, "The access key has no grant on bucket %q.", c.bucket)
 		}
+		c.confineToGrant("", c.bucket, "")
+		return nil
+	case auth.DeleteBucket:
+		// The handler authorizes, because a retry must get its outcome after the grant has ended with the bucket.
 		return nil
 	case auth.List:
 		return c.authorizeAction(action, c.bucket, c.Query.Get("prefix"))
@@ -37,8 +43,24 @@ func (c *call) authorizeOperation() error {
 	}
 }
 
+// confineToGrant keeps a request that relies on a grant on a named bucket out of any later bucket of that name.
+func (c *call) confineToGrant(action auth.Action, bucket, key string) {
+	if accessKey := c.identity.AccessKey; auth.EndsWithBucket(accessKey, action, bucket, key) {
+		c.Context = gateway.WithGrantVersion(c.Context, bucket, accessKey.ConfigVersion)
+	}
+}
+
+// useGrant reports whether the access key has action. It changes c.Context.
+func (c *call) useGrant(action auth.Action, bucket, key string) bool {
+	isAllowed := auth.IsAllowed(c.identity.AccessKey, action, bucket, key)
+	if isAllowed {
+		c.confineToGrant(action, bucket, key)
+	}
+	return isAllowed
+}
+
 func (c *call) authorizeAction(action auth.Action, bucket, key string) error {
-	if !auth.IsAllowed(c.identity.AccessKey, action, bucket, key) {
+	if !c.useGrant(action, bucket, key) {
 		return object.NewError(object.AccessDenied, "The access key has no grant for the action %q on %q.", action, bucket+"/"+key)
 	}
 	return nil

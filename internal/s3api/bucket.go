@@ -5,8 +5,6 @@ import (
 	"errors"
 	"math"
 	"net/http"
-	"net/netip"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -18,19 +16,8 @@ import (
 // defaultRegion is the region whose location constraint is empty.
 const defaultRegion = "us-east-1"
 
-var (
-	bucketNamePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
-	// versioningNames is indexed by pb.Versioning.
-	versioningNames = []string{"", "Enabled", "Suspended"}
-)
-
-func checkBucketName(name string) error {
-	if _, err := netip.ParseAddr(name); err == nil || len(name) < 3 || len(name) > 63 || !bucketNamePattern.MatchString(name) {
-		return object.NewError(invalidBucketName,
-			"A bucket name has 3 to 63 lower-case letters, digits, hyphens and dots, forms a DNS name, and is not an IP address; %.64q does not.", name)
-	}
-	return nil
-}
+// versioningNames is indexed by pb.Versioning.
+var versioningNames = []string{"", "Enabled", "Suspended"}
 
 func (c *call) getRegion() string {
 	return cmp.Or(c.server.cluster.GetSettings().GetRegion(), defaultRegion)
@@ -41,7 +28,7 @@ func (c *call) getBucket() (*pb.Bucket, error) {
 }
 
 func (c *call) createBucket() error {
-	if err := checkBucketName(c.bucket); err != nil {
+	if err := object.CheckBucketName(c.bucket); err != nil {
 		return err
 	}
 	if denial := c.authorizeAction(auth.CreateBucket, c.bucket, ""); denial != nil {
@@ -99,6 +86,9 @@ func (c *call) checkLocationConstraint() error {
 }
 
 func (c *call) deleteBucket() error {
+	if denial := c.authorizeAction(auth.DeleteBucket, c.bucket, ""); denial != nil {
+		return c.sendStatus(http.StatusNoContent, c.server.gateway.ReplayDeleteBucket(c.Context, c.getCaller(), c.bucket, denial))
+	}
 	return c.sendStatus(http.StatusNoContent, c.server.gateway.DeleteBucket(c.Context, c.getCaller(), c.bucket))
 }
 
@@ -121,32 +111,27 @@ func (c *call) getBucketLocation() error {
 
 // listBuckets lists the buckets on which the access key has a grant.
 func (c *call) listBuckets() error {
-	maxCount, err := parseCount(c.Query, "max-buckets", math.MaxInt32, math.MaxInt32)
+	maxCount, err := parseCount(c.Query, "max-buckets", math.MaxInt32-1, math.MaxInt32-1)
 	if err != nil || maxCount == 0 {
 		return object.NewError(object.InvalidArgument, "max-buckets must be a positive integer.")
 	}
-	buckets, err := c.server.gateway.ListBuckets(c.Context)
-	if err != nil {
-		return err
+	prefix, region := c.Query.Get("prefix"), c.getRegion()
+	var buckets []*pb.Bucket
+	if cmp.Or(c.Query.Get("bucket-region"), region) == region {
+		// One more bucket shows whether the listing goes on.
+		if buckets, err = c.listVisibleBuckets(prefix, c.Query.Get("continuation-token"), maxCount+1); err != nil {
+			return err
+		}
 	}
-	prefix, lastName, region := c.Query.Get("prefix"), c.Query.Get("continuation-token"), c.getRegion()
-	if cmp.Or(c.Query.Get("bucket-region"), region) != region {
-		buckets = nil
+	nextToken := ""
+	if len(buckets) > maxCount {
+		buckets, nextToken = buckets[:maxCount], buckets[maxCount-1].Name
 	}
 	w := &c.document
 	w.startDocument("ListAllMyBucketsResult")
 	w.writeOwner("Owner")
 	w.openElement("Buckets")
-	count, nextToken := 0, ""
 	for _, bucket := range buckets {
-		if bucket.Name <= lastName || !strings.HasPrefix(bucket.Name, prefix) || !auth.IsBucketVisible(c.identity.AccessKey, bucket.Name) {
-			continue
-		}
-		if count == maxCount {
-			nextToken = lastName
-			break
-		}
-		count, lastName = count+1, bucket.Name
 		w.openElement("Bucket")
 		w.writeText("Name", bucket.Name)
 		w.writeTime("CreationDate", bucket.CreatedAtUs)
@@ -157,6 +142,19 @@ func (c *call) listBuckets() error {
 	w.writeOptionalText("ContinuationToken", nextToken)
 	w.writeOptionalText("Prefix", prefix)
 	return c.sendDocument()
+}
+
+func (c *call) listVisibleBuckets(prefix, afterName string, maxCount int) ([]*pb.Bucket, error) {
+	accessKey, selection := c.identity.AccessKey, &pb.ListBuckets{Prefix: prefix, AfterName: afterName}
+	if !auth.IsBucketVisible(accessKey, auth.Wildcard) {
+		if selection.Names = auth.ListGrantedBuckets(accessKey); len(selection.Names) == 0 {
+			return nil, nil
+		}
+	}
+	return c.server.gateway.ListBuckets(c.Context, selection, maxCount, func(bucket *pb.Bucket) bool {
+		return object.CheckGrantVersion(bucket.Name, accessKey.ConfigVersion, bucket.MinConfigVersion) == nil ||
+			!auth.EndsWithBucket(accessKey, "", bucket.Name, "")
+	})
 }
 
 func (c *call) getVersioning() error {

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -29,6 +30,10 @@ type call struct {
 	// bucket is empty for the service, and key is empty for a bucket.
 	bucket, key        string
 	bypassesGovernance bool
+	// mayConfigureLock is set only for an operation that sets a retention.
+	mayConfigureLock bool
+	// Context hides that of the request, which its connection reuses. Authorization adds values to it.
+	Context context.Context
 	// auditDetails holds further key-value pairs for the audit record.
 	auditDetails                         []any
 	document                             xmlWriter
@@ -65,7 +70,7 @@ func (c *call) parseTarget() error {
 		c.bucket, c.key, _ = strings.Cut(c.DecodedPath[1:], "/")
 	}
 	if c.bucket == "" && c.key != "" {
-		return object.NewError(invalidBucketName, "The bucket name is empty.")
+		return object.NewError(object.InvalidBucketName, "The bucket name is empty.")
 	}
 	return checkKeySize(c.key)
 }
@@ -96,6 +101,7 @@ func (c *call) getCaller() gateway.Caller {
 	return gateway.Caller{
 		AccessKeyID: c.identity.AccessKey.Id, SignedAt: c.identity.SignedAt.UnixMicro(),
 		ClientToken: c.Header.Get("x-amz-client-token"), InvocationID: c.Header.Get("amz-sdk-invocation-id"),
+		MayConfigureLock: c.mayConfigureLock,
 	}
 }
 

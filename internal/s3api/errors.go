@@ -14,7 +14,6 @@ import (
 const (
 	badRequest                object.Code = "BadRequest"
 	headerTooLarge            object.Code = "RequestHeaderSectionTooLarge"
-	invalidBucketName         object.Code = "InvalidBucketName"
 	invalidDigest             object.Code = "InvalidDigest"
 	invalidLocationConstraint object.Code = "InvalidLocationConstraint"
 	invalidRetentionPeriod    object.Code = "InvalidRetentionPeriod"
@@ -36,7 +35,7 @@ func getStatus(code object.Code) int {
 	case object.BadDigest, object.EntityTooLarge, object.EntityTooSmall, object.IdempotentParameterMismatch,
 		object.IncompleteBody, object.InvalidArgument, object.InvalidPart, object.InvalidPartOrder, object.InvalidRequest,
 		auth.AuthorizationHeaderMalformed, auth.AuthorizationQueryParametersError, auth.ContentSHA256Mismatch,
-		auth.MalformedTrailer, auth.RequestTimeout, badRequest, headerTooLarge, invalidBucketName, invalidDigest, invalidLocationConstraint,
+		auth.MalformedTrailer, auth.RequestTimeout, badRequest, headerTooLarge, object.InvalidBucketName, invalidDigest, invalidLocationConstraint,
 		invalidRetentionPeriod, invalidTag, invalidURI, keyTooLong, malformedXML, maxMessageLengthExceeded, metadataTooLarge:
 		return http.StatusBadRequest
 	case object.AccessDenied, auth.InvalidAccessKeyID, auth.RequestTimeTooSkewed, auth.SignatureDoesNotMatch:

@@ -37,11 +37,10 @@ func (c *call) deleteLifecycle() error {
 }
 
 func (c *call) getLifecycle() error {
-	bucket, err := c.getBucket()
+	rules, err := c.server.gateway.GetBucketLifecycle(c.Context, c.bucket)
 	if err != nil {
 		return err
 	}
-	rules := bucket.Config.GetLifecycle().GetRules()
 	if len(rules) == 0 {
 		return object.NewError(noSuchLifecycle, "The bucket has no lifecycle configuration.")
 	}

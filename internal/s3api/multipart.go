@@ -73,7 +73,7 @@ func (c *call) copyPart() error {
 	}
 	c.addOptionalHeader("x-amz-copy-source-version-id", result.SourceVersionID)
 	c.document.startDocument("CopyPartResult")
-	c.document.writeTime("LastModified", max(result.Part.LastModifiedUs, c.now.UnixMicro()))
+	c.document.writeTime("LastModified", result.Part.LastModifiedUs)
 	c.document.writeETag(result.Part.Md5, 0)
 	c.document.writeChecksum(result.Part.Checksum, 0)
 	return c.sendDocument()

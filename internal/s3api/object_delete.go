@@ -4,12 +4,17 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-const maxDeleteCount = 1000
+const (
+	maxDeleteCount = 1000
+	// maxETagTextSize keeps the command of an item as small as the limit on headers keeps that of DeleteObject.
+	maxETagTextSize = 1 << 10
+)
 
 func (c *call) deleteObject() error {
 	request := gateway.DeleteObjectRequest{Caller: c.getCaller(), VersionName: c.getVersionName(), BypassGovernance: c.bypassesGovernance}
@@ -17,6 +22,7 @@ func (c *call) deleteObject() error {
 	if err != nil {
 		return err
 	}
+	request.KeepsNullVersion = !c.useGrant(auth.DeleteVersion, c.bucket, c.key)
 	if request.Precondition, err = c.parsePrecondition(); err != nil {
 		return err
 	}
@@ -38,7 +44,7 @@ func (c *call) deleteObjects() error {
 	}
 	for index := range items {
 		item := &items[index]
-		item.BypassGovernance = c.bypassesGovernance
+		item.BypassGovernance, item.KeepsNullVersion = c.bypassesGovernance, !c.useGrant(auth.DeleteVersion, c.bucket, item.Key)
 		if item.Refusal = checkKeySize(item.Key); item.Refusal == nil {
 			item.Refusal = c.authorizeDeletion(item.Key, item.VersionID)
 		}
@@ -71,8 +77,10 @@ func parseDeleteItems(root *xmlElement) (items []gateway.DeleteItem, isQuiet boo
 		if item.Key == "" {
 			entry.recordError(malformedXML, "Every Object requires a Key that is not empty.")
 		}
-		if etag := entry.getChild("ETag"); etag != nil {
-			item.Precondition = &pb.Precondition{IfMatch: parseETags(etag.getText())}
+		if etag := entry.getChild("ETag"); len(etag.getText()) > maxETagTextSize {
+			entry.recordError(malformedXML, "An ETag may have at most %d bytes.", maxETagTextSize)
+		} else if etag != nil {
+			item.Precondition = &pb.Precondition{IfMatch: parseETags(etag.getText(), strongComparison)}
 		}
 		items = append(items, item)
 	}

@@ -79,10 +79,12 @@ func (c *call) parseDirective(name string) (bool, error) {
 // parseCopySource also checks that the access key may read the source.
 func (c *call) parseCopySource() (gateway.CopySource, error) {
 	name, err := parseSourceName(c.Header.Get("x-amz-copy-source"))
-	if err == nil {
-		err = c.authorizeAction(auth.Read, name.Bucket, name.Key)
+	if err != nil {
+		return gateway.CopySource{}, err
 	}
-	return gateway.CopySource{VersionName: name, Conditions: c.parseReadConditions("x-amz-copy-source-")}, err
+	// A retry gets its outcome even if the grant has since ended with the source's bucket.
+	refusal := c.authorizeAction(auth.Read, name.Bucket, name.Key)
+	return gateway.CopySource{VersionName: name, Conditions: c.parseReadConditions("x-amz-copy-source-"), Refusal: refusal}, nil
 }
 
 func parseSourceName(text string) (gateway.VersionName, error) {

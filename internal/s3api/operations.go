@@ -19,6 +19,8 @@ type operation struct {
 	parameters, headers []string
 	// An audited operation always writes an audit record; a deletion does when it is refused or bypasses a lock.
 	isAudited, isDeletion bool
+	// setsRetention means that the bucket's default and maximum retention apply to most keys.
+	setsRetention bool
 
 	selector string
 	metrics  operationMetrics
@@ -50,15 +52,15 @@ func listObjectOperations() []*operation {
 			parameters: []string{"partNumber"}, headers: slices.Concat(source, []string{"x-amz-copy-source-range"}),
 		},
 		{name: "UploadPart", route: "PUT /bucket/key?uploadId", action: auth.Write, handle: (*call).uploadPart, parameters: []string{"partNumber"}},
-		{name: "PutObjectRetention", route: "PUT /bucket/key?retention", action: auth.SetRetention, handle: (*call).putRetention, parameters: version, headers: bypass, isAudited: true},
+		{name: "PutObjectRetention", route: "PUT /bucket/key?retention", action: auth.SetRetention, handle: (*call).putRetention, setsRetention: true, parameters: version, headers: bypass, isAudited: true},
 		{name: "PutObjectLegalHold", route: "PUT /bucket/key?legal-hold", action: auth.SetLegalHold, handle: (*call).putLegalHold, parameters: version, isAudited: true},
 		{name: "PutObjectTagging", route: "PUT /bucket/key?tagging", action: auth.Tag, handle: (*call).putObjectTags, parameters: version},
 		{name: "PutObjectAcl", route: "PUT /bucket/key?acl", action: auth.Write, handle: (*call).putObjectACL, parameters: version},
-		{name: "CopyObject", route: "PUT /bucket/key", isCopy: true, action: auth.Write, handle: (*call).copyObject, headers: slices.Concat(source, directives, attributes)},
-		{name: "PutObject", route: "PUT /bucket/key", action: auth.Write, handle: (*call).putObject, headers: attributes},
+		{name: "CopyObject", route: "PUT /bucket/key", isCopy: true, action: auth.Write, handle: (*call).copyObject, setsRetention: true, headers: slices.Concat(source, directives, attributes)},
+		{name: "PutObject", route: "PUT /bucket/key", action: auth.Write, handle: (*call).putObject, setsRetention: true, headers: attributes},
 
-		{name: "CreateMultipartUpload", route: "POST /bucket/key?uploads", action: auth.Write, handle: (*call).createUpload, headers: attributes},
-		{name: "CompleteMultipartUpload", route: "POST /bucket/key?uploadId", action: auth.Write, handle: (*call).completeUpload, headers: []string{"x-amz-mp-object-size"}},
+		{name: "CreateMultipartUpload", route: "POST /bucket/key?uploads", action: auth.Write, handle: (*call).createUpload, setsRetention: true, headers: attributes},
+		{name: "CompleteMultipartUpload", route: "POST /bucket/key?uploadId", action: auth.Write, handle: (*call).completeUpload, setsRetention: true, headers: []string{"x-amz-mp-object-size"}},
 
 		{name: "ListParts", route: "GET /bucket/key?uploadId", action: auth.Write, handle: (*call).listParts, parameters: []string{"max-parts", "part-number-marker", "encoding-type"}},
 		{name: "GetObjectRetention", route: "GET /bucket/key?retention", action: auth.Read, handle: (*call).getRetention, parameters: version},

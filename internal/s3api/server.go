@@ -115,6 +115,7 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 	defer s.calls.Put(c)
 	defer c.resetCall()
 	c.startCall(s, response, request)
+	c.Context = request.Context
 	err := c.executeOperation()
 	if err != nil {
 		c.sendError(err)

@@ -114,14 +114,14 @@ func (c *call) deleteObjectTags() error {
 }
 
 func (c *call) getBucketTags() error {
-	bucket, err := c.getBucket()
+	tags, err := c.server.gateway.GetBucketTags(c.Context, c.bucket)
 	if err != nil {
 		return err
 	}
-	if len(bucket.Tags) == 0 {
+	if len(tags) == 0 {
 		return object.NewError(noSuchTagSet, "The bucket has no tags.")
 	}
-	return c.sendTags(bucket.Tags)
+	return c.sendTags(tags)
 }
 
 func (c *call) putBucketTags() error {

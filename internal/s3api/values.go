@@ -61,20 +61,38 @@ func formatVersionETag(version *pb.Version) string {
 	return formatETag(version.GetEtag().GetDigest(), version.GetEtag().GetPartCount())
 }
 
-// parseETags splits a list of ETags, with or without quotes. An empty text gives one ETag that matches nothing.
-func parseETags(text string) []string {
-	etags := strings.Split(text, ",")
-	for index, etag := range etags {
-		etags[index] = strings.ToLower(strings.Trim(strings.TrimPrefix(strings.TrimSpace(etag), "W/"), `"`))
+// etagComparison is a comparison function of RFC 9110, section 8.8.3.2.
+type etagComparison int
+
+const (
+	// strongComparison is that of If-Match: a weak ETag matches nothing.
+	strongComparison etagComparison = iota
+	// weakComparison is that of If-None-Match: the prefix W/ is ignored.
+	weakComparison
+)
+
+// parseETags splits a list of ETags, with or without quotes. An empty text gives one ETag that matches nothing,
+// and so does an ETag that keeps its prefix W/.
+func parseETags(text string, comparison etagComparison) (etags []string) {
+	for start, end, isQuoted := 0, 0, false; end <= len(text); end++ {
+		if end < len(text) && (isQuoted || text[end] != ',') {
+			isQuoted = isQuoted != (text[end] == '"')
+			continue
+		}
+		etag := strings.ToLower(strings.TrimSpace(text[start:end]))
+		if opaque, isWeak := strings.CutPrefix(etag, "w/"); isWeak && comparison == weakComparison && strings.Trim(opaque, `"`) != "*" {
+			etag = opaque
+		}
+		etags, start = append(etags, strings.Trim(etag, `"`)), end+1
 	}
 	return etags
 }
 
-func parseETagHeader(header httpserver.Fields, name string) []string {
+func parseETagHeader(header httpserver.Fields, name string, comparison etagComparison) []string {
 	if !header.Has(name) {
 		return nil
 	}
-	return parseETags(header.Join(name))
+	return parseETags(header.Join(name), comparison)
 }
 
 // parsePrecondition returns the conditions of a write, or nil.
@@ -82,7 +100,7 @@ func (c *call) parsePrecondition() (*pb.Precondition, error) {
 	if c.Header.Has("if-unmodified-since") {
 		return nil, object.NewError(object.NotImplemented, "If-Unmodified-Since is not implemented for %s; use If-Match.", c.operation.name)
 	}
-	ifMatch, ifNoneMatch := parseETagHeader(c.Header, "if-match"), parseETagHeader(c.Header, "if-none-match")
+	ifMatch, ifNoneMatch := parseETagHeader(c.Header, "if-match", strongComparison), parseETagHeader(c.Header, "if-none-match", weakComparison)
 	if ifMatch == nil && ifNoneMatch == nil {
 		return nil, nil
 	}
@@ -96,9 +114,9 @@ func (c *call) parseReadConditions(prefix string) gateway.ReadConditions {
 		switch name, hasPrefix := strings.CutPrefix(field.Name, prefix); {
 		case !hasPrefix:
 		case name == "if-match":
-			conditions.IfMatch = append(conditions.IfMatch, parseETags(field.Value)...)
+			conditions.IfMatch = append(conditions.IfMatch, parseETags(field.Value, strongComparison)...)
 		case name == "if-none-match":
-			conditions.IfNoneMatch = append(conditions.IfNoneMatch, parseETags(field.Value)...)
+			conditions.IfNoneMatch = append(conditions.IfNoneMatch, parseETags(field.Value, weakComparison)...)
 		case name == "if-modified-since":
 			conditions.IfModifiedSince = parseHTTPTime(field.Value)
 		case name == "if-unmodified-since":

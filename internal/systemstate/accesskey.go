@@ -75,6 +75,9 @@ func (t *transaction) createAccessKey(key *pb.AccessKey) error {
 }
 
 func (t *transaction) updateAccessKey(request *pb.AccessKeyChange) (*pb.AccessKey, error) {
+	if grant := request.GetGrant(); grant != nil {
+		t.endFormat1Grants(grant.Bucket)
+	}
 	recordKey, key := makeRecordKey(kindAccessKey, request.GetId()), &pb.AccessKey{}
 	if !t.getRecord(recordKey, key) {
 		return nil, object.NewError(object.NotFound, "no access key has ID %q", request.GetId())

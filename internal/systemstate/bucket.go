@@ -1,6 +1,8 @@
 package systemstate
 
 import (
+	"bytes"
+
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -18,11 +20,11 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 	if pending := (&pb.PendingBucketChange{}); t.getRecord(makeRecordKey(kindPendingChange, change.Name), pending) {
 		return &pb.SystemResult{PendingChange: pending}, nil
 	}
-
-	var published *pb.Bucket
-	if stored := (&pb.Bucket{}); t.getRecord(makeRecordKey(kindBucket, change.Name), stored) {
-		published = stored
+	if err := t.claimToken(change); err != nil {
+		return nil, err
 	}
+
+	published := t.getBucket(change.Name, change.GetSetTags() == nil)
 	target, rejection := makeTarget(published, request)
 	if rejection != nil {
 		outcome := makeResult(nil, rejection)
@@ -36,14 +38,25 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 			return nil, object.NewError(object.SlowDown, "create bucket %q: bucket ID %016x is not available", change.Name, target.Id)
 		}
 		t.putRecord(usedKey, &pb.Empty{})
+		t.endFormat1Grants(change.Name)
 		if key, predecessor := makeRecordKey(kindDeletedBucket, change.Name), (&pb.Bucket{}); t.getRecord(key, predecessor) {
-			pending.PredecessorId = predecessor.Id
+			pending.PredecessorId, target.MinConfigVersion = predecessor.Id, predecessor.MinConfigVersion
 			t.deleteRecord(key)
 		}
 	} else if target.Config.EqualVT(published.Config) {
-		return t.publishChange(pending), nil
+		return t.publishChange(pending, false), nil
 	}
 	return t.putPendingStep(pending), nil
+}
+
+// claimToken binds the client's token to the first request that uses it.
+func (t *transaction) claimToken(change *pb.BucketChange) error {
+	claim := t.getOutcome(change.TokenId)
+	if claim != nil && !bytes.Equal(claim.TokenRequestId, change.RequestId) {
+		return object.NewError(object.IdempotentParameterMismatch, "the request token was used for a request with other parameters")
+	}
+	t.putOutcome(change.TokenId, &pb.SystemResult{TokenRequestId: change.RequestId})
+	return nil
 }
 
 // advanceBucketChange ignores a report for any step but the current one. Of two controllers that
@@ -59,7 +72,7 @@ func (t *transaction) advanceBucketChange(report *pb.AdvanceBucketChange) *pb.Sy
 		return &pb.SystemResult{PendingChange: pending}
 	case config.State != pb.BucketState_BUCKET_STATE_FROZEN:
 		t.deleteRecord(makeRecordKey(kindPendingChange, report.Name))
-		return t.publishChange(pending)
+		return t.publishChange(pending, true)
 	case report.IsNotEmpty:
 		config.State = pb.BucketState_BUCKET_STATE_ACTIVE
 		pending.Error = object.EncodeError(object.NewError(object.BucketNotEmpty,
@@ -76,14 +89,17 @@ func (t *transaction) putPendingStep(pending *pb.PendingBucketChange) *pb.System
 	return &pb.SystemResult{PendingChange: pending}
 }
 
-func (t *transaction) publishChange(pending *pb.PendingBucketChange) *pb.SystemResult {
-	if key := makeRecordKey(kindBucket, pending.Target.Name); pending.Target.Config.State == pb.BucketState_BUCKET_STATE_DELETED {
-		t.deleteRecord(key)
-		t.putRecord(makeRecordKey(kindDeletedBucket, pending.Target.Name), &pb.Bucket{Id: pending.Target.Id})
+func (t *transaction) publishChange(pending *pb.PendingBucketChange, hasNewConfig bool) *pb.SystemResult {
+	bucket := pending.Target
+	if bucket.Config.State == pb.BucketState_BUCKET_STATE_DELETED {
+		t.deleteBucket(bucket)
 	} else {
-		t.putRecord(key, pending.Target)
+		t.putBucket(bucket, hasNewConfig)
 	}
-	outcome := &pb.SystemResult{Error: pending.Error, Buckets: []*pb.Bucket{pending.Target}}
+	if t.state.HasBucketHeaders {
+		bucket = makeHeader(bucket)
+	}
+	outcome := &pb.SystemResult{Error: pending.Error, Buckets: []*pb.Bucket{bucket}}
 	t.putOutcome(pending.RequestId, outcome)
 	return outcome
 }
@@ -91,6 +107,9 @@ func (t *transaction) publishChange(pending *pb.PendingBucketChange) *pb.SystemR
 // makeTarget applies the S3 rules. The target keeps the generation of published, which may be nil.
 func makeTarget(published *pb.Bucket, request *pb.BeginBucketChange) (*pb.Bucket, error) {
 	name := request.Change.Name
+	if err := object.CheckGrantVersion(name, request.Change.ConfigVersion, published.GetMinConfigVersion()); err != nil {
+		return nil, err
+	}
 	if create := request.Change.GetCreate(); create != nil {
 		if published != nil {
 			return nil, object.NewError(object.BucketAlreadyOwnedByYou, "bucket %q exists already", name)
@@ -118,6 +137,8 @@ func makeTarget(published *pb.Bucket, request *pb.BeginBucketChange) (*pb.Bucket
 		setLifecycle(target.Config, change.SetLifecycle, request.Time)
 	case *pb.BucketChange_SetTags:
 		target.Tags = change.SetTags.GetAttributes()
+	case *pb.BucketChange_SetMaxRetention:
+		return target, setMaxRetention(target, change.SetMaxRetention)
 	default:
 		return nil, object.NewError(object.InvalidArgument, "the request for bucket %q names no change", name)
 	}
@@ -145,6 +166,17 @@ func setObjectLock(bucket *pb.Bucket, retention *pb.DefaultRetention) error {
 			retention.Mode, retention.Days, retention.Years)
 	}
 	bucket.Config.IsLockEnabled, bucket.Config.DefaultRetention = true, retention
+	return nil
+}
+
+func setMaxRetention(bucket *pb.Bucket, maximum *pb.RetentionPeriod) error {
+	if maximum.GetDays() == 0 && maximum.GetYears() == 0 {
+		maximum = nil
+	} else if period := object.GetDefaultPeriod(bucket.Config); object.IsShorterPeriod(maximum, period) {
+		return object.NewError(object.InvalidArgument, "the maximum retention %s is shorter than the default retention %s of bucket %q",
+			object.FormatPeriod(maximum), object.FormatPeriod(period), bucket.Name)
+	}
+	bucket.Config.MaxRetention = maximum
 	return nil
 }
 

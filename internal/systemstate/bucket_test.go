@@ -42,7 +42,8 @@ func (r *testRange) runChange(request *pb.BeginBucketChange) (*pb.Bucket, error)
 }
 
 func (r *testRange) getBucket() (*pb.Bucket, error) {
-	result, err := r.runQuery(keys.SpaceSystem.GetSpan(), keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: "b"}})
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: "b"}, IncludesTags: true, IncludesLifecycle: true}
+	result, err := r.runQuery(keys.SpaceSystem.GetSpan(), keys.MakeSystemKey(), query)
 	if err != nil {
 		return nil, err
 	}
@@ -148,9 +149,11 @@ func TestLifecycleDateSurvivesAClockJump(t *testing.T) {
 	require.NoError(t, err)
 	getDeadline := func(ruleID string, now *pb.CommandTime) int64 {
 		lifecycle := &pb.Lifecycle{Rules: []*pb.LifecycleRule{{Id: ruleID, ExpirationDateUs: 5000}}}
-		bucket, err := r.runChange(&pb.BeginBucketChange{
+		_, err := r.runChange(&pb.BeginBucketChange{
 			Change: &pb.BucketChange{Name: "b", Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}}, Time: now,
 		})
+		require.NoError(t, err)
+		bucket, err := r.getBucket()
 		require.NoError(t, err)
 		return bucket.Config.Lifecycle.Rules[0].ExpirationUptimeUs
 	}

@@ -11,7 +11,8 @@
 //     a higher generation than the step before.
 //  5. A bucket ID is used once. A new bucket is published only after it has inherited the request
 //     tokens of the last bucket of its name.
-//  6. A request ID has one outcome, for at least outcomeEpochDuration of uptime.
+//  6. A request ID has one outcome, and a token ID one request, for at least outcomeEpochDuration of uptime.
+//  7. The grants on a bucket's name end with the bucket, except those of keys that may create it.
 package systemstate
 
 import (
@@ -86,6 +87,9 @@ func (t *transaction) applyCommand(key keys.RangeKey, command *pb.SystemCommand)
 
 	t.state = &pb.SystemState{}
 	t.getRecord(makeRecordKey(kindState, ""), t.state)
+	if command.RequiredVersion != 0 && !t.state.HasBucketHeaders {
+		t.buildBucketHeaders()
+	}
 	if command.GetBeginTerm() != nil && command.ControllerId != 0 {
 		t.state.ControllerId = command.ControllerId
 		return t.putState(), nil

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -26,22 +28,19 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 		lower, upper := keys.Span{Start: key, End: view.Span.End}.GetBounds(keys.ColumnVolume)
 		result.Volumes, err = scanRecords[pb.Volume](view, lower, upper, int(query.GetScanVolumes()))
 	case query.GetFindOutcome() != nil:
-		var isFound bool
-		if isFound, err = hasOutcome(view, query.GetFindOutcome()); !isFound {
+		var outcome *pb.SystemResult
+		if outcome, err = readOutcome(view, query.GetFindOutcome()); outcome == nil {
 			rejection = object.NewError(object.NotFound, "request %x has no outcome", query.GetFindOutcome())
 		}
+		result.Error = outcome.GetError()
 	case list != nil:
-		limit := int(list.Limit)
-		if limit == 0 {
-			limit = math.MaxInt
-		}
-		lower := makeRecordKey(kindBucket, list.AfterName+"\x00")
-		result.Buckets, err = scanRecords[pb.Bucket](view, lower, makeRecordKey(kindBucket+1, ""), limit)
+		result.Buckets, err = listBuckets(view, list)
 	default:
-		name := query.GetGetBucket()
-		result.Buckets, err = scanRecords[pb.Bucket](view, makeRecordKey(kindBucket, name), makeRecordKey(kindBucket, name+"\x00"), 1)
-		if len(result.Buckets) == 0 {
-			rejection = object.NewError(object.NoSuchBucket, "no bucket is named %q", name)
+		var bucket *pb.Bucket
+		if bucket, err = readBucket(view, query); bucket == nil {
+			rejection = object.NewError(object.NoSuchBucket, "no bucket is named %.64q", query.GetGetBucket())
+		} else {
+			result.Buckets = []*pb.Bucket{bucket}
 		}
 	}
 	if err != nil {
@@ -50,18 +49,18 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 	return makeResult(result, rejection).MarshalVT()
 }
 
-func hasOutcome(view statemachine.View, requestID []byte) (bool, error) {
+// readOutcome returns nil if the request has no outcome.
+func readOutcome(view statemachine.View, requestID []byte) (*pb.SystemResult, error) {
 	state, err := ReadState(view)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	for _, epoch := range []uint64{getOutcomeEpoch(state), getOutcomeEpoch(state) - 1} {
-		key := makeOutcomeKey(epoch, requestID)
-		if outcomes, err := scanRecords[pb.SystemResult](view, key, append(key, 0), 1); err != nil || len(outcomes) > 0 {
-			return len(outcomes) > 0, err
+		if outcome, err := readRecord[pb.SystemResult](view, makeOutcomeKey(epoch, requestID)); err != nil || outcome != nil {
+			return outcome, err
 		}
 	}
-	return false, nil
+	return nil, nil
 }
 
 // ReadState returns the state record in a view of the system range. It is empty in a new cluster.
@@ -102,15 +101,23 @@ func scanRecords[Record any, Pointer messagePointer[Record]](view statemachine.V
 	iterator := view.Iterator
 	iterator.SetBounds(lower, upper)
 	for isValid := limit > 0 && iterator.First(); isValid; isValid = len(records) < limit && iterator.Next() {
-		record := new(Record)
-		value, err := iterator.ValueAndErr()
-		if err == nil {
-			err = Pointer(record).UnmarshalVT(value)
-		}
+		record, err := decodeRecord[Record, Pointer](iterator)
 		if err != nil {
-			return nil, fmt.Errorf("read record %x: %w", iterator.Key(), err)
+			return nil, err
 		}
 		records = append(records, record)
 	}
 	return records, iterator.Error()
+}
+
+func decodeRecord[Record any, Pointer messagePointer[Record]](iterator *pebble.Iterator) (*Record, error) {
+	record := new(Record)
+	value, err := iterator.ValueAndErr()
+	if err == nil {
+		err = Pointer(record).UnmarshalVT(value)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read record %x: %w", iterator.Key(), err)
+	}
+	return record, nil
 }

@@ -19,12 +19,12 @@ const (
 	kindState            recordKind = 1 + iota // pb.SystemState
 	kindAccessKey                              // by ID: pb.AccessKey
 	kindNode                                   // by name: pb.NodeRecord
-	kindBucket                                 // by name: pb.Bucket, as published
+	kindBucket                                 // by name: pb.Bucket; see bucket_record.go
 	kindPendingChange                          // by bucket name: pb.PendingBucketChange
 	kindUsedBucketID                           // by ID: empty
 	kindOutcome                                // by epoch and request ID: pb.SystemResult
 	kindDeletedAccessKey                       // by ID: empty
-	kindDeletedBucket                          // by name, until the name is used again: pb.Bucket with only its ID
+	kindDeletedBucket                          // by name, until the name is used again: pb.Bucket with only its ID and min_config_version
 )
 
 // outcomeEpochDuration groups outcomes, so that one range deletion expires a whole epoch. An

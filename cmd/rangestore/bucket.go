@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// maxPeriodYears reaches beyond every date that S3 can express.
+const maxPeriodYears = 10_000
+
+var periodPattern = regexp.MustCompile(`^([0-9]{1,7}) *(d|days?|y|years?)$`)
+
+type bucketCommands struct {
+	Show bucketShowCommand `cmd:"" help:"Show the versioning and retention settings of a bucket."`
+	Set  bucketSetCommand  `cmd:"" help:"Change the maximum retention of a bucket."`
+}
+
+type bucketFlags struct {
+	Bucket     string `arg:"" help:"Bucket name."`
+	adminFlags `embed:""`
+}
+
+type bucketOutput struct {
+	Name          string `json:"name"`
+	Versioning    string `json:"versioning"`
+	IsLockEnabled bool   `json:"object_lock"`
+	// DefaultRetention is empty, or a mode and a period.
+	DefaultRetention string `json:"default_retention"`
+	MaxRetention     string `json:"max_retention"`
+}
+
+func (f *bucketFlags) printBucket(bucket *pb.Bucket) error {
+	config := bucket.Config
+	output := bucketOutput{
+		Name: bucket.Name, Versioning: strings.ToLower(strings.TrimPrefix(config.Versioning.String(), "VERSIONING_")),
+		IsLockEnabled: config.IsLockEnabled, MaxRetention: object.FormatPeriod(object.GetMaxRetention(config)),
+	}
+	if rule := config.DefaultRetention; rule != nil {
+		output.DefaultRetention = strings.TrimPrefix(rule.Mode.String(), "RETENTION_MODE_") + " " + object.FormatPeriod(object.GetDefaultPeriod(config))
+	}
+	return f.printResult(output, func() {
+		table := newTable("BUCKET\tVERSIONING\tOBJECT LOCK\tDEFAULT RETENTION\tMAX RETENTION")
+		defer table.Flush()
+		fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%s\n",
+			output.Name, output.Versioning, output.IsLockEnabled, cmp.Or(output.DefaultRetention, "-"), output.MaxRetention)
+	})
+}
+
+type bucketShowCommand struct {
+	bucketFlags `embed:""`
+}
+
+func (c *bucketShowCommand) Run(ctx context.Context) error {
+	client, err := c.connectCluster(ctx)
+	if err != nil {
+		return err
+	}
+	bucket, err := client.GetBucket(ctx, c.Bucket)
+	if err != nil {
+		return err
+	}
+	return c.printBucket(bucket)
+}
+
+type bucketSetCommand struct {
+	bucketFlags  `embed:""`
+	MaxRetention string `required:"" placeholder:"PERIOD" help:"Longest lock that a key without write-bucket-config may set: 15y, 400d or default."`
+}
+
+func (c *bucketSetCommand) Run(ctx context.Context) error {
+	maximum, err := parseMaxRetention(c.MaxRetention)
+	if err != nil {
+		return err
+	}
+	client, err := c.connectCluster(ctx)
+	if err != nil {
+		return err
+	}
+	bucket, err := client.SetMaxRetention(ctx, c.Bucket, maximum)
+	if err != nil {
+		return err
+	}
+	return c.printBucket(bucket)
+}
+
+// parseMaxRetention returns the zero period for "default".
+func parseMaxRetention(text string) (*pb.RetentionPeriod, error) {
+	normalized, period := strings.ToLower(strings.TrimSpace(text)), &pb.RetentionPeriod{}
+	if normalized == "default" {
+		return period, nil
+	}
+	if match := periodPattern.FindStringSubmatch(normalized); match != nil {
+		// The pattern admits only numbers that fit.
+		count, _ := strconv.ParseUint(match[1], 10, 32)
+		if match[2][0] == 'y' {
+			period.Years = uint32(count)
+		} else {
+			period.Days = uint32(count)
+		}
+	}
+	if period.SizeVT() == 0 || object.IsShorterPeriod(&pb.RetentionPeriod{Years: maxPeriodYears}, period) {
+		return nil, fmt.Errorf("--max-retention is %q, expected whole days or years from 1d to %dy, or default", text, maxPeriodYears)
+	}
+	return period, nil
+}

@@ -1,0 +1,196 @@
+package systemstate
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// A published bucket has three records, so that a lookup or a listing never reads its tags or its lifecycle,
+// which can have megabytes. Format 1 has only the kindBucket record. Since then only its lifecycle is read.
+const (
+	kindBucketHeader recordKind = 32 + iota // by name: pb.Bucket without tags and lifecycle
+	kindBucketTags                          // by name: pb.AttributeList
+)
+
+// makeHeader returns a copy of bucket without tags and lifecycle.
+func makeHeader(bucket *pb.Bucket) *pb.Bucket {
+	tags, lifecycle := bucket.Tags, bucket.Config.Lifecycle
+	bucket.Tags, bucket.Config.Lifecycle = nil, nil
+	header := bucket.CloneVT()
+	bucket.Tags, bucket.Config.Lifecycle = tags, lifecycle
+	return header
+}
+
+// visitRecords calls visit with each record of a kind, one at a time. It does not see the writes of visit.
+func visitRecords[Record any, Pointer messagePointer[Record]](t *transaction, kind recordKind, visit func(*Record)) {
+	lower := makeRecordKey(kind, "")
+	iterator, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: makeRecordKey(kind+1, "")})
+	if err != nil {
+		t.recordFailure("scan from", lower, err)
+		return
+	}
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		var record *Record
+		if record, err = decodeRecord[Record, Pointer](iterator); err == nil {
+			visit(record)
+		}
+	}
+	t.recordFailure("scan from", lower, errors.Join(err, iterator.Close()))
+}
+
+// buildBucketHeaders converts the buckets of format 1. It copies no lifecycle, so the batch stays small.
+func (t *transaction) buildBucketHeaders() {
+	t.state.HasBucketHeaders = true
+	t.putState()
+	visitRecords(t, kindBucket, func(bucket *pb.Bucket) { t.putBucket(bucket, false) })
+}
+
+// getBucket returns a published bucket, or nil. Without needsLifecycle it may lack its lifecycle.
+func (t *transaction) getBucket(name string, needsLifecycle bool) *pb.Bucket {
+	bucket, whole, tags := &pb.Bucket{}, &pb.Bucket{}, &pb.AttributeList{}
+	if !t.getRecord(makeRecordKey(getHeaderKind(t.state), name), bucket) {
+		return nil
+	}
+	if t.getRecord(makeRecordKey(kindBucketTags, name), tags) {
+		bucket.Tags = tags.Attributes
+	}
+	if needsLifecycle && t.getRecord(makeRecordKey(kindBucket, name), whole) {
+		bucket.Config.Lifecycle = whole.Config.GetLifecycle()
+	}
+	return bucket
+}
+
+// getHeaderKind returns the kind of record from which buckets are looked up and listed.
+func getHeaderKind(state *pb.SystemState) recordKind {
+	if state.HasBucketHeaders {
+		return kindBucketHeader
+	}
+	return kindBucket
+}
+
+// putBucket keeps the stored lifecycle unless writesLifecycle is set.
+func (t *transaction) putBucket(bucket *pb.Bucket, writesLifecycle bool) {
+	key := makeRecordKey(kindBucket, bucket.Name)
+	if !t.state.HasBucketHeaders {
+		t.putRecord(key, bucket)
+		return
+	}
+	t.putRecord(makeRecordKey(kindBucketHeader, bucket.Name), makeHeader(bucket))
+	t.putRecord(makeRecordKey(kindBucketTags, bucket.Name), &pb.AttributeList{Attributes: bucket.Tags})
+	if writesLifecycle {
+		t.putRecord(key, &pb.Bucket{Config: &pb.BucketConfig{Lifecycle: bucket.Config.Lifecycle}})
+	}
+}
+
+func (t *transaction) deleteBucket(bucket *pb.Bucket) {
+	t.deleteRecord(makeRecordKey(kindBucket, bucket.Name))
+	tombstone := &pb.Bucket{Id: bucket.Id}
+	if t.state.HasBucketHeaders {
+		t.deleteRecord(makeRecordKey(kindBucketHeader, bucket.Name))
+		t.deleteRecord(makeRecordKey(kindBucketTags, bucket.Name))
+		tombstone.MinConfigVersion = t.endGrants(bucket.Name)
+	}
+	t.putRecord(makeRecordKey(kindDeletedBucket, bucket.Name), tombstone)
+}
+
+// endGrants removes the grants on a name from the keys that may not create it, and returns the first version of the
+// cluster configuration without them. It raises the version only if a key changes, because every node fetches each one.
+func (t *transaction) endGrants(name string) (configVersion uint64) {
+	hasChangedKey := false
+	visitRecords(t, kindAccessKey, func(key *pb.AccessKey) {
+		if isEnded := func(grant *pb.Grant) bool { return grant.Bucket == name }; slices.ContainsFunc(key.Grants, isEnded) &&
+			!object.MayCreateBucket(key, name) {
+			key.Grants, hasChangedKey = slices.DeleteFunc(key.Grants, isEnded), true
+			t.putRecord(makeRecordKey(kindAccessKey, key.Id), key)
+		}
+	})
+	if hasChangedKey {
+		t.state.ConfigVersion++
+		t.putState()
+	}
+	return t.state.ConfigVersion
+}
+
+// endFormat1Grants ends the grants that format 1 kept when it deleted the bucket with this name. It runs before the
+// name gets a new bucket or a new grant.
+func (t *transaction) endFormat1Grants(name string) {
+	key, tombstone := makeRecordKey(kindDeletedBucket, name), &pb.Bucket{}
+	if t.state.HasBucketHeaders && t.getRecord(key, tombstone) && tombstone.MinConfigVersion == 0 {
+		tombstone.MinConfigVersion = t.endGrants(name)
+		t.putRecord(key, tombstone)
+	}
+}
+
+// readRecord returns nil if the view has no such record.
+func readRecord[Record any, Pointer messagePointer[Record]](view statemachine.View, key []byte) (*Record, error) {
+	records, err := scanRecords[Record, Pointer](view, key, append(slices.Clip(key), 0), 1)
+	if len(records) == 0 {
+		return nil, err
+	}
+	return records[0], err
+}
+
+// readBucket answers a get_bucket query. It returns nil if the bucket does not exist.
+func readBucket(view statemachine.View, query *pb.SystemQuery) (*pb.Bucket, error) {
+	state, err := ReadState(view)
+	if err != nil {
+		return nil, err
+	}
+	name := query.GetGetBucket()
+	bucket, err := readRecord[pb.Bucket](view, makeRecordKey(getHeaderKind(state), name))
+	if bucket == nil || !state.HasBucketHeaders {
+		return bucket, err
+	}
+	if query.IncludesTags {
+		tags, err := readRecord[pb.AttributeList](view, makeRecordKey(kindBucketTags, name))
+		if bucket.Tags = tags.GetAttributes(); err != nil {
+			return nil, err
+		}
+	}
+	if query.IncludesLifecycle {
+		whole, err := readRecord[pb.Bucket](view, makeRecordKey(kindBucket, name))
+		if bucket.Config.Lifecycle = whole.GetConfig().GetLifecycle(); err != nil {
+			return nil, err
+		}
+	}
+	return bucket, nil
+}
+
+// listBuckets reads only the records that it returns.
+func listBuckets(view statemachine.View, list *pb.ListBuckets) (buckets []*pb.Bucket, err error) {
+	state, err := ReadState(view)
+	if err != nil {
+		return nil, err
+	}
+	kind, limit := getHeaderKind(state), int(list.Limit)
+	if limit == 0 {
+		limit = math.MaxInt
+	}
+	if len(list.Names) == 0 {
+		firstName := max(list.Prefix, list.AfterName+"\x00")
+		if !strings.HasPrefix(firstName, list.Prefix) {
+			return nil, nil
+		}
+		return scanRecords[pb.Bucket](view, makeRecordKey(kind, firstName), keys.GetPrefixEnd(makeRecordKey(kind, list.Prefix)), limit)
+	}
+	for _, name := range list.Names {
+		if name <= list.AfterName || !strings.HasPrefix(name, list.Prefix) || len(buckets) == limit {
+			continue
+		}
+		if bucket, err := readRecord[pb.Bucket](view, makeRecordKey(kind, name)); err != nil {
+			return nil, err
+		} else if bucket != nil {
+			buckets = append(buckets, bucket)
+		}
+	}
+	return buckets, nil
+}
