@@ -32,7 +32,7 @@ func (c *erasureCode) UnmarshalText(text []byte) error {
 		return fmt.Errorf("%q is not a code such as 4+3 (data shards + parity shards)", text)
 	}
 	*c = erasureCode{uint32(dataCount), uint32(parityCount)}
-	return nil
+	return systemstate.ValidateParityCount(&pb.RedundancyCode{DataCount: c.dataCount, ParityCount: c.parityCount})
 }
 
 // settingsFlags change the cluster-wide settings. A flag that is not given changes nothing.

@@ -75,6 +75,16 @@ func (c *Client) GetSettings(ctx context.Context) (*pb.Settings, error) {
 
 // UpdateSettings applies change to the cluster's settings, stores them if they differ, and returns them.
 func (c *Client) UpdateSettings(ctx context.Context, change func(*pb.Settings)) (*pb.Settings, error) {
+	return c.updateSettings(ctx, change, false)
+}
+
+// UpdateSettingsAtStart is UpdateSettings for a cluster whose nodes may still be joining. It accepts
+// an erasure code that they cannot place.
+func (c *Client) UpdateSettingsAtStart(ctx context.Context, change func(*pb.Settings)) (*pb.Settings, error) {
+	return c.updateSettings(ctx, change, true)
+}
+
+func (c *Client) updateSettings(ctx context.Context, change func(*pb.Settings), areNodesJoining bool) (*pb.Settings, error) {
 	stored, err := c.GetSettings(ctx)
 	if err != nil {
 		return nil, err
@@ -83,10 +93,12 @@ func (c *Client) UpdateSettings(ctx context.Context, change func(*pb.Settings)) 
 	if change(settings); settings.EqualVT(stored) {
 		return stored, nil
 	}
-	response, err := c.sendChange(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_UpdateSettings{UpdateSettings: settings}})
+	response, err := c.sendChange(ctx, &pb.ControlRequest{
+		Operation: &pb.ControlRequest_UpdateSettings{UpdateSettings: settings}, AreNodesJoining: areNodesJoining,
+	})
 	if errors.Is(err, object.Conflict) {
 		// Another update came first.
-		return c.UpdateSettings(ctx, change)
+		return c.updateSettings(ctx, change, areNodesJoining)
 	}
 	return response.GetSettings(), err
 }

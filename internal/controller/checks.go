@@ -38,6 +38,11 @@ const (
 	checkClockSkew             = "clock_skew"
 	checkReclaimBacklog        = "reclaim_backlog"
 	checkNodeRemovalBlocked    = "node_removal_blocked"
+
+	checkRangesMisplaced            = "ranges_misplaced"
+	checkDataMisplaced              = "data_misplaced"
+	checkFailureDomainsInsufficient = "failure_domains_insufficient"
+	checkErasureCodeUnsafe          = "erasure_code_unsafe"
 )
 
 type checkDefinition struct {
@@ -64,6 +69,14 @@ func getCheckDefinition(code string) checkDefinition {
 			"Restart or reconnect the dead storage nodes with their disks."},
 		checkDataUnderReplicated: {warning, true, "Volumes with too few usable members",
 			"Restart the dead storage nodes, or add storage nodes, and wait for the automatic repair."},
+		checkRangesMisplaced: {warning, true, "Ranges that would lose their quorum with one failure domain",
+			"Restart any dead metadata nodes, and wait: replicas move automatically."},
+		checkDataMisplaced: {warning, true, "Volumes that would be unreadable without one failure domain",
+			"Restart any dead storage nodes, and wait: members move automatically."},
+		checkFailureDomainsInsufficient: {warning, false, "Volumes and ranges that the nodes cannot protect from the loss of a failure domain",
+			"Add nodes or free space outside the largest failure domain. At least 3 domains are needed."},
+		checkErasureCodeUnsafe: {warning, false, "Erasure codes that are too weak or do not fit the storage nodes",
+			"Add storage nodes, or choose another code with `rangestore settings --erasure-code`. Stored chunks keep their code."},
 		checkControllerStarting: {warning, true, "Reports that a new controller is waiting for",
 			"This ends within seconds."},
 		checkNodesDead: {warning, false, "Nodes that send no heartbeats",
@@ -145,9 +158,10 @@ func (l *checkList) checkVolumes(volumes *pb.VolumeStatus) {
 	if volumes.UnavailableCount > 0 {
 		l.addFinding(checkDataUnavailable, volumes.UnavailableCount, "%d of %d volumes", volumes.UnavailableCount, volumes.VolumeCount)
 	}
-	if volumes.DegradedCount > 0 {
-		l.addFinding(checkDataUnderReplicated, volumes.DegradedCount, "%d of %d volumes, with %d repairs running",
-			volumes.DegradedCount, volumes.VolumeCount, volumes.RunningRepairCount)
+	l.checkVolumePlacement(volumes)
+	if count := volumes.DegradedCount - volumes.MisplacedCount; count > 0 {
+		l.addFinding(checkDataUnderReplicated, count, "%d of %d volumes, with %d repairs running",
+			count, volumes.VolumeCount, volumes.RunningRepairCount)
 		if volumes.BlockingCause != "" {
 			l.addFinding(checkDataUnderReplicated, 0, "%s", volumes.BlockingCause)
 		}

@@ -23,6 +23,9 @@ func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*
 	if command.Settings == nil {
 		command.Settings = systemstate.GetDefaultSettings()
 	}
+	if err := systemstate.ValidateParityCount(command.Settings.ErasureCode); err != nil {
+		return nil, err
+	}
 	if command.RootKey == nil {
 		command.RootKey = systemstate.NewAccessKey("root")
 	}

@@ -60,6 +60,7 @@ type volumePlanner interface {
 	HandleRequest(ctx context.Context, request *pb.VolumeControlRequest) (*pb.VolumeControlResponse, error)
 	GetStatus() *pb.VolumeStatus
 	CheckDecommission(address string) error
+	CheckErasureCode(code *pb.RedundancyCode) error
 	CheckRemoval(address string) error
 	CheckStop(address string) error
 }
@@ -198,7 +199,9 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 	case *pb.ControlRequest_GetSettings:
 		response.Settings = config.Settings
 	case *pb.ControlRequest_UpdateSettings:
-		response.Settings, err = t.updateSettings(ctx, operation.UpdateSettings, request.RequestId)
+		if err = t.checkErasureCode(request, config.Settings); err == nil {
+			response.Settings, err = t.updateSettings(ctx, operation.UpdateSettings, request.RequestId)
+		}
 	case *pb.ControlRequest_ChangeAccessKey:
 		response.AccessKeys, err = t.changeAccessKey(ctx, operation.ChangeAccessKey, request.RequestId)
 	case *pb.ControlRequest_ListAccessKeys:

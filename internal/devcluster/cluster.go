@@ -215,7 +215,7 @@ func (c *Cluster) configureCluster(ctx context.Context, options Options, nodes *
 			return err
 		}
 	}
-	settings, err := c.Admin.UpdateSettings(ctx, options.ChangeSettings)
+	settings, err := c.Admin.UpdateSettingsAtStart(ctx, options.ChangeSettings)
 	c.Region, c.AccessKey, c.SecretKey = settings.GetRegion(), nodes.AccessKey, nodes.SecretKey
 	return err
 }

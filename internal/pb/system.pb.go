@@ -1028,9 +1028,11 @@ type ControlRequest struct {
 	Operation isControlRequest_Operation `protobuf_oneof:"operation"`
 	// Random, and the same on every retry of update_settings, change_access_key or set_node_state,
 	// which then take effect once. Optional.
-	RequestId     []byte `protobuf:"bytes,20,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId []byte `protobuf:"bytes,20,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// With update_settings: the cluster is starting, so the erasure code is not compared with its nodes.
+	AreNodesJoining bool `protobuf:"varint,40,opt,name=are_nodes_joining,json=areNodesJoining,proto3" json:"are_nodes_joining,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControlRequest) Reset() {
@@ -1201,6 +1203,13 @@ func (x *ControlRequest) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *ControlRequest) GetAreNodesJoining() bool {
+	if x != nil {
+		return x.AreNodesJoining
+	}
+	return false
 }
 
 type isControlRequest_Operation interface {
@@ -3215,7 +3224,7 @@ const file_system_proto_rawDesc = "" +
 	"\bcontacts\x18( \x01(\v2\x14.rangestore.ContactsR\bcontacts\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x8e\a\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xba\a\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -3237,7 +3246,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0eset_node_state\x18\f \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12-\n" +
 	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x14 \x01(\fR\trequestIdB\v\n" +
+	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
+	"\x11are_nodes_joining\x18( \x01(\bR\x0fareNodesJoiningB\v\n" +
 	"\toperation\"p\n" +
 	"\n" +
 	"Initialize\x120\n" +

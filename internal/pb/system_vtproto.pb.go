@@ -281,6 +281,7 @@ func (m *ControlRequest) CloneVT() *ControlRequest {
 		return (*ControlRequest)(nil)
 	}
 	r := new(ControlRequest)
+	r.AreNodesJoining = m.AreNodesJoining
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
 			CloneVT() isControlRequest_Operation
@@ -1561,6 +1562,9 @@ func (this *ControlRequest) EqualVT(that *ControlRequest) bool {
 		}
 	}
 	if string(this.RequestId) != string(that.RequestId) {
+		return false
+	}
+	if this.AreNodesJoining != that.AreNodesJoining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3942,6 +3946,18 @@ func (m *ControlRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AreNodesJoining {
+		i--
+		if m.AreNodesJoining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
 		copy(dAtA[i:], m.RequestId)
@@ -6309,6 +6325,9 @@ func (m *ControlRequest) SizeVT() (n int) {
 	l = len(m.RequestId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AreNodesJoining {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9829,6 +9848,26 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				m.RequestId = []byte{}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreNodesJoining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreNodesJoining = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FinalizeUpgrade", wireType)
@@ -16693,6 +16732,26 @@ func (m *ControlRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RequestId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreNodesJoining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreNodesJoining = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FinalizeUpgrade", wireType)

@@ -283,6 +283,15 @@ type VolumeStatus struct {
 	MemberCounts map[string]uint64 `protobuf:"bytes,8,rep,name=member_counts,json=memberCounts,proto3" json:"member_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Why repairs or moves make no progress, if they do not.
 	BlockingCause string `protobuf:"bytes,9,opt,name=blocking_cause,json=blockingCause,proto3" json:"blocking_cause,omitempty"`
+	// The part of degraded_count whose only defect is that the loss of one failure domain would make
+	// the volume unreadable, although the nodes allow a placement where it would not.
+	MisplacedCount uint64 `protobuf:"varint,20,opt,name=misplaced_count,json=misplacedCount,proto3" json:"misplaced_count,omitempty"`
+	// The other volumes that the loss of one of several failure domains would make unreadable.
+	ExposedCount uint64 `protobuf:"varint,21,opt,name=exposed_count,json=exposedCount,proto3" json:"exposed_count,omitempty"`
+	// Why new volumes do not have the configured erasure code, unless the cause is transient.
+	ErasureCodeProblem string `protobuf:"bytes,22,opt,name=erasure_code_problem,json=erasureCodeProblem,proto3" json:"erasure_code_problem,omitempty"`
+	// Volumes with fewer than 2 parity shards.
+	WeakCount     uint64 `protobuf:"varint,23,opt,name=weak_count,json=weakCount,proto3" json:"weak_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +389,34 @@ func (x *VolumeStatus) GetBlockingCause() string {
 	return ""
 }
 
+func (x *VolumeStatus) GetMisplacedCount() uint64 {
+	if x != nil {
+		return x.MisplacedCount
+	}
+	return 0
+}
+
+func (x *VolumeStatus) GetExposedCount() uint64 {
+	if x != nil {
+		return x.ExposedCount
+	}
+	return 0
+}
+
+func (x *VolumeStatus) GetErasureCodeProblem() string {
+	if x != nil {
+		return x.ErasureCodeProblem
+	}
+	return ""
+}
+
+func (x *VolumeStatus) GetWeakCount() uint64 {
+	if x != nil {
+		return x.WeakCount
+	}
+	return 0
+}
+
 var File_volume_control_proto protoreflect.FileDescriptor
 
 const file_volume_control_proto_rawDesc = "" +
@@ -401,7 +438,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
 	"\toperation\"S\n" +
 	"\x15VolumeControlResponse\x12:\n" +
-	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xd3\x03\n" +
+	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xf2\x04\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -412,7 +449,12 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x14running_repair_count\x18\x06 \x01(\x04R\x12runningRepairCount\x12%\n" +
 	"\x0erepaired_bytes\x18\a \x01(\x03R\rrepairedBytes\x12O\n" +
 	"\rmember_counts\x18\b \x03(\v2*.rangestore.VolumeStatus.MemberCountsEntryR\fmemberCounts\x12%\n" +
-	"\x0eblocking_cause\x18\t \x01(\tR\rblockingCause\x1a?\n" +
+	"\x0eblocking_cause\x18\t \x01(\tR\rblockingCause\x12'\n" +
+	"\x0fmisplaced_count\x18\x14 \x01(\x04R\x0emisplacedCount\x12#\n" +
+	"\rexposed_count\x18\x15 \x01(\x04R\fexposedCount\x120\n" +
+	"\x14erasure_code_problem\x18\x16 \x01(\tR\x12erasureCodeProblem\x12\x1d\n" +
+	"\n" +
+	"weak_count\x18\x17 \x01(\x04R\tweakCount\x1a?\n" +
 	"\x11MemberCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"

@@ -139,6 +139,10 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.RunningRepairCount = m.RunningRepairCount
 	r.RepairedBytes = m.RepairedBytes
 	r.BlockingCause = m.BlockingCause
+	r.MisplacedCount = m.MisplacedCount
+	r.ExposedCount = m.ExposedCount
+	r.ErasureCodeProblem = m.ErasureCodeProblem
+	r.WeakCount = m.WeakCount
 	if rhs := m.MemberCounts; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -362,6 +366,18 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 		}
 	}
 	if this.BlockingCause != that.BlockingCause {
+		return false
+	}
+	if this.MisplacedCount != that.MisplacedCount {
+		return false
+	}
+	if this.ExposedCount != that.ExposedCount {
+		return false
+	}
+	if this.ErasureCodeProblem != that.ErasureCodeProblem {
+		return false
+	}
+	if this.WeakCount != that.WeakCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -651,6 +667,36 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WeakCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WeakCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.ErasureCodeProblem) > 0 {
+		i -= len(m.ErasureCodeProblem)
+		copy(dAtA[i:], m.ErasureCodeProblem)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ErasureCodeProblem)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
+	if m.ExposedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExposedCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.MisplacedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MisplacedCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.BlockingCause) > 0 {
 		i -= len(m.BlockingCause)
 		copy(dAtA[i:], m.BlockingCause)
@@ -851,6 +897,19 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	l = len(m.BlockingCause)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MisplacedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MisplacedCount))
+	}
+	if m.ExposedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExposedCount))
+	}
+	l = len(m.ErasureCodeProblem)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WeakCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WeakCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1705,6 +1764,95 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BlockingCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MisplacedCount", wireType)
+			}
+			m.MisplacedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MisplacedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposedCount", wireType)
+			}
+			m.ExposedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExposedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureCodeProblem", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasureCodeProblem = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WeakCount", wireType)
+			}
+			m.WeakCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WeakCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2596,6 +2744,99 @@ func (m *VolumeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BlockingCause = stringValue
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MisplacedCount", wireType)
+			}
+			m.MisplacedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MisplacedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposedCount", wireType)
+			}
+			m.ExposedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExposedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureCodeProblem", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ErasureCodeProblem = stringValue
+			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WeakCount", wireType)
+			}
+			m.WeakCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WeakCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,7 +9,6 @@ import (
 
 const (
 	minRangeMaxSize = 1 << 10
-	maxShardCount   = 32
 )
 
 // GetDefaultSettings returns the settings of a production cluster.
@@ -33,9 +32,9 @@ func ValidateSettings(settings *pb.Settings) error {
 	switch replicaCount := settings.GetReplicaCount(); {
 	case settings.GetRegion() == "":
 		return object.NewError(object.InvalidArgument, "region is empty")
-	case dataCount < 1 || parityCount < 1 || uint64(dataCount)+uint64(parityCount) > maxShardCount:
+	case dataCount < 1 || parityCount < 1 || uint64(dataCount)+uint64(parityCount) > MaxShardCount:
 		return object.NewError(object.InvalidArgument,
-			"erasure code is %d+%d, expected at least 1+1 and at most %d shards", dataCount, parityCount, maxShardCount)
+			"erasure code is %d+%d, expected at least 1+1 and at most %d shards", dataCount, parityCount, MaxShardCount)
 	case settings.MinPartSize < 0 || settings.MinPartSize > object.MaxPartSize:
 		return object.NewError(object.InvalidArgument,
 			"minimum part size is %d bytes, expected 0 to %d", settings.MinPartSize, int64(object.MaxPartSize))

@@ -47,7 +47,7 @@ func (p *pass) spreadOverDomains(placed *placement) bool {
 	if source == nil || placed.leader.sentWeight+placed.getWeight() > balanceWeightLimit {
 		return false
 	}
-	target := p.chooseTarget(placed, placed.voters, false)
+	target := p.chooseTarget(placed, placed.voters, noDomainLimit, false)
 	if target == nil || countInDomain(placed.voters, target.domain, nil) > maxCount-2 || !p.canMoveReplica(placed, source, target) {
 		return false
 	}

@@ -11,6 +11,7 @@
 //     spreads a range over fewer failure domains. With constant load it therefore ends.
 //  5. Balancing gives no leadership to a store that has recently refused transfers, and neither
 //     leadership nor replicas to one with a full disk.
+//  6. A misplaced range (see package failuredomain) is spread before it is balanced.
 package rangeplanner
 
 import (

@@ -69,7 +69,7 @@ func (p *pass) planRepairs() {
 		case worst >= conditionLeaving || isChanging || !isEligible(placed.leader.node) ||
 			len(replicas) != p.topology.getRequiredCount(len(replicas), p.topology.memberCount):
 			repairs = append(repairs, repair{placed, currentCount})
-		case worst == conditionCurrent && !p.evacuateFullLeader(placed):
+		case worst == conditionCurrent && !p.fixMisplacement(placed) && !p.evacuateFullLeader(placed):
 			p.listAsMovable(placed)
 		}
 	}
@@ -154,6 +154,7 @@ func (p *pass) chooseVoters(placed *placement) (voters []*pb.ReplicaDescriptor, 
 	}
 
 	var kept []*store
+	domainLimit := p.topology.getDomainLimit(placed.report.Location.Range, requiredCount)
 	for _, voter := range voters {
 		if known := p.byStoreID[voter.StoreId]; known != nil && getCondition(voter) < conditionLeaving {
 			kept = append(kept, known)
@@ -164,8 +165,9 @@ func (p *pass) chooseVoters(placed *placement) (voters []*pb.ReplicaDescriptor, 
 		if condition < conditionLeaving {
 			break
 		}
-		target := p.chooseTarget(placed, kept, condition != conditionLeaving)
-		if target == nil {
+		target := p.chooseTarget(placed, kept, domainLimit, condition != conditionLeaving)
+		// A replica that is intact waits for a store that keeps the range within its domain limit.
+		if target == nil || condition == conditionLeaving && countInDomain(kept, target.domain, nil) >= domainLimit {
 			continue
 		}
 		voters[index], kept = target.getDescriptor(), append(kept, target)
@@ -178,7 +180,7 @@ func (p *pass) chooseVoters(placed *placement) (voters []*pb.ReplicaDescriptor, 
 	// An even number of voters tolerates no more failures than one less, so growth is all or nothing.
 	grown := voters
 	for len(grown) < requiredCount {
-		target := p.chooseTarget(placed, kept, false)
+		target := p.chooseTarget(placed, kept, domainLimit, false)
 		if target == nil {
 			return voters, reason
 		}
@@ -208,21 +210,23 @@ func (p *pass) removeSurplusVoter(placed *placement, voters []*pb.ReplicaDescrip
 	return slices.Delete(voters, worstIndex, worstIndex+1)
 }
 
-// chooseTarget returns the best store to join kept, or nil. A full store is the last resort, and so is
-// a draining one for a replica that is gone.
-func (p *pass) chooseTarget(placed *placement, kept []*store, allowsDraining bool) *store {
+// chooseTarget returns the best store to join kept, or nil. A full store is the last resort, and one in
+// a domain at domainLimit the next. A draining store is used only to keep the limit, or for a replica that is gone.
+func (p *pass) chooseTarget(placed *placement, kept []*store, domainLimit int, isReplicaGone bool) *store {
 	var best *store
-	var bestRank [5]int
+	var bestRank [7]int
 	weight := placed.getWeight()
 	for _, candidate := range p.stores {
 		node := candidate.node
 		isDraining := node.State == pb.NodeState_NODE_STATE_DRAINING
+		domainCount := countInDomain(kept, candidate.domain, nil)
+		allowsDraining := isReplicaGone || domainLimit != noDomainLimit && domainCount < domainLimit
 		if !isResponsive(node) || IsLeaving(node) || isDraining && !allowsDraining || slices.Contains(kept, candidate) {
 			continue
 		}
 		hasNoLearner := findReplica(placed.report.Location.Range.Replicas, node.Report.StoreId) == nil
-		rank := [5]int{
-			convertBool(isDraining || candidate.isFull), countInDomain(kept, candidate.domain, nil), convertBool(hasNoLearner),
+		rank := [7]int{
+			convertBool(candidate.isFull), convertBool(domainCount >= domainLimit), convertBool(isDraining), domainCount, convertBool(hasNoLearner),
 			convertBool(candidate.receivedWeight+weight > repairWeightLimit), candidate.replicas.count,
 		}
 		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {

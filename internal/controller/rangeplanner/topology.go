@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -29,6 +30,9 @@ type Topology struct {
 	settings  *pb.Settings
 	// memberCount is the number of nodes that are not leaving, live or not.
 	memberCount int
+	// domainCount is the number of their failure domains, and targetCounts counts those with canTakeReplica.
+	domainCount  int
+	targetCounts failuredomain.Counts
 }
 
 // NewTopology keeps its arguments. nodes are the metadata nodes.
@@ -43,6 +47,8 @@ func NewTopology(nodes []*pb.NodeStatus, ranges []*pb.RangeReport, settings *pb.
 			t.memberCount++
 		}
 	}
+	t.domainCount = len(t.countByDomain(func(node *pb.NodeStatus) bool { return !IsLeaving(node) }))
+	t.targetCounts = t.countByDomain(t.canTakeReplica)
 	return t
 }
 
@@ -180,11 +186,14 @@ func (t *Topology) ListSilentPeers(storeID uint64) []string {
 }
 
 // CheckDecommission returns an error unless the other live, active nodes can hold every range with
-// its required number of voters.
+// its required number of voters, and as safely from the loss of a failure domain.
 func (t *Topology) CheckDecommission(name string) error {
+	var leaving *pb.NodeStatus
 	memberCount, eligibleCount := 0, 0
 	for _, node := range t.nodes {
-		if node.Report.Name != name && !IsLeaving(node) {
+		if node.Report.Name == name {
+			leaving = node
+		} else if !IsLeaving(node) {
 			memberCount++
 			if isEligible(node) {
 				eligibleCount++
@@ -199,7 +208,7 @@ func (t *Topology) CheckDecommission(name string) error {
 		return fmt.Errorf("ranges need %d replicas, but only %d other metadata nodes are live and active; add a metadata node first",
 			requiredCount, eligibleCount)
 	}
-	return nil
+	return t.checkRemainingDomains(leaving, requiredCount)
 }
 
 func findReplica(replicas []*pb.ReplicaDescriptor, storeID uint64) *pb.ReplicaDescriptor {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// baseCopyCount applies while the erasure code is not in use; see getCopyCount.
+	// baseCopyCount applies while the erasure code is not in use; see computeRedundancy.
 	baseCopyCount = 3
 	minCopyCount  = 2
 	// minCodedNodeCount is the number of live nodes from which coded volumes open.
@@ -39,7 +39,7 @@ type poolKind uint8
 const (
 	poolReplicated poolKind = iota
 	poolCoded
-	// poolReduced holds replicated volumes with vacant slots, opened only on demand.
+	// poolReduced holds replicated volumes that have vacant slots or a worse placement, opened only on demand.
 	poolReduced
 	poolCount
 )
@@ -142,13 +142,18 @@ func (p *Planner) removeOpenVolume(id uint64) {
 
 // checkOpenVolumes closes the volumes that should take no more writes.
 func (p *Planner) checkOpenVolumes() {
-	candidates, copyCount := p.listWritableNodes(nil), p.getCopyCount()
-	canReplace := [poolCount]bool{poolReplicated: p.canOpen(poolReplicated, candidates), poolCoded: p.canOpen(poolCoded, candidates)}
+	candidates := p.listWritableNodes(nil)
+	var canReplace [poolCount]bool
+	var domainLimits [poolCount]int
+	for _, kind := range []poolKind{poolReplicated, poolCoded} {
+		poolCandidates := p.listPoolCandidates(kind, nil)
+		canReplace[kind], domainLimits[kind] = p.canOpen(kind, poolCandidates), p.getDomainLimit(kind, poolCandidates)
+	}
 	for id, open := range p.openVolumes {
 		isBroken, isConfirmed := false, true
 		for _, d := range open.disks {
 			if d.condition != conditionUnknown {
-				isBroken = isBroken || !d.isActive() || d.isFull()
+				isBroken = isBroken || !d.isReachable() || d.isFull() || open.kind == poolCoded && !d.isActive()
 				isConfirmed = isConfirmed && slices.Contains(d.report.GetOpenVolumeIds(), id)
 			}
 		}
@@ -159,12 +164,14 @@ func (p *Planner) checkOpenVolumes() {
 		case isBroken, p.now-open.confirmedAt > openReportTimeout:
 			p.closeVolume(id, 0)
 		case open.record == nil || open.isClosing:
-		case open.kind != poolCoded && len(open.record.Members) < copyCount:
+		case open.kind != poolCoded && len(open.record.Members) < p.redundancy.copyCount:
 			p.closeVolume(id, 0) // Sealing adds the missing slots.
 		case open.kind == poolReduced && len(candidates) > len(open.disks) && p.now > open.neededUntil:
 			p.closeVolume(id, retirementDelay)
-		case open.kind == poolCoded && !open.record.Code.EqualVT(p.settings.ErasureCode):
+		case open.kind == poolCoded && !p.redundancy.matchesCode(open.record.Code):
 			p.closeVolume(id, retirementDelay)
+		case open.kind != poolReduced && hasBetterPlacement(open.disks, candidates, domainLimits[open.kind]):
+			p.closeVolume(id, 0)
 		case canReplace[open.kind] && p.now-open.openedAt >= minRotationAge:
 			p.checkRotation(open)
 		}
@@ -194,32 +201,25 @@ func (p *Planner) checkRotation(open *openVolume) {
 	}
 }
 
-// getCopyCount returns the slots of a new replicated volume. Where large chunks are coded, small ones
-// survive as many failures. Offline nodes count, so that a failure does not weaken new writes.
-func (p *Planner) getCopyCount() int {
-	nodeCount := 0
-	for _, n := range p.nodeList {
-		if !n.isEvacuating() {
-			nodeCount++
-		}
-	}
-	code := p.settings.GetErasureCode()
-	if nodeCount < max(minCodedNodeCount, int(code.GetDataCount()+code.GetParityCount())) {
-		return baseCopyCount
-	}
-	return max(baseCopyCount, int(code.GetParityCount())+1)
-}
-
 // getShape returns the data shards and the least number of members of a new volume of a pool.
 func (p *Planner) getShape(kind poolKind) (dataCount, memberCount int) {
-	switch code := p.settings.GetErasureCode(); kind {
+	switch kind {
 	case poolCoded:
-		return int(code.GetDataCount()), int(code.GetDataCount() + code.GetParityCount())
+		return p.redundancy.dataCount, p.redundancy.dataCount + p.redundancy.parityCount
 	case poolReduced:
 		return 1, minCopyCount
 	default:
-		return 1, p.getCopyCount()
+		return 1, p.redundancy.copyCount
 	}
+}
+
+// listPoolCandidates returns the nodes on which a volume of a pool may open. Coded volumes use only
+// active nodes, since a narrower code or copies are as safe.
+func (p *Planner) listPoolCandidates(kind poolKind, excluded map[*node]bool) []*node {
+	if kind == poolCoded {
+		return filterNodes(p.listWritableNodes(excluded), (*node).isActive)
+	}
+	return p.listWritableNodes(excluded)
 }
 
 func (p *Planner) countNodes(expected condition) (nodeCount int) {
@@ -232,10 +232,10 @@ func (p *Planner) countNodes(expected condition) (nodeCount int) {
 }
 
 func (p *Planner) canOpen(kind poolKind, candidates []*node) bool {
-	dataCount, memberCount := p.getShape(kind)
-	if kind == poolCoded && (dataCount < 2 || p.countNodes(conditionOnline) < minCodedNodeCount) {
+	if kind == poolCoded && (!p.isCodingEnabled() || p.areDomainsProtected() && p.getDomainLimit(kind, candidates) == noDomainLimit) {
 		return false
 	}
+	_, memberCount := p.getShape(kind)
 	return len(candidates) >= memberCount && p.openingCount < maxOpeningCount
 }
 
@@ -244,7 +244,8 @@ func (p *Planner) canOpen(kind poolKind, candidates []*node) bool {
 // If every volume must use every node, more than one member per disk would gain nothing.
 func (p *Planner) getPoolTarget(kind poolKind, candidates []*node) int {
 	_, memberCount := p.getShape(kind)
-	totalCount, copyCount := 0, p.getCopyCount()
+	totalCount, copyCount := 0, p.redundancy.copyCount
+	candidates = filterNodes(candidates, (*node).isActive)
 	for _, n := range candidates {
 		diskCount := 0
 		for _, d := range n.disks {
@@ -257,45 +258,56 @@ func (p *Planner) getPoolTarget(kind poolKind, candidates []*node) int {
 		}
 		totalCount += diskCount
 	}
-	return (totalCount + memberCount - 1) / max(memberCount, 1)
+	return max(1, (totalCount+memberCount-1)/max(memberCount, 1))
 }
 
-// fillPools opens volumes until each pool has its target size, has a member on every writable node,
-// and has for every node a volume without it.
+// fillPools opens volumes until each pool has its target size, has a member on every active node,
+// and has for every node a volume without it, unless such a volume would be placed worse.
 func (p *Planner) fillPools() {
 	p.isPoolStale = false
-	candidates := p.listWritableNodes(nil)
 	for _, kind := range []poolKind{poolReplicated, poolCoded} {
-		_, memberCount := p.getShape(kind)
+		candidates := p.listPoolCandidates(kind, nil)
 		target := p.getPoolTarget(kind, candidates)
 		for p.canOpen(kind, candidates) {
 			var unused *node
-			ubiquitous := map[*node]bool{}
 			for _, n := range candidates {
-				if count := len(n.poolVolumes[kind]); count == 0 {
+				if n.isActive() && len(n.poolVolumes[kind]) == 0 {
 					unused = n
-				} else if count == len(p.pools[kind]) && len(ubiquitous) < len(candidates)-memberCount {
-					ubiquitous[n] = true
 				}
 			}
-			if unused == nil && len(ubiquitous) == 0 && len(p.pools[kind]) >= target {
+			remaining := p.omitUbiquitousNodes(kind, candidates)
+			if unused == nil && len(remaining) == len(candidates) && len(p.pools[kind]) >= target {
 				break
 			}
-			p.startOpening(kind, slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return ubiquitous[n] }), unused)
+			p.startOpening(kind, p.chooseMembers(kind, remaining, unused))
 		}
 	}
 }
 
+// omitUbiquitousNodes returns candidates without the nodes that every volume of a pool uses, as far as
+// the other active nodes allow an equally good placement.
+func (p *Planner) omitUbiquitousNodes(kind poolKind, candidates []*node) []*node {
+	_, memberCount := p.getShape(kind)
+	remaining := candidates
+	for _, omitted := range candidates {
+		if count := len(omitted.poolVolumes[kind]); count == 0 || count < len(p.pools[kind]) {
+			continue
+		}
+		others := filterNodes(remaining, func(n *node) bool { return n != omitted })
+		if countByDomain(others, (*node).isActive).CanPlace(memberCount, p.getDomainLimit(kind, candidates)) {
+			remaining = others
+		}
+	}
+	return remaining
+}
+
 // startOpening creates the members of a new volume and then its record. If either step fails, the
 // ID is skipped, and the members that exist become stale members.
-func (p *Planner) startOpening(kind poolKind, candidates []*node, required *node) {
-	dataCount, memberCount := p.getShape(kind)
-	slotCount := memberCount
+func (p *Planner) startOpening(kind poolKind, disks []*disk) {
+	dataCount, slotCount := p.getShape(kind)
 	if kind == poolReduced {
-		slotCount = p.getCopyCount()
-		memberCount = min(len(candidates), slotCount-1)
+		slotCount = p.redundancy.copyCount
 	}
-	disks := p.chooseMembers(kind, memberCount, candidates, required)
 	open := p.addOpenVolume(p.nextVolumeID, kind, disks)
 	p.nextVolumeID++
 	p.openingCount++

@@ -61,7 +61,7 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 			avoided[n] = true
 		}
 	}
-	if len(avoided) > 0 && len(p.listWritableNodes(avoided)) < minCopyCount {
+	if len(avoided) > 0 && (len(p.listWritableNodes(avoided)) < minCopyCount || p.isOutOfSpace(avoided)) {
 		clear(avoided) // No volume can exclude them all, so the gateway has to try them again.
 	}
 	volumes := &pb.OpenVolumes{
@@ -74,31 +74,41 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 	if len(volumes.Replicated) > 0 {
 		return volumes
 	}
-	if p.isOutOfSpace() {
+	if p.isOutOfSpace(nil) {
 		return &pb.OpenVolumes{IsFull: true}
 	}
-	isOpening := p.openOnDemand(poolReplicated, avoided)
+	if p.openOnDemand(poolReplicated, avoided) {
+		return nil
+	}
 	if volumes.Replicated = p.selectVolumes(poolReduced, request, avoided); len(volumes.Replicated) > 0 {
 		return volumes
 	}
-	if !isOpening && p.countNodes(conditionUnknown) == 0 && (len(p.volumes) > 0 || p.now-p.topologyChangedAt >= topologySettleTime) {
+	if p.countNodes(conditionUnknown) == 0 && (len(p.volumes) > 0 || p.now-p.topologyChangedAt >= topologySettleTime) {
 		p.openOnDemand(poolReduced, avoided)
 	}
 	return nil
 }
 
-// isOutOfSpace reports whether full disks, and not missing nodes, prevent a volume from opening.
-func (p *Planner) isOutOfSpace() bool {
-	activeCount, spaciousCount := 0, 0
+// isOutOfSpace reports whether full disks, and not unreachable or avoided nodes, leave a new volume short of members.
+func (p *Planner) isOutOfSpace(avoided map[*node]bool) bool {
+	reachableCount, spaciousCount := 0, 0
 	for _, n := range p.nodeList {
-		if slices.ContainsFunc(n.disks, (*disk).isActive) {
-			activeCount++
-		}
-		if slices.ContainsFunc(n.disks, func(d *disk) bool { return d.isActive() && !d.isFull() }) {
-			spaciousCount++
+		if !avoided[n] && slices.ContainsFunc(n.disks, (*disk).isReachable) {
+			reachableCount++
+			spaciousCount += convertBool(n.hasSpace())
 		}
 	}
-	return spaciousCount < min(activeCount, p.getCopyCount())
+	return spaciousCount < min(reachableCount, p.redundancy.copyCount)
+}
+
+// newVolumeFilter returns the predicate for the volumes of a pool that a gateway may get. A reduced volume must
+// have as many members as a new one would, so that no gateway loses a copy because another one avoids a node.
+func (p *Planner) newVolumeFilter(kind poolKind, avoided map[*node]bool) func(*openVolume) bool {
+	minMemberCount := 0
+	if kind == poolReduced {
+		minMemberCount = min(len(p.listWritableNodes(avoided)), p.redundancy.copyCount)
+	}
+	return func(o *openVolume) bool { return len(o.disks) >= minMemberCount && o.avoidsNodes(avoided) }
 }
 
 func (o *openVolume) avoidsNodes(avoided map[*node]bool) bool {
@@ -107,20 +117,24 @@ func (o *openVolume) avoidsNodes(avoided map[*node]bool) bool {
 
 // openOnDemand reports whether a volume without the avoided nodes is opening, and starts one if it can.
 func (p *Planner) openOnDemand(kind poolKind, avoided map[*node]bool) bool {
-	if slices.ContainsFunc(p.pools[kind], func(o *openVolume) bool { return o.avoidsNodes(avoided) }) {
+	if slices.ContainsFunc(p.pools[kind], p.newVolumeFilter(kind, avoided)) {
 		return true
 	}
-	candidates := p.listWritableNodes(avoided)
+	candidates, allCandidates := p.listPoolCandidates(kind, avoided), p.listPoolCandidates(kind, nil)
 	if !p.canOpen(kind, candidates) {
 		return false
 	}
-	if pool := p.pools[kind]; len(pool) >= 2*p.getPoolTarget(kind, p.listWritableNodes(nil))+extraVolumeCount {
+	members := p.chooseMembers(kind, candidates, nil)
+	if kind != poolReduced && hasBetterPlacement(members, allCandidates, p.getDomainLimit(kind, allCandidates)) {
+		return false // The gateways that avoid no node would get the volume too.
+	}
+	if pool := p.pools[kind]; len(pool) >= 2*p.getPoolTarget(kind, allCandidates)+extraVolumeCount {
 		if kind == poolCoded {
 			return false // The gateway writes copies instead.
 		}
 		p.closeVolume(pool[p.random.IntN(len(pool))].id, retirementDelay)
 	}
-	p.startOpening(kind, candidates, nil)
+	p.startOpening(kind, members)
 	return true
 }
 
@@ -130,8 +144,9 @@ func (p *Planner) openOnDemand(kind poolKind, avoided map[*node]bool) bool {
 func (p *Planner) selectVolumes(kind poolKind, request *pb.GetOpenVolumes, avoided map[*node]bool) []*pb.Volume {
 	var records []*pb.Volume
 	var common []*disk // Members on the nodes that every selected volume uses.
+	isSuitable := p.newVolumeFilter(kind, avoided)
 	addVolume := func(open *openVolume) {
-		if open.record == nil || !open.avoidsNodes(avoided) || slices.Contains(records, open.record) {
+		if open.record == nil || !isSuitable(open) || slices.Contains(records, open.record) {
 			return
 		}
 		if records = append(records, open.record); len(records) == 1 {

@@ -1,8 +1,11 @@
 package volumeplanner
 
 import (
+	"cmp"
 	"math"
 	"slices"
+
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
@@ -25,7 +28,7 @@ func (p *Planner) computeWeights() {
 			}
 		}
 		n.weight, n.relativeFill = available, stored/max(capacity, 1)
-		if available > 0 {
+		if available > 0 && n.isActive() {
 			totalAvailable += available
 			totalFill += n.relativeFill
 			nodeCount++
@@ -33,16 +36,18 @@ func (p *Planner) computeWeights() {
 	}
 	for _, n := range p.nodeList {
 		if n.weight > 0 {
-			rounded := math.Round(n.weight/totalAvailable*nodeCount/weightStep) * weightStep
+			rounded := math.Round(n.weight/max(totalAvailable, 1)*nodeCount/weightStep) * weightStep
 			n.weight = min(max(rounded, weightStep), maxWeight)
 		}
-		if n.relativeFill > 0 {
+		if totalFill > 0 {
 			n.relativeFill *= nodeCount / totalFill
 		}
 	}
 }
 
-// listWritableNodes returns the nodes that can take a member, except those in excluded.
+func (n *node) isActive() bool { return n.state == pb.NodeState_NODE_STATE_ACTIVE }
+
+// listWritableNodes returns the nodes that can take a member, active or not, except those in excluded.
 func (p *Planner) listWritableNodes(excluded map[*node]bool) []*node {
 	var nodes []*node
 	for _, n := range p.nodeList {
@@ -53,32 +58,62 @@ func (p *Planner) listWritableNodes(excluded map[*node]bool) []*node {
 	return nodes
 }
 
-// countConflicts returns how many of members share the failure domain of n, and whether one is on n.
+func filterNodes(nodes []*node, isSelected func(*node) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !isSelected(n) })
+}
+
+// countConflicts returns how many present members share the failure domain of n, and whether any member is on n.
 func countConflicts(n *node, members []*disk) (domainCount int, hasMember bool) {
 	for _, d := range members {
 		if d != nil && d.node.failureDomain == n.failureDomain {
-			domainCount++
+			domainCount += convertBool(d.isPresent())
 			hasMember = hasMember || d.node == n
 		}
 	}
 	return domainCount, hasMember
 }
 
-// chooseNode returns the candidate without a member that shares its failure domain with the fewest
-// members and, among those, has the lowest cost. It returns nil if every candidate has a member.
-func chooseNode(candidates []*node, members []*disk, getCost func(*node) float64) *node {
-	var best *node
-	bestDomainCount, bestCost := math.MaxInt, 0.0
+func convertBool(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// noDomainLimit is the limit of a volume that is exposed wherever it is placed.
+const noDomainLimit = math.MaxInt
+
+// getPlacementRank orders the nodes for one member, lowest first: a decommissioning node is the last
+// resort, and a draining one is preferred only to a domain that is at domainLimit.
+func getPlacementRank(n *node, domainCount, domainLimit int) int {
+	return convertBool(n.isEvacuating())<<2 | convertBool(domainCount >= domainLimit)<<1 | convertBool(!n.isActive())
+}
+
+// chooseNode returns the candidate without a member that has the lowest rank, then the fewest members
+// in its failure domain, then the lowest cost. It returns nil if every candidate has a member.
+func chooseNode(candidates []*node, members []*disk, domainLimit int, getCost func(*node) float64) (best *node, bestRank int) {
+	bestRank, bestDomainCount, bestCost := math.MaxInt, 0, 0.0
 	for _, n := range candidates {
 		domainCount, hasMember := countConflicts(n, members)
-		if hasMember || domainCount > bestDomainCount {
+		rank := getPlacementRank(n, domainCount, domainLimit)
+		order := cmp.Or(cmp.Compare(rank, bestRank), cmp.Compare(domainCount, bestDomainCount))
+		if hasMember || order > 0 {
 			continue
 		}
-		if cost := getCost(n); domainCount < bestDomainCount || cost < bestCost {
-			best, bestDomainCount, bestCost = n, domainCount, cost
+		if cost := getCost(n); order < 0 || cost < bestCost {
+			best, bestRank, bestDomainCount, bestCost = n, rank, domainCount, cost
 		}
 	}
-	return best
+	return best, bestRank
+}
+
+// getDomainLimit returns the limit that a new volume of a pool can keep on candidates.
+func (p *Planner) getDomainLimit(kind poolKind, candidates []*node) int {
+	dataCount, memberCount := p.getShape(kind)
+	if kind == poolReduced || !countByDomain(candidates, (*node).isInService).CanPlace(memberCount, memberCount-dataCount) {
+		return noDomainLimit
+	}
+	return memberCount - dataCount
 }
 
 // chooseDisk returns the disk of a writable node with the least load per available byte.
@@ -96,9 +131,13 @@ func (p *Planner) chooseDisk(n *node, getLoad func(*disk) int) *disk {
 	return best
 }
 
-// chooseMembers places memberCount members on distinct candidates, starting with required if it is
+// chooseMembers places a volume of a pool on distinct candidates, starting with required if it is
 // not nil. The caller guarantees enough candidates.
-func (p *Planner) chooseMembers(kind poolKind, memberCount int, candidates []*node, required *node) []*disk {
+func (p *Planner) chooseMembers(kind poolKind, candidates []*node, required *node) []*disk {
+	_, memberCount := p.getShape(kind)
+	if kind == poolReduced {
+		memberCount = min(len(candidates), p.redundancy.copyCount)
+	}
 	// With plenty of nodes, a jitter above 1 varies the peers of a node, which spreads its repair.
 	jitter := 1.0
 	if len(candidates) >= 4*memberCount {
@@ -107,10 +146,10 @@ func (p *Planner) chooseMembers(kind poolKind, memberCount int, candidates []*no
 	getCost := func(n *node) float64 {
 		return (float64(len(n.poolVolumes[kind])) + jitter*p.random.Float64()) / n.weight
 	}
-	members := make([]*disk, 0, memberCount)
+	members, domainLimit := make([]*disk, 0, memberCount), p.getDomainLimit(kind, candidates)
 	for n := required; len(members) < memberCount; n = nil {
 		if n == nil {
-			n = chooseNode(candidates, members, getCost)
+			n, _ = chooseNode(candidates, members, domainLimit, getCost)
 		}
 		members = append(members, p.chooseDisk(n, func(d *disk) int { return d.poolMemberCount[kind] }))
 	}
@@ -141,24 +180,48 @@ func (v *volume) getOtherMembers(slot int) []*disk {
 	return others
 }
 
-// chooseRepairTarget returns a disk that can take over a slot of v, or nil.
-func (p *Planner) chooseRepairTarget(v *volume, slot int) *disk {
-	others := v.getOtherMembers(slot)
-	if d := v.partialTarget; d != nil && d.canTakeMember(p.now) {
-		if _, hasMember := countConflicts(d.node, others); !hasMember {
-			return d
-		}
+// chooseRepairTarget returns a disk that can take over a slot of v, or nil. A repair takes any node. A
+// move, whose source is intact, waits for a node that stays and that keeps v within its domain limit.
+func (p *Planner) chooseRepairTarget(v *volume, slot int, isMove bool) *disk {
+	others, domainLimit := v.getOtherMembers(slot), noDomainLimit
+	if p.canSpread(v) {
+		domainLimit = v.getDomainLimit()
 	}
 	candidates := p.listWritableNodes(nil)
 	if current := v.disks[slot]; current != nil && current.condition == conditionOnline {
 		candidates = slices.DeleteFunc(candidates, func(n *node) bool { return n == current.node })
 	}
-	n := chooseNode(candidates, others, func(n *node) float64 {
+	n, rank := chooseNode(candidates, others, domainLimit, func(n *node) float64 {
 		load := float64(n.taskLoad+n.waiting.length*copyTaskLoad) / float64(n.getTaskCapacity())
 		return (load + 0.5 + p.random.Float64()) * (0.25 + n.relativeFill) / n.weight
 	})
 	if n == nil {
 		return nil
 	}
+	if domainCount, _ := countConflicts(n, others); isMove && (n.isEvacuating() || domainCount >= domainLimit) {
+		return nil
+	}
+	if d := v.partialTarget; d != nil && d != v.disks[slot] && d.canTakeMember(p.now) {
+		if domainCount, hasMember := countConflicts(d.node, others); !hasMember && getPlacementRank(d.node, domainCount, domainLimit) <= rank {
+			return d
+		}
+	}
 	return p.chooseDisk(n, func(*disk) int { return 0 })
+}
+
+// hasBetterPlacement reports whether one of members could be on a candidate of lower rank. It is false
+// for what chooseMembers has placed on the same candidates.
+func hasBetterPlacement(members []*disk, candidates []*node, domainLimit int) bool {
+	for index, d := range members {
+		domainCount, _ := countConflicts(d.node, members)
+		currentRank := getPlacementRank(d.node, domainCount-1, domainLimit)
+		if currentRank == 0 {
+			continue
+		}
+		others := slices.Delete(slices.Clone(members), index, index+1)
+		if _, rank := chooseNode(candidates, others, domainLimit, func(*node) float64 { return 0 }); rank < currentRank {
+			return true
+		}
+	}
+	return false
 }

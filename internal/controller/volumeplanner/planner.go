@@ -10,6 +10,9 @@
 //  4. A volume is degraded while its record lists an unchecked member. The planner removes that entry
 //     only if the disk is lost or its node is decommissioned.
 //  5. The planner deletes nothing. Package repair verifies each task against the current record.
+//  6. A misplaced volume (see package failuredomain) counts as degraded, and is sealed and spread. No move
+//     adds a member to a domain at its limit unless the nodes allow nothing else, so spreading ends.
+//  7. A new volume has a vacant slot only if every reachable node holds a member or has failed to create one.
 //
 // Periodic work is proportional to the disks and open volumes. A sealed volume is evaluated only
 // when one of its disks changes, its task ends or its timer expires.
@@ -69,12 +72,15 @@ type Planner struct {
 	now      time.Duration
 	settings *pb.Settings
 	isLoaded bool
+	// redundancy follows from settings and the nodes.
+	redundancy redundancy
 
 	topology
 	inventory
 	allocator
 	scheduler
 	rebalancer
+	spreader
 }
 
 // New returns a Planner that is idle until Run.

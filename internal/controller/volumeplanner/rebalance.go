@@ -100,7 +100,7 @@ func isImbalanced(source, target *projection, mean float64) bool {
 // planMove moves the member of v from source to the emptiest suitable target, if there is one. It
 // returns the targets that can take more, emptiest first.
 func (p *Planner) planMove(v *volume, source *projection, targets []*projection, mean float64) []*projection {
-	if _, isPlanned := p.moves[v]; isPlanned || !v.isSealed || v.isDegraded || v.isBusy || v.memberSize == 0 {
+	if _, isPlanned := p.moves[v]; isPlanned || !v.isSealed || v.isDegraded || v.isMisplaced || v.isBusy || v.memberSize == 0 {
 		return targets
 	}
 	slot := slices.Index(v.disks, source.disk)

@@ -61,6 +61,7 @@ func (v *volume) getUsableSlots() slotSet {
 func (p *Planner) evaluateVolume(v *volume) {
 	usable := v.getUsableSlots()
 	setCountedFlag(&v.isDegraded, &p.degradedCount, usable.getCount() < len(v.disks))
+	p.evaluatePlacement(v)
 	// A member that is damaged or not yet compared still serves reads.
 	readable := v.getSlotsIn(conditionOnline) | v.getSlotsIn(conditionUnknown)
 	setCountedFlag(&v.isUnavailable, &p.unavailableCount, readable.getCount() < int(v.dataCount))
@@ -73,7 +74,7 @@ func (p *Planner) evaluateVolume(v *volume) {
 	if v.failureCount > 0 && v.isSealed && len(p.listRepairs(v)) == 0 {
 		p.clearFailure(v)
 	}
-	if v.isDegraded {
+	if v.isDegraded || v.isMisplaced {
 		delete(p.moves, v)
 	}
 	next := p.planAction(v)
@@ -158,6 +159,9 @@ func (p *Planner) listRepairs(v *volume) []action {
 	for slot := range (evacuated &^ replaced).listSlots() {
 		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: slot})
 	}
+	if v.isMisplaced && len(repairs) == 0 {
+		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: v.chooseExcessSlot()})
+	}
 	if planned, isPlanned := p.moves[v]; isPlanned {
 		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: planned.slot, target: planned.target})
 	}
@@ -211,10 +215,10 @@ func (p *Planner) dispatchVolume(v *volume) {
 		next.target = v.disks[online[v.id%uint64(len(online))]]
 	case actionReplace:
 		if next.target == nil {
-			next.target = p.chooseRepairTarget(v, next.slot)
+			next.target = p.chooseRepairTarget(v, next.slot, next.priority == priorityMove && v.disks[next.slot].condition == conditionOnline)
 		}
 		if next.target == nil {
-			p.recordFailure(v, fmt.Sprintf("slot %d needs an active storage node with free space and no other member of the volume", next.slot))
+			p.recordFailure(v, describeMissingTarget(v, next))
 			p.evaluateVolume(v)
 			return
 		}
@@ -227,6 +231,14 @@ func (p *Planner) dispatchVolume(v *volume) {
 	default:
 		p.startRepair(v, next)
 	}
+}
+
+func describeMissingTarget(v *volume, blocked action) string {
+	cause := fmt.Sprintf("slot %d needs an active storage node with free space and no other member of the volume", blocked.slot)
+	if blocked.priority == priorityMove && v.disks[blocked.slot].node.hasDeclaredDomain() {
+		cause += fmt.Sprintf(", in a failure domain with fewer than %d members", v.getDomainLimit())
+	}
+	return cause
 }
 
 // startNodeTask is startTask for a task that adds load to n, and is canceled if n fails or restarts.

@@ -34,8 +34,10 @@ type simulatedNode struct {
 	address, domain string
 	bootID          uint64
 	isLive          bool
-	state           pb.NodeState
-	disks           map[uint64]*simulatedDisk
+	// isSilentInTerm means that the controller has only the registration of the node.
+	isSilentInTerm bool
+	state          pb.NodeState
+	disks          map[uint64]*simulatedDisk
 	// report is nil after a change, until the next heartbeat is built.
 	report *pb.NodeReport
 }
@@ -215,6 +217,7 @@ func (s *simulator) requireFullRedundancy() {
 			require.NotNil(s.t, d.members[record.Id], "volume %d slot %d", record.Id, slot)
 		}
 		require.Len(s.t, getAddresses(record), len(record.Members), "volume %d must be on distinct nodes", record.Id)
+		require.False(s.t, s.isExposed(record) && s.canSpread(record), "volume %d is misplaced: %v", record.Id, s.countByDomain(record))
 	}
 }
 
@@ -232,7 +235,12 @@ func (s *simulator) GetWall() time.Time             { return time.Now() }
 func (s *simulator) GetRawMonotonic() time.Duration { return s.GetMonotonic() }
 
 func (s *simulator) GetMonotonic() time.Duration { return time.Since(s.startTime) }
-func (s *simulator) GetSettings() *pb.Settings   { return s.settings }
+
+func (s *simulator) GetSettings() *pb.Settings {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.settings
+}
 
 func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 	s.mutex.Lock()
@@ -252,7 +260,7 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 				n.report.Disks = append(n.report.Disks, report)
 			}
 		}
-		statuses = append(statuses, &pb.NodeStatus{Report: n.report, State: n.state, IsLive: n.isLive, HasReported: true})
+		statuses = append(statuses, &pb.NodeStatus{Report: n.report, State: n.state, IsLive: n.isLive, HasReported: n.isLive || !n.isSilentInTerm})
 	}
 	return statuses
 }

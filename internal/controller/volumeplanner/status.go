@@ -3,8 +3,10 @@ package volumeplanner
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -17,7 +19,12 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 	p.runLocked(func() {
 		status.IsLoaded = p.isLoaded
 		status.VolumeCount = uint64(len(p.volumes) - p.tombstoneCount)
-		status.DegradedCount, status.UnavailableCount = uint64(p.degradedCount), uint64(p.unavailableCount)
+		status.DegradedCount, status.UnavailableCount = uint64(p.degradedCount+p.misplacedCount), uint64(p.unavailableCount)
+		status.MisplacedCount, status.ErasureCodeProblem = uint64(p.misplacedCount), p.describeCodeProblem()
+		status.WeakCount = uint64(p.weakCount)
+		if p.domainCount > 1 {
+			status.ExposedCount = uint64(p.exposedCount - p.misplacedCount)
+		}
 		status.RunningRepairCount, status.RepairedBytes = uint64(p.runningRepairCount), p.repairedBytes
 		for _, open := range p.openVolumes {
 			if open.record != nil {
@@ -30,7 +37,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		status.BlockingCause = p.getBlockingCause()
 		isCounted := map[*volume]bool{}
 		countVolume := func(v *volume) {
-			if !v.isDegraded && !isCounted[v] {
+			if !v.isDegraded && !v.isMisplaced && !isCounted[v] {
 				isCounted[v] = true
 				status.DegradedCount++
 			}
@@ -82,36 +89,63 @@ func (p *Planner) checkNode(address string, check func(*node) error) (err error)
 	return err
 }
 
-// CheckDecommission returns why the other nodes cannot take over the members of the storage node at
-// address, or nil. The planner moves the members of every node in the state DECOMMISSIONING whatever
-// this returns, and never below full redundancy: a failed check only predicts that it will stall.
+// CheckDecommission returns why the other live nodes cannot take over the members of the storage node
+// at address, or nil. The planner moves the members of every node in the state DECOMMISSIONING whatever
+// this returns, and never below full redundancy.
 func (p *Planner) CheckDecommission(address string) error {
 	return p.checkNode(address, func(n *node) error {
-		requiredCount, requiredBytes := baseCopyCount, int64(0)
+		remaining := filterNodes(p.nodeList, func(other *node) bool {
+			return other != n && other.isInService() && slices.ContainsFunc(other.disks, (*disk).isReachable)
+		})
+		requiredCount, requiredBytes, availableBytes := baseCopyCount, int64(0), int64(0)
 		for _, d := range n.disks {
-			requiredBytes += d.report.GetStoredBytes()
 			for _, v := range d.volumes {
 				requiredCount = max(requiredCount, len(v.disks))
 			}
 		}
-		remainingCount, availableBytes := 0, int64(0)
-		for _, other := range p.nodeList {
-			if other == n || other.isEvacuating() || other.report == nil && other.getMemberCount() == 0 {
-				continue
-			}
-			remainingCount++
-			for _, d := range other.disks {
-				availableBytes += max(0, d.report.GetAvailableBytes()-d.report.GetCapacityBytes()/100*minAvailablePercent)
-			}
+		if len(remaining) < requiredCount {
+			return object.NewError(object.Conflict, "the volumes of %s need %d storage nodes, and %d would remain; dead nodes do not count",
+				address, requiredCount, len(remaining))
 		}
-		if remainingCount < requiredCount {
-			return object.NewError(object.Conflict, "the volumes of %s need %d storage nodes, and %d would remain", address, requiredCount, remainingCount)
+		// Dead nodes and other decommissions compete for the same space.
+		for _, other := range p.nodeList {
+			isRemaining := slices.Contains(remaining, other)
+			for _, d := range other.disks {
+				if isRemaining && d.isReachable() {
+					availableBytes += max(0, d.report.GetAvailableBytes()-d.report.GetCapacityBytes()/100*minAvailablePercent)
+				} else if len(d.volumes) > 0 {
+					requiredBytes += d.report.GetStoredBytes()
+				}
+			}
 		}
 		if availableBytes < requiredBytes {
-			return object.NewError(object.Conflict, "%s stores %d bytes, and the other storage nodes have space for %d", address, requiredBytes, availableBytes)
+			return object.NewError(object.Conflict, "%d bytes would have to move, and the live storage nodes other than %s have space for %d",
+				requiredBytes, address, availableBytes)
 		}
-		return nil
+		return p.checkRemainingPlacement(n, remaining)
 	})
+}
+
+// checkRemainingPlacement returns an error unless every volume of leaving fits on remaining. If leaving is live
+// and enough domains remain, a volume that can survive the loss of a domain must still be able to.
+func (p *Planner) checkRemainingPlacement(leaving *node, remaining []*node) error {
+	spaciousCounts := countByDomain(remaining, (*node).hasSpace)
+	declaredCounts := countByDomain(p.nodeList, func(n *node) bool { return n != leaving && n.isInService() && n.hasDeclaredDomain() })
+	isProtected := leaving.condition == conditionOnline && len(declaredCounts) >= failuredomain.MinProtectedCount
+	for _, d := range leaving.disks {
+		for _, v := range d.volumes {
+			counts := addHolders(spaciousCounts, v, func(held *disk) bool { return held != d && held.isReachable() && !held.node.hasSpace() })
+			if !counts.CanPlace(len(v.disks), noDomainLimit) {
+				return object.NewError(object.Conflict, "no live storage node with free space can take over volume %d from %s", v.id, leaving.address)
+			}
+			if isProtected && p.canSpread(v) && !counts.CanPlace(len(v.disks), v.getDomainLimit()) {
+				return object.NewError(object.Conflict,
+					"without %s, volume %d would not survive the loss of a failure domain; add a storage node to domain %q first",
+					leaving.address, v.id, leaving.failureDomain)
+			}
+		}
+	}
+	return nil
 }
 
 // CheckRemoval returns nil once no volume uses the storage node at address, so that it can be

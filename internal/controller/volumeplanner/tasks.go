@@ -41,7 +41,7 @@ func (p *Planner) startSeal(v *volume) {
 	v.isBusy = true
 	slotCount := len(v.disks)
 	if v.dataCount == 1 {
-		slotCount = max(slotCount, p.getCopyCount()) // The cluster may have grown since the volume opened.
+		slotCount = max(slotCount, p.redundancy.copyCount) // The cluster may have grown since the volume opened.
 	}
 	record := makeRecord(v.id, v.generation+1, int(v.dataCount), slotCount, v.disks)
 	record.IsSealed = true

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -49,6 +50,10 @@ type node struct {
 	state         pb.NodeState
 	condition     condition
 	report        *pb.NodeReport
+	// isRegistered is false for an address that only volume records name, or that its node has left.
+	isRegistered bool
+	// isEligible means that the node can take members, now or when it returns within the repair delay.
+	isEligible bool
 	// lastLiveAt is the last time that the node was live, or the time at which it became known.
 	lastLiveAt time.Duration
 	disks      []*disk
@@ -111,8 +116,14 @@ func (d *disk) isActive() bool {
 	return d.condition == conditionOnline && d.node.state == pb.NodeState_NODE_STATE_ACTIVE
 }
 
+// isReachable includes the disks of draining and decommissioning nodes.
+func (d *disk) isReachable() bool {
+	return d.condition == conditionOnline && d.node.state != pb.NodeState_NODE_STATE_DECOMMISSIONED
+}
+
+// canTakeMember is also true on a node that is not active. See getPlacementRank for when that gets members.
 func (d *disk) canTakeMember(now time.Duration) bool {
-	return d.isActive() && !d.isFull() && now >= d.suspendedUntil
+	return d.isReachable() && !d.isFull() && now >= d.suspendedUntil
 }
 
 func (p *Planner) getOrAddNode(address string) *node {
@@ -153,6 +164,8 @@ func (p *Planner) observeCluster() {
 			p.observeNode(n, statusByNode[n])
 		}
 		p.computeWeights()
+		p.observeDomains()
+		p.redundancy = p.computeRedundancy()
 	})
 }
 
@@ -167,9 +180,11 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 	default:
 		n.condition = conditionOverdue
 	}
-	isStateChanged := status != nil && status.State != n.state
+	// The registration has the domain of a node that has not reported in this term.
+	n.isRegistered = status != nil
+	isStateChanged := n.isRegistered && (status.State != n.state || failuredomain.GetName(status.Report) != n.failureDomain)
 	if isStateChanged {
-		n.state = status.State
+		n.state, n.failureDomain = status.State, failuredomain.GetName(status.Report)
 	}
 	isNewReport := status.GetHasReported() && status.Report != n.report
 	if n.condition != conditionOnline || isNewReport && n.report != nil && n.report.BootId != status.Report.BootId {
@@ -179,7 +194,6 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 	}
 	if isNewReport {
 		n.report = status.Report
-		n.failureDomain = cmp.Or(n.report.FailureDomain, n.address)
 		for _, d := range n.disks {
 			d.report = nil
 		}
@@ -219,6 +233,9 @@ func (p *Planner) observeDisk(d *disk, isStateChanged bool) {
 		}
 		if isRestart {
 			p.closeVolume(v.id, 0)
+		}
+		if current != conditionOnline {
+			v.retryAt = 0 // The backoff of a blocked move must not delay the repair of this member.
 		}
 		p.evaluateVolume(v)
 	}

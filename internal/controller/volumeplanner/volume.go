@@ -33,6 +33,8 @@ type volume struct {
 	isSealed, isSwept bool
 
 	isDegraded, isUnavailable bool
+	// isMisplaced is false while isDegraded is set, because repair comes first.
+	isExposed, isMisplaced, isWeak bool
 	// isBusy is set while the volume's one task runs.
 	isBusy       bool
 	failureCount uint8

@@ -1,0 +1,108 @@
+package volumeplanner
+
+import (
+	"fmt"
+
+	"github.com/rangestore/rangestore/internal/controller/failuredomain"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+// redundancy describes new volumes.
+type redundancy struct {
+	copyCount int
+	// dataCount is below 2 while large chunks are stored as copies.
+	dataCount, parityCount int
+}
+
+// computeRedundancy applies the configured code to the nodes. Where they cannot hold it, or not so that
+// it survives the loss of a domain, it drops data shards and never parity shards: that costs space only.
+// Small chunks survive as many failures as large ones, and no failure lowers their slot count.
+func (p *Planner) computeRedundancy() redundancy {
+	nodeCount := 0
+	for _, n := range p.nodeList {
+		if n.isInService() {
+			nodeCount++
+		}
+	}
+	if nodeCount < minCodedNodeCount {
+		return redundancy{copyCount: baseCopyCount}
+	}
+	code := p.settings.GetErasureCode()
+	parityCount := max(int(code.GetParityCount()), systemstate.MinParityCount)
+	shardCount := min(int(code.GetDataCount())+parityCount, systemstate.MaxShardCount)
+	if shardCount > nodeCount {
+		shardCount = nodeCount - 1 // One node is left for repair.
+	}
+	domainLimit := shardCount
+	if p.areDomainsProtected() {
+		domainLimit = parityCount
+	}
+	// A node that has not reported yet counts, so that a controller failover retires no volume.
+	counts := countByDomain(p.nodeList, func(n *node) bool {
+		return n.isEligible && n.state == pb.NodeState_NODE_STATE_ACTIVE && n.condition != conditionOffline
+	})
+	return redundancy{
+		copyCount: min(parityCount+1, nodeCount), parityCount: parityCount,
+		dataCount: counts.CountPlaceable(shardCount, domainLimit) - parityCount,
+	}
+}
+
+func (r redundancy) matchesCode(code *pb.RedundancyCode) bool {
+	return int(code.GetDataCount()) == r.dataCount && int(code.GetParityCount()) == r.parityCount
+}
+
+// checkCode returns why the nodes in counts must not use code, or nil.
+func (p *Planner) checkCode(code *pb.RedundancyCode, counts failuredomain.Counts) error {
+	if err := systemstate.ValidateParityCount(code); err != nil {
+		return err
+	}
+	dataCount, parityCount := int(code.GetDataCount()), int(code.GetParityCount())
+	shardCount := dataCount + parityCount
+	if nodeCount := counts.CountPlaceable(shardCount, shardCount); nodeCount < shardCount {
+		return object.NewError(object.InvalidArgument, "erasure code %d+%d needs %d live storage nodes with free space, and the cluster has %d",
+			dataCount, parityCount, shardCount, nodeCount)
+	}
+	if p.areDomainsProtected() && !counts.CanPlace(shardCount, parityCount) {
+		return object.NewError(object.InvalidArgument,
+			"erasure code %d+%d cannot survive the loss of a failure domain: with at most %d shards in each, the nodes hold %d of %d",
+			dataCount, parityCount, parityCount, counts.CountPlaceable(shardCount, parityCount), shardCount)
+	}
+	return nil
+}
+
+// CheckErasureCode returns an InvalidArgument error unless the live storage nodes can hold code safely.
+func (p *Planner) CheckErasureCode(code *pb.RedundancyCode) (err error) {
+	p.observeCluster()
+	p.runLocked(func() {
+		err = p.checkCode(code, countByDomain(p.nodeList, func(n *node) bool { return n.isEligible && n.condition == conditionOnline }))
+	})
+	return err
+}
+
+// describeCodeProblem returns why the configured code is not in use, or "". The default code on a
+// cluster that is too small for any code is no problem.
+func (p *Planner) describeCodeProblem() string {
+	code := p.settings.GetErasureCode()
+	if code == nil || p.redundancy.parityCount == 0 && code.EqualVT(systemstate.GetDefaultSettings().ErasureCode) {
+		return ""
+	}
+	err := p.checkCode(code, p.eligibleCounts)
+	if err == nil {
+		return ""
+	}
+	substitute := fmt.Sprintf("%d copies", p.redundancy.copyCount)
+	if p.isCodingEnabled() {
+		substitute = fmt.Sprintf("%d+%d", p.redundancy.dataCount, p.redundancy.parityCount)
+	}
+	return fmt.Sprintf("%s; new large chunks are stored as %s", object.EncodeError(err).Message, substitute)
+}
+
+func (p *Planner) isCodingEnabled() bool {
+	return p.redundancy.dataCount >= 2 && p.countNodes(conditionOnline) >= minCodedNodeCount
+}
+
+func (p *Planner) areDomainsProtected() bool {
+	return p.declaredDomainCount >= failuredomain.MinProtectedCount
+}

@@ -1,0 +1,120 @@
+package volumeplanner
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/controller/failuredomain"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+// spreader tracks which volumes are exposed or misplaced, as package failuredomain defines it.
+type spreader struct {
+	// eligibleCounts counts the nodes with isEligible.
+	eligibleCounts failuredomain.Counts
+	// domainCount and declaredDomainCount count the domains of the nodes with isInService.
+	domainCount, declaredDomainCount int
+	// misplacedCount omits the volumes with isDegraded.
+	exposedCount, misplacedCount int
+	// weakCount is the number of volumes with too few parity shards, which only format 1 has written.
+	weakCount int
+}
+
+// isInService reports whether n is registered and not being removed. It may be offline.
+func (n *node) isInService() bool { return n.isRegistered && !n.isEvacuating() }
+
+// hasSpace is true for a node that has not reported in this term.
+func (n *node) hasSpace() bool {
+	return n.report == nil || slices.ContainsFunc(n.disks, func(d *disk) bool { return d.condition != conditionLost && !d.isFull() })
+}
+
+// isPresent reports whether a member on d is there, or is expected to return. d may be nil.
+func (d *disk) isPresent() bool {
+	return d != nil && d.condition != conditionLost && d.condition != conditionOverdue
+}
+
+func countByDomain(nodes []*node, isCounted func(*node) bool) failuredomain.Counts {
+	counts := failuredomain.Counts{}
+	for _, n := range nodes {
+		if isCounted(n) {
+			counts[n.failureDomain]++
+		}
+	}
+	return counts
+}
+
+// observeDomains evaluates the exposed volumes again if the set of eligible nodes has changed. A node
+// stays eligible while it is offline within the repair delay, so that a restart changes no verdict.
+func (p *Planner) observeDomains() {
+	isChanged := false
+	for _, n := range p.nodeList {
+		isEligible := n.isInService() && n.condition != conditionOverdue && n.hasSpace()
+		isChanged, n.isEligible = isChanged || isEligible != n.isEligible, isEligible
+	}
+	counts := countByDomain(p.nodeList, func(n *node) bool { return n.isEligible })
+	isChanged, p.eligibleCounts = isChanged || !maps.Equal(counts, p.eligibleCounts), counts
+	p.domainCount = len(countByDomain(p.nodeList, (*node).isInService))
+	p.declaredDomainCount = len(countByDomain(p.nodeList, func(n *node) bool { return n.isInService() && n.hasDeclaredDomain() }))
+	if !isChanged {
+		return
+	}
+	if p.exposedCount > 0 {
+		for _, v := range p.volumes {
+			if v.isExposed && v.isMisplaced != (!v.isDegraded && p.canSpread(v)) {
+				p.evaluateVolume(v)
+			}
+		}
+	}
+	p.retryBlockedVolumes()
+}
+
+func (n *node) hasDeclaredDomain() bool { return n.failureDomain != n.address }
+
+// getDomainLimit returns the number of members that v can lose.
+func (v *volume) getDomainLimit() int { return len(v.disks) - int(v.dataCount) }
+
+// getExcessSlots returns the slots in the domains that hold more members than v can lose.
+func (v *volume) getExcessSlots() slotSet {
+	return v.selectSlots(func(d *disk) bool {
+		if !d.isPresent() {
+			return false
+		}
+		domainCount, _ := countConflicts(d.node, v.disks)
+		return domainCount > v.getDomainLimit()
+	})
+}
+
+// canSpread reports whether the eligible nodes and the present holders allow a placement of v that is not exposed.
+func (p *Planner) canSpread(v *volume) bool {
+	return addHolders(p.eligibleCounts, v, func(d *disk) bool { return !d.node.isEligible }).CanPlace(len(v.disks), v.getDomainLimit())
+}
+
+// addHolders returns counts plus the nodes of the members of v that stay and that isAdded selects. It does not modify counts.
+func addHolders(counts failuredomain.Counts, v *volume, isAdded func(*disk) bool) failuredomain.Counts {
+	slots := v.selectSlots(func(d *disk) bool { return d.isPresent() && !d.node.isEvacuating() && isAdded(d) })
+	if slots != 0 {
+		counts = maps.Clone(counts)
+	}
+	for slot := range slots.listSlots() {
+		counts[v.disks[slot].node.failureDomain]++
+	}
+	return counts
+}
+
+// evaluatePlacement requires v.isDegraded to be current.
+func (p *Planner) evaluatePlacement(v *volume) {
+	setCountedFlag(&v.isWeak, &p.weakCount, len(v.disks) > 0 && v.getDomainLimit() < systemstate.MinParityCount)
+	setCountedFlag(&v.isExposed, &p.exposedCount, v.getExcessSlots() != 0)
+	setCountedFlag(&v.isMisplaced, &p.misplacedCount, v.isExposed && !v.isDegraded && p.canSpread(v))
+}
+
+// chooseExcessSlot returns the slot that a misplaced volume gives up next: the one on the fullest node.
+func (v *volume) chooseExcessSlot() int {
+	chosen := -1
+	for slot := range v.getExcessSlots().listSlots() {
+		if chosen < 0 || v.disks[slot].node.relativeFill > v.disks[chosen].node.relativeFill {
+			chosen = slot
+		}
+	}
+	return chosen
+}
