@@ -1030,7 +1030,7 @@ type ControlRequest struct {
 	// which then take effect once. Optional.
 	RequestId []byte `protobuf:"bytes,20,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// With update_settings: the cluster is starting, so the erasure code is not compared with its nodes.
-	AreNodesJoining bool `protobuf:"varint,40,opt,name=are_nodes_joining,json=areNodesJoining,proto3" json:"are_nodes_joining,omitempty"`
+	AreNodesJoining bool `protobuf:"varint,90,opt,name=are_nodes_joining,json=areNodesJoining,proto3" json:"are_nodes_joining,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3247,7 +3247,7 @@ const file_system_proto_rawDesc = "" +
 	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
-	"\x11are_nodes_joining\x18( \x01(\bR\x0fareNodesJoiningB\v\n" +
+	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoiningB\v\n" +
 	"\toperation\"p\n" +
 	"\n" +
 	"Initialize\x120\n" +
