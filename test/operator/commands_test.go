@@ -254,3 +254,9 @@ func overwriteBytes(t *testing.T, path string, offset int64, content []byte) {
 	_, err = file.WriteAt(content, offset)
 	require.NoError(t, err)
 }
+
+func TestLifecycleDayCannotBeShortened(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
+	requireFailure(t, "only when a cluster is created", "settings", "--lifecycle-day", "1ms", "--dir", cluster.Directory)
+	require.Equal(t, "24h0m0s", runJSON[map[string]string](t, cluster, "settings", "--lifecycle-day", "1d")["lifecycle-day"])
+}

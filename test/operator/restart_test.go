@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 )
 
@@ -45,21 +46,25 @@ func startLoad(t *testing.T, cluster *devtest.Cluster) (objectCount *atomic.Int6
 	return objectCount, func() error { stop(); return workers.Wait() }
 }
 
+func restartGracefully(t *testing.T, node *devcluster.Node) {
+	waitUntil(t, node.Name+" is safe to stop", func() bool { return passesProbe(node, "safe-to-stop") })
+	node.SendSignal(syscall.SIGTERM)
+	waitUntil(t, node.Name+" reports that it is stopping", func() bool {
+		_, body := getPage(node.AdminURL + "/health/ready")
+		return strings.Contains(body, "is stopping")
+	})
+	node.WaitForExit()
+	require.NoError(t, node.Start())
+	waitUntil(t, node.Name+" is ready", func() bool { return passesProbe(node, "ready") })
+}
+
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	t.Setenv("RANGESTORE_STOP_DELAY", "3s")
 	cluster := devtest.Start(t, devtest.Options{})
 	createBucket(t, cluster.NewS3Client(0))
 	objectCount, stopLoad := startLoad(t, cluster)
 	for _, node := range cluster.Nodes {
-		waitUntil(t, node.Name+" is safe to stop", func() bool { return passesProbe(node, "safe-to-stop") })
-		node.SendSignal(syscall.SIGTERM)
-		waitUntil(t, node.Name+" reports that it is stopping", func() bool {
-			_, body := getPage(node.AdminURL + "/health/ready")
-			return strings.Contains(body, "is stopping")
-		})
-		node.WaitForExit()
-		require.NoError(t, node.Start())
-		waitUntil(t, node.Name+" is ready", func() bool { return passesProbe(node, "ready") })
+		restartGracefully(t, node)
 	}
 	require.NoError(t, stopLoad())
 	cluster.WaitUntilHealthy(t)

@@ -1,0 +1,52 @@
+package operator
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+	"github.com/rangestore/rangestore/test/seededbug"
+)
+
+// buildNextRelease returns an executable that supports one more cluster version.
+func buildNextRelease(t *testing.T) string {
+	overlay := seededbug.WriteOverlay(t, "../../internal/clusterversion/version.go", "Latest Version = ", "Latest Version = 1 + ")
+	executable := filepath.Join(t.TempDir(), "rangestore")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", executable, "../../cmd/rangestore").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return executable
+}
+
+func TestRollingUpgradeFailsNoRequest(t *testing.T) {
+	nextRelease := buildNextRelease(t)
+	t.Setenv("RANGESTORE_STOP_DELAY", "3s")
+	cluster := devtest.Start(t, devtest.Options{})
+	createBucket(t, cluster.NewS3Client(0))
+	_, stopLoad := startLoad(t, cluster)
+	for _, node := range cluster.Nodes {
+		require.Equal(t, clusterversion.Latest, runJSON[admin.Status](t, cluster, "status").ClusterVersion)
+		if node != cluster.Nodes[0] {
+			requireFailure(t, node.Name, "upgrade", "finalize", "--dir", cluster.Directory)
+		}
+		node.Arguments[0] = nextRelease
+		restartGracefully(t, node)
+	}
+	require.Equal(t, map[string]uint32{"cluster_version": clusterversion.Latest + 1}, runJSON[map[string]uint32](t, cluster, "upgrade", "finalize"))
+	require.NoError(t, stopLoad())
+	cluster.WaitUntilHealthy(t)
+
+	for _, name := range []string{"storage-0", "metadata-0"} {
+		node := cluster.GetNode(name)
+		node.Kill()
+		requireFailure(t, clusterversion.ErrUnsupported.Error(), node.Arguments[1:]...)
+		require.NoError(t, node.Start())
+		cluster.WaitUntilHealthy(t)
+	}
+	require.NotContains(t, readLogs(t, cluster.Nodes), "corrupt")
+	cluster.RunCommand(t, "verify", bucket)
+}
