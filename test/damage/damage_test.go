@@ -68,14 +68,18 @@ func addBadSector(s *site, errno syscall.Errno) error {
 	return s.faults.getSectorFile(s.path).saveSectors(badSectors{start, start + blockSize, errno})
 }
 
+func (s *site) isSubstitute(f file) bool {
+	return len(f.content) > 0 && !bytes.Equal(f.content, s.content)
+}
+
 // restoreOlderCopy prefers the file's own earlier content. A file that never changes gets that of a predecessor, and a marker its name.
 func restoreOlderCopy(s *site) error {
-	changed := filterFiles(s.olderFiles, func(f file) bool { return len(f.content) > 0 && !bytes.Equal(f.content, s.content) })
+	changed := filterFiles(s.olderFiles, s.isSubstitute)
 	if own := filterFiles(changed, func(f file) bool { return f.path == s.path }); len(own) > 0 {
 		return os.WriteFile(s.path, own[len(own)-1].content, 0o600)
 	}
 	if len(changed) > 0 {
-		return os.WriteFile(s.path, changed[len(changed)-1].content, 0o600)
+		return os.WriteFile(s.path, findClosestSize(changed, s.file).content, 0o600)
 	}
 	for _, older := range slices.Backward(s.olderFiles) {
 		if strings.HasPrefix(filepath.Base(s.path), "marker.") && older.path != s.path {
@@ -93,12 +97,20 @@ func renameDamagedCopy(s *site) error {
 
 // renameOtherFile installs a copy of another valid file of the same format, as a mistaken restore does.
 func renameOtherFile(s *site) error {
-	others := filterFiles(slices.Concat(s.otherFiles, s.olderFiles), func(f file) bool { return f.path != s.path && len(f.content) > 0 })
+	others := filterFiles(s.otherFiles, s.isSubstitute)
 	if len(others) == 0 {
-		// The class has only one path, so the file of another class takes it.
-		others = filterFiles(s.nodeFiles, func(f file) bool { return f.path != s.path && len(f.content) > 0 })
+		// The class has only one content, so a file of another class replaces it.
+		others = filterFiles(s.nodeFiles, s.isSubstitute)
 	}
-	return replaceFile(s.path, selectOne(s.random, others...).content)
+	return replaceFile(s.path, findClosestSize(others, s.file).content)
+}
+
+// findClosestSize returns the substitute for original that a check of the size is least likely to reveal.
+func findClosestSize(files []file, original file) file {
+	getDistance := func(f file) int {
+		return max(len(f.content)-len(original.content), len(original.content)-len(f.content))
+	}
+	return slices.MinFunc(files, func(left, right file) int { return getDistance(left) - getDistance(right) })
 }
 
 func replaceFile(path string, content []byte) error {

@@ -81,6 +81,7 @@ func listFileClasses() []fileClass {
 		{roleMetadata, "metadata-contacts", regexp.MustCompile(`^contacts$`), nil, anywhere},
 		{roleStorage, "storage-contacts", regexp.MustCompile(`^contacts$`), nil, []region{{"content", selectHead(64)}}},
 		{roleStorage, "disk-identity", regexp.MustCompile(`^disk-identity$`), nil, append(anywhere, region{"first-copy", selectHead(64)})},
+		{roleStorage, "cluster-key", regexp.MustCompile(`^cluster-key$`), nil, []region{{"first-copy", selectHead(64)}}},
 		{roleStorage, "scrub-state", regexp.MustCompile(`^scrub-state$`), nil, anywhere},
 		{roleStorage, "open-member", memberPattern, selectMembers(true), memberRegions},
 		{roleStorage, "sealed-member", memberPattern, selectMembers(false), append(memberRegions,
