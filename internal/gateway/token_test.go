@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -150,4 +152,55 @@ func TestCopyThatItsSourceRejectsKeepsThatOutcome(t *testing.T) {
 	require.ErrorIs(t, err, object.NoSuchKey)
 	_, err = g.HeadObject(t.Context(), &GetObjectRequest{VersionName: VersionName{ObjectName: testName}})
 	require.ErrorIs(t, err, object.NoSuchKey)
+}
+
+func TestRetriedCopyStoresNoBytes(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	source := CopySource{VersionName: VersionName{ObjectName: ObjectName{Bucket: testBucket, Key: "source"}}}
+	putBytes(t, g, source.Key, []byte("a"))
+	uploadID, err := g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName})
+	require.NoError(t, err)
+	upload := UploadName{ObjectName: testName, UploadID: uploadID}
+	for range 2 {
+		_, err := g.CopyObject(t.Context(), &CopyObjectRequest{Caller: testCaller, ObjectName: testName, Source: source})
+		require.NoError(t, err)
+		for _, number := range []uint32{1, 2} {
+			result, err := g.CopyPart(t.Context(), &CopyPartRequest{Caller: testCaller, UploadName: upload, PartNumber: number, Source: source})
+			require.NoError(t, err)
+			require.Equal(t, number, result.Part.Number)
+		}
+		require.Len(t, cluster.chunks, 4)
+	}
+}
+
+// The retry starts, and completes, while the first attempt is about to read the source.
+func TestOverlappingCopiesReportOneSource(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	source := CopySource{VersionName: VersionName{ObjectName: ObjectName{Bucket: testBucket, Key: "source"}}}
+	uploadID, err := g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName})
+	require.NoError(t, err)
+	upload := UploadName{ObjectName: testName, UploadID: uploadID}
+	for _, sendCopy := range []func() (string, error){
+		func() (string, error) {
+			result, err := g.CopyObject(t.Context(), &CopyObjectRequest{Caller: testCaller, ObjectName: testName, Source: source})
+			return result.SourceVersionID, err
+		},
+		func() (string, error) {
+			result, err := g.CopyPart(t.Context(), &CopyPartRequest{Caller: testCaller, UploadName: upload, PartNumber: 1, Source: source})
+			return result.SourceVersionID, err
+		},
+	} {
+		expected := putBytes(t, g, source.Key, []byte("a")).VersionID
+		cluster.beforeQuery = func(key keys.RangeKey) {
+			if bytes.Equal(key, cluster.makeKey(source.Key)) {
+				cluster.beforeQuery = nil
+				_, err := sendCopy()
+				require.NoError(t, err)
+				putBytes(t, g, source.Key, []byte("b"))
+			}
+		}
+		actual, err := sendCopy()
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 }

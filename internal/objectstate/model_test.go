@@ -43,6 +43,7 @@ type modelUpload struct {
 	createdAt  int64
 	attributes *pb.ObjectAttributes
 	parts      map[uint32]*pb.Part
+	isBounded  bool
 }
 
 // modelOutcome is an error code, or the version or upload that a command affected.
@@ -152,6 +153,27 @@ func (b *modelBucket) checkAttributes(attributes *pb.ObjectAttributes, now int64
 	return ""
 }
 
+// exceedsMaximum ignores the maximum that a bucket has by default, which no generated retention reaches.
+func (b *modelBucket) exceedsMaximum(retention *pb.Retention, now int64) bool {
+	dayCount := max(b.config.MaxRetention.GetDays(), b.config.DefaultRetention.GetDays())
+	return b.config.MaxRetention != nil && retention.GetRetainUntilUs() > now+int64(dayCount)*day
+}
+
+// getMinRetainUntil returns the end of the COMPLIANCE default for a version created at createdAt, or 0.
+func (b *modelBucket) getMinRetainUntil(createdAt int64) int64 {
+	if rule := b.config.DefaultRetention; rule.GetMode() == pb.RetentionMode_RETENTION_MODE_COMPLIANCE {
+		return createdAt + int64(rule.Days)*day
+	}
+	return 0
+}
+
+func (b *modelBucket) raiseRetention(retention *pb.Retention, createdAt, now int64) *pb.Retention {
+	if minimum := b.getMinRetainUntil(createdAt); retention != nil && minimum > now {
+		return &pb.Retention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, RetainUntilUs: max(retention.RetainUntilUs, minimum)}
+	}
+	return retention
+}
+
 // applyCommand executes the first arrival of a command that was issued at wall time issuedAt.
 func (b *modelBucket) applyCommand(name string, command *pb.Command, now int64) modelOutcome {
 	k, issuedAt := b.getKey(name), command.Time.WallUs
@@ -164,6 +186,12 @@ func (b *modelBucket) applyCommand(name string, command *pb.Command, now int64) 
 		if code := checkModelPrecondition(command.Precondition, k.findVersion(nil)); code != "" {
 			return modelOutcome{code: code}
 		}
+		if command.IsRetentionBounded {
+			if b.exceedsMaximum(request.Attributes.Retention, now) {
+				return modelOutcome{code: object.AccessDenied}
+			}
+			request.Attributes.Retention = b.raiseRetention(request.Attributes.Retention, now, now)
+		}
 		v := &modelVersion{etag: fmt.Sprintf("%x", request.Part.Md5), parts: []*pb.Part{request.Part}, attributes: request.Attributes}
 		return b.addVersion(k, v, command.Precondition, now)
 	case *pb.Command_CreateUpload:
@@ -171,6 +199,9 @@ func (b *modelBucket) applyCommand(name string, command *pb.Command, now int64) 
 			return modelOutcome{code: code}
 		}
 		upload := &modelUpload{createdAt: now, attributes: operation.CreateUpload.Attributes, parts: map[uint32]*pb.Part{}}
+		if upload.isBounded = command.IsRetentionBounded; upload.isBounded && b.exceedsMaximum(upload.attributes.Retention, now) {
+			return modelOutcome{code: object.AccessDenied}
+		}
 		k.uploads = append(k.uploads, upload)
 		return modelOutcome{upload: upload}
 	case *pb.Command_CommitPart:
@@ -186,9 +217,9 @@ func (b *modelBucket) applyCommand(name string, command *pb.Command, now int64) 
 		}
 		return modelOutcome{code: object.NoSuchUpload}
 	case *pb.Command_CompleteUpload:
-		return b.completeUpload(k, operation.CompleteUpload, command.Precondition, now)
+		return b.completeUpload(k, command, now)
 	case *pb.Command_DeleteObject:
-		return b.deleteObject(k, operation.DeleteObject, command.Precondition, now)
+		return b.deleteObject(k, operation.DeleteObject, command, now)
 	case *pb.Command_PutTags:
 		return k.updateVersion(operation.PutTags.Version, func(v *modelVersion) object.Code {
 			v.attributes.Tags = operation.PutTags.Tags
@@ -204,7 +235,11 @@ func (b *modelBucket) applyCommand(name string, command *pb.Command, now int64) 
 			return ""
 		})
 	}
-	request := command.GetPutRetention()
+	return b.putRetention(k, command, now)
+}
+
+func (b *modelBucket) putRetention(k *modelKey, command *pb.Command, now int64) modelOutcome {
+	request, issuedAt := command.GetPutRetention(), command.Time.WallUs
 	return k.updateVersion(request.Version, func(v *modelVersion) object.Code {
 		old, requested := v.attributes.Retention, request.Retention
 		isWeaker := requested.GetMode() != old.GetMode() || requested.GetRetainUntilUs() < old.GetRetainUntilUs()
@@ -213,6 +248,14 @@ func (b *modelBucket) applyCommand(name string, command *pb.Command, now int64) 
 		}
 		if requested != nil && requested.RetainUntilUs <= issuedAt {
 			return object.InvalidArgument
+		}
+		if isRetained := v.isRetained(now, false); command.IsRetentionBounded && (!isRetained || !requested.EqualVT(old)) {
+			raised := b.raiseRetention(requested, v.createdAt, now)
+			addsNothing := isRetained && raised.GetMode() == old.Mode && raised.RetainUntilUs <= old.RetainUntilUs
+			if requested == nil && isRetained && b.getMinRetainUntil(v.createdAt) > now || !addsNothing && b.exceedsMaximum(requested, now) {
+				return object.AccessDenied
+			}
+			requested = raised
 		}
 		v.attributes.Retention = requested
 		return ""
@@ -243,7 +286,8 @@ func digestParts(parts []*pb.Part) []byte {
 	return hasher.Sum(nil)
 }
 
-func (b *modelBucket) completeUpload(k *modelKey, request *pb.CompleteUpload, precondition *pb.Precondition, now int64) modelOutcome {
+func (b *modelBucket) completeUpload(k *modelKey, command *pb.Command, now int64) modelOutcome {
+	request, precondition := command.GetCompleteUpload(), command.Precondition
 	upload := k.findUpload(request.UploadId)
 	if upload == nil {
 		for _, v := range k.versions {
@@ -268,17 +312,27 @@ func (b *modelBucket) completeUpload(k *modelKey, request *pb.CompleteUpload, pr
 	if slices.ContainsFunc(parts[:len(parts)-1], func(part *pb.Part) bool { return part.Size < request.MinPartSize }) {
 		return modelOutcome{code: object.EntityTooSmall}
 	}
+	if upload.isBounded || command.IsRetentionBounded {
+		if b.exceedsMaximum(upload.attributes.Retention, now) {
+			return modelOutcome{code: object.AccessDenied}
+		}
+		upload.attributes.Retention = b.raiseRetention(upload.attributes.Retention, now, now)
+	}
 	k.dropUpload(upload)
 	v := &modelVersion{etag: fmt.Sprintf("%x-%d", request.EtagDigest, len(parts)), parts: parts, uploadID: upload.id, attributes: upload.attributes}
 	return b.addVersion(k, v, precondition, now)
 }
 
-func (b *modelBucket) deleteObject(k *modelKey, request *pb.DeleteObject, precondition *pb.Precondition, now int64) modelOutcome {
-	v := k.findVersion(request.Version)
+func (b *modelBucket) deleteObject(k *modelKey, request *pb.DeleteObject, command *pb.Command, now int64) modelOutcome {
+	v, precondition := k.findVersion(request.Version), command.GetPrecondition()
 	if code := checkModelPrecondition(precondition, v); code != "" {
 		return modelOutcome{code: code}
 	}
 	if isCurrentID(request.Version) && b.config.Versioning != pb.Versioning_VERSIONING_NEVER_ENABLED {
+		null := k.findVersion(&pb.VersionID{IsNull: true})
+		if command.GetKeepsNullVersion() && b.config.Versioning == pb.Versioning_VERSIONING_SUSPENDED && null != nil && !null.isMarker {
+			return modelOutcome{code: object.AccessDenied}
+		}
 		return b.addVersion(k, &modelVersion{isMarker: true}, precondition, now)
 	}
 	if v != nil && v.isLocked(now, request.BypassGovernance) {

@@ -150,6 +150,7 @@ func (s *simulation) changeConfig(bucket *modelBucket) {
 	config, random := bucket.config, s.random
 	if config.IsLockEnabled {
 		config.DefaultRetention = pickOne(random, nil, &pb.DefaultRetention{Mode: pb.RetentionMode(1 + random.IntN(2)), Days: 1})
+		config.MaxRetention = pickOne(random, nil, &pb.RetentionPeriod{Days: 1})
 	} else if bucket != s.buckets[0] {
 		config.Versioning = pickOne(random, pb.Versioning_VERSIONING_ENABLED, pb.Versioning_VERSIONING_SUSPENDED)
 	}
@@ -229,6 +230,10 @@ func (s *simulation) verifyRepeatedOutcome(a *attempt, original, actual *pb.Outc
 		require.Nil(s.t, a.bucket.getKey(a.name).findUpload(request.UploadId))
 		return
 	}
+	if a.command.GetCommitPart() != nil && a.outcome != nil && a.outcome.Error == nil && actual.SizeVT() == 0 {
+		// The sender of the committed write knows its part and its source.
+		return
+	}
 	if a.command.GetPutObject() != nil && (a.command.Token.IsGenerated || s.getWall()-a.command.Time.WallUs > tokenWindow) {
 		// Without a token record, the outcome shows the later changes to the version.
 		require.Equal(s.t, original.Error.GetCode(), actual.Error.GetCode())
@@ -241,6 +246,9 @@ func (s *simulation) verifyRepeatedOutcome(a *attempt, original, actual *pb.Outc
 func (s *simulation) verifyOutcome(a *attempt, expected modelOutcome, actual *pb.Outcome) {
 	require.Equal(s.t, string(expected.code), actual.Error.GetCode(), "command %v", a.command)
 	require.Equal(s.t, expected.version != nil, actual.Version != nil, "command %v", a.command)
+	if expected.code == "" && getPart(a.command) != nil {
+		require.Equal(s.t, a.command.SourceVersionId, actual.SourceVersionId)
+	}
 	if expected.upload != nil {
 		expected.upload.id = string(actual.UploadId)
 	}
@@ -311,7 +319,11 @@ func (s *simulation) generateCommand(k *modelKey) *pb.Command {
 	case choice < 50 || len(k.uploads) == 0:
 		command.Operation = &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{Attributes: attributes, Nonce: random.Uint64()}}
 	case choice < 85:
-		return objectstatetest.NewCommitPart(nil, []byte(pickOne(random, k.uploads...).id), s.generatePart(pickOne[uint32](random, 1, 2, 3, 64, 65)))
+		command = objectstatetest.NewCommitPart(nil, []byte(pickOne(random, k.uploads...).id), s.generatePart(pickOne[uint32](random, 1, 2, 3, 64, 65)))
+		if random.IntN(3) > 0 {
+			return command
+		}
+		// Only a copied part has a token.
 	case choice < 88:
 		command = objectstatetest.NewAbort(nil, []byte(pickOne(random, k.uploads...).id))
 	default:
@@ -320,7 +332,11 @@ func (s *simulation) generateCommand(k *modelKey) *pb.Command {
 	// A token ID begins with the uptime of its first attempt.
 	tokenID := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(startUptime+s.elapsed)), random.Uint64())
 	command.Token, command.Precondition = &pb.RequestToken{Id: tokenID, WindowUs: tokenWindow, IsGenerated: random.IntN(2) == 0}, precondition
-	if command.Token.IsGenerated {
+	command.IsRetentionBounded, command.KeepsNullVersion = random.IntN(2) == 0, random.IntN(2) == 0
+	if getPart(command) != nil && !command.Token.IsGenerated {
+		command.SourceVersionId = fmt.Sprint(random.Uint64())
+	}
+	if command.Token.IsGenerated = command.Token.IsGenerated && command.GetCommitPart() == nil; command.Token.IsGenerated {
 		// A generated token has the form of a write ID.
 		binary.BigEndian.PutUint64(tokenID, uint64((startUptime+s.elapsed)/1000)<<16)
 	}

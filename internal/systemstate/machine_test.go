@@ -19,13 +19,17 @@ type testRange struct {
 	*testing.T
 	db           *pebble.DB
 	controllerID uint64
+	// isFormat1 sends commands without a required version.
+	isFormat1 bool
 }
 
-func newTestRange(t *testing.T) *testRange {
+func newTestRange(t *testing.T) *testRange { return openTestRange(t, false) }
+
+func openTestRange(t *testing.T, isFormat1 bool) *testRange {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	r := &testRange{T: t, db: db}
+	r := &testRange{T: t, db: db, isFormat1: isFormat1}
 	r.beginTerm(1)
 	return r
 }
@@ -50,6 +54,9 @@ func (r *testRange) applyCommand(command *pb.SystemCommand) (*pb.SystemResult, e
 	}
 	command.ControllerId = r.controllerID
 	encoded, err := clusterversion.EncodeCommand(command)
+	if r.isFormat1 {
+		encoded, err = command.MarshalVT()
+	}
 	require.NoError(r, err)
 	return r.applyBytes(key, encoded)
 }

@@ -68,6 +68,10 @@ func TestCommands(t *testing.T) {
 			requireAudit(t, id+".*"+field)
 		}
 	})
+	t.Run("bucket", func(t *testing.T) {
+		require.Regexp(t, `backups +enabled +true +- +400d`, string(cluster.RunCommand(t, "bucket", "set", bucket, "--max-retention", "400d")))
+		requireAudit(t, `"msg":"maximum retention changed".*"bucket":"backups".*"max_retention":"400d"`)
+	})
 	t.Run("settings", func(t *testing.T) {
 		cluster.RunCommand(t, "settings", "--repair-delay", "1h", "--range-max-size", "256 MiB")
 		settings := runJSON[map[string]string](t, cluster, "settings")
@@ -94,6 +98,9 @@ func TestCommands(t *testing.T) {
 			"node decommission metadata-0":                `cannot decommission node "metadata-0"`,
 			"key delete ABSENT":                           "ABSENT",
 			"key grant ABSENT --bucket b --actions wrote": `"wrote"`,
+			"key grant ID --bucket acme-* --actions read": `"acme-*"`,
+			"bucket set backups --max-retention 7":        "whole days or years",
+			"bucket set absent --max-retention 7y":        "absent",
 			"range list --key k":                          "--key requires --bucket",
 			"range split --bucket absent --key k":         "absent",
 			"verify absent":                               "absent",

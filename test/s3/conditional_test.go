@@ -40,6 +40,8 @@ func TestPreconditionsApplyToPutCompleteAndCopy(t *testing.T) {
 			etag := f.putObject("key", "old").ETag
 			f.expectError(412, "PreconditionFailed")(write(f, otherETag, nil))
 			f.expectError(412, "PreconditionFailed")(write(f, nil, new("*")))
+			f.expectError(412, "PreconditionFailed")(write(f, new("W/"+*etag), nil))
+			f.expectError(412, "PreconditionFailed")(write(f, nil, new("W/"+*etag)))
 			f.requireContent("key", nil, "old")
 
 			f.requireSuccess(write(f, etag, nil))
@@ -50,6 +52,38 @@ func TestPreconditionsApplyToPutCompleteAndCopy(t *testing.T) {
 			f.requireEntryCounts(4, 1)
 		})
 	}
+}
+
+func TestIfMatchIsStrongAndIfNoneMatchIsWeak(t *testing.T) {
+	f := newFixture(t, unversionedBucket)
+	key, etag := new("key"), *f.putObject("key", "ab").ETag
+	weak, requireFailed := new("W/"+etag), f.expectError(412, "PreconditionFailed")
+	copyObject := func(ifMatch, ifNoneMatch *string) (any, error) {
+		input := f.makeCopy("copy", "key")
+		input.CopySourceIfMatch, input.CopySourceIfNoneMatch = ifMatch, ifNoneMatch
+		return f.writer.CopyObject(f.ctx, input)
+	}
+	for _, ifMatch := range []string{*weak, `"other", ` + *weak, `W/"*"`, `W/"other,` + etag[1:]} {
+		requireFailed(f.reader.GetObject(f.ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: key, IfMatch: &ifMatch}))
+		requireFailed(copyObject(&ifMatch, nil))
+		requireFailed(f.writer.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, IfMatch: &ifMatch}))
+		batch, err := f.writer.DeleteObjects(f.ctx, &s3.DeleteObjectsInput{
+			Bucket: f.bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: key, ETag: &ifMatch}}},
+		})
+		require.NoError(t, err)
+		require.Len(t, batch.Errors, 1)
+	}
+	f.requireSuccess(copyObject(new(*weak+", "+etag), nil))
+	requireFailed(copyObject(nil, weak))
+	f.expectError(304, "NotModified")(f.reader.GetObject(f.ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: key, IfNoneMatch: weak}))
+	head, err := f.reader.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: f.bucket, Key: key, Range: new("bytes=0-0")}, withHeader("If-Range", *weak))
+	require.NoError(t, err)
+	require.EqualValues(t, 2, *head.ContentLength)
+
+	// As a list, this text would exceed the size of a command.
+	f.expectError(400, "MalformedXML")(f.writer.DeleteObjects(f.ctx, &s3.DeleteObjectsInput{
+		Bucket: f.bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: key, ETag: new(strings.Repeat(",", 4<<20-1000))}}},
+	}))
 }
 
 func TestConditionalDelete(t *testing.T) {

@@ -148,3 +148,56 @@ func TestTokenKeepsItsOutcomeWhenItsBucketIsRecreated(t *testing.T) {
 	f.requireContent("key", nil, "new")
 	f.requireContent("other", nil, "new")
 }
+
+func TestCopyRetryReturnsItsOriginalSource(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	sourceIDs, upload := []*string{f.putObject("source", "one").VersionId}, f.openUpload("image")
+	partInput := &s3.UploadPartCopyInput{
+		Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: f.makeCopy("", "source").CopySource,
+	}
+	sendCopies := func(client *s3.Client) []any {
+		version, err := client.CopyObject(f.ctx, f.makeCopy("target", "source"), withToken("copy"))
+		require.NoError(t, err)
+		part, err := client.UploadPartCopy(f.ctx, partInput, withToken("copy"))
+		require.NoError(t, err)
+		require.Equal(t, []*string{sourceIDs[0], sourceIDs[0]}, []*string{version.CopySourceVersionId, part.CopySourceVersionId})
+		return []any{version.VersionId, version.CopyObjectResult, part.CopyPartResult}
+	}
+	original := sendCopies(f.writer)
+	for _, content := range []string{"one", "two"} {
+		sourceIDs = append(sourceIDs, f.putObject("source", content).VersionId)
+		require.Equal(t, original, sendCopies(f.reader))
+	}
+	for _, versionID := range sourceIDs {
+		f.deleteObject("source", versionID)
+	}
+	require.Equal(t, original, sendCopies(f.reader))
+
+	upload.MultipartUpload.Parts = []types.CompletedPart{{PartNumber: partInput.PartNumber, ETag: new(computeETag([]byte("one")))}}
+	f.completeUpload(upload)
+	require.Equal(t, original, sendCopies(f.reader))
+	f.requireContent("image", nil, "one")
+	f.requireEntryCounts(2, 0)
+	partInput.CopySourceRange = new("bytes=0-1")
+	f.expectError(400, "IdempotentParameterMismatch")(f.writer.UploadPartCopy(f.ctx, partInput, withToken("copy")))
+}
+
+func TestBucketTokenAdmitsOneRequest(t *testing.T) {
+	f := newFixture(t, unversionedBucket)
+	putVersioning := func(bucket *string, status types.BucketVersioningStatus) (any, error) {
+		return f.writer.PutBucketVersioning(f.ctx, &s3.PutBucketVersioningInput{
+			Bucket: bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: status},
+		}, withToken("setup"))
+	}
+	requireMismatch, other := f.expectError(400, "IdempotentParameterMismatch"), new(*f.bucket+"-other")
+	f.requireSuccess(putVersioning(f.bucket, types.BucketVersioningStatusEnabled))
+	requireMismatch(putVersioning(f.bucket, types.BucketVersioningStatusSuspended))
+	f.requireSuccess(putVersioning(f.bucket, types.BucketVersioningStatusEnabled))
+	require.NotNil(t, f.putObject("key", "a").VersionId)
+
+	// Another bucket or operation is another scope.
+	f.requireSuccess(f.writer.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: other}, withToken("setup")))
+	f.requireSuccess(putVersioning(other, types.BucketVersioningStatusSuspended))
+	f.requireSuccess(f.writer.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: other}, withToken("setup")))
+	requireMismatch(f.writer.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: other, ObjectLockEnabledForBucket: new(true)}, withToken("setup")))
+}
