@@ -276,3 +276,18 @@ func FuzzApplyAndQuery(f *testing.F) {
 		})
 	})
 }
+
+// The upload has no part of this number, so only the fence shows that the write has been discarded before.
+func TestDuplicateOfRefusedCopiedPartAddsNoGarbage(t *testing.T) {
+	store := newLockedBucket(t, objectstatetest.NewStore(t))
+	uploadID := applySuccessfully(t, store, "k", objectstatetest.NewCreateUpload(makeTime(0), nil)).UploadId
+	token := &pb.RequestToken{Id: []byte("copy"), WindowUs: hour, StartedUptimeUs: startUptime}
+	rejection := &pb.Command_RejectRequest{RejectRequest: &pb.Error{Code: string(object.NoSuchKey)}}
+	store.ApplyCommand(makeKey("k"), &pb.Command{Time: makeTime(0), Token: token, Operation: rejection})
+	commit := objectstatetest.NewCommitPart(makeTime(0), uploadID, objectstatetest.NewPart(1, 5, startUptime, testVolumeID))
+	commit.Token = token
+	for _, expectedChunkCount := range []int{1, 0} {
+		require.Equal(t, string(object.NoSuchKey), store.ApplyCommand(makeKey("k"), commit).Error.GetCode())
+		require.Len(t, reclaimGarbage(t, store, startUptime), expectedChunkCount)
+	}
+}

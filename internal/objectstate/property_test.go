@@ -46,6 +46,23 @@ func TestOperationsMatchModel(t *testing.T) {
 	}
 }
 
+// TestRetentionChangesMatchModel sends mostly PutRetention commands, for two keys of the bucket with object lock.
+func TestRetentionChangesMatchModel(t *testing.T) {
+	s := newSimulation(t, propertySeedCount)
+	for bucket, stepIndex := s.buckets[1], 0; stepIndex < 2*propertyStepCount; stepIndex++ {
+		if stepIndex%10 == 0 {
+			s.changeConfig(bucket)
+			s.advanceTime(hour * s.random.Int64N(14))
+		}
+		name := fmt.Sprint(stepIndex/50, pickOne(s.random, "a", "b"))
+		command := s.generateCommand(bucket.getKey(name))
+		for command.GetPutRetention() == nil && s.random.IntN(20) > 0 {
+			command = s.generateCommand(bucket.getKey(name))
+		}
+		s.deliverAttempt(s.addAttempt(bucket, name, command))
+	}
+}
+
 type simulation struct {
 	t               *testing.T
 	random          *rand.Rand
