@@ -158,7 +158,6 @@ func (l *checkList) checkVolumes(volumes *pb.VolumeStatus) {
 	if volumes.UnavailableCount > 0 {
 		l.addFinding(checkDataUnavailable, volumes.UnavailableCount, "%d of %d volumes", volumes.UnavailableCount, volumes.VolumeCount)
 	}
-	l.checkVolumePlacement(volumes)
 	if count := volumes.DegradedCount - volumes.MisplacedCount; count > 0 {
 		l.addFinding(checkDataUnderReplicated, count, "%d of %d volumes, with %d repairs running",
 			count, volumes.VolumeCount, volumes.RunningRepairCount)

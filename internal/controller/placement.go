@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -22,6 +23,26 @@ func (t *term) checkErasureCode(request *pb.ControlRequest, stored *pb.Settings)
 		return object.NewError(object.ServiceUnavailable, "node %q has not reported to the new controller", name)
 	}
 	return t.volumes.CheckErasureCode(code)
+}
+
+// hasSeveralDomains reports whether the nodes that hold data are in more than one failure domain.
+func hasSeveralDomains(nodes []*pb.NodeStatus) bool {
+	domains := map[string]bool{}
+	for _, node := range nodes {
+		if node.Report.Role != pb.NodeRole_NODE_ROLE_GATEWAY && !rangeplanner.IsLeaving(node) {
+			domains[failuredomain.GetName(node.Report)] = true
+		}
+	}
+	return len(domains) > 1
+}
+
+// checkPlacement reports nothing about exposure in a cluster of one failure domain, which cannot expect to survive its loss.
+func (l *checkList) checkPlacement(status *pb.ClusterStatus, topology *rangeplanner.Topology) {
+	l.checkErasureCodes(status.Volumes)
+	if hasSeveralDomains(status.Nodes) {
+		l.checkVolumePlacement(status.Volumes)
+		l.checkRangePlacement(topology)
+	}
 }
 
 func (l *checkList) checkRangePlacement(topology *rangeplanner.Topology) {
@@ -49,6 +70,9 @@ func (l *checkList) checkVolumePlacement(volumes *pb.VolumeStatus) {
 	if count := volumes.GetExposedCount(); count > 0 {
 		l.addFinding(checkFailureDomainsInsufficient, count, "%d of %d volumes", count, volumes.VolumeCount)
 	}
+}
+
+func (l *checkList) checkErasureCodes(volumes *pb.VolumeStatus) {
 	if count := volumes.GetWeakCount(); count > 0 {
 		l.addFinding(checkErasureCodeUnsafe, count, "%d of %d volumes were written with a code that survives only 1 disk loss", count, volumes.VolumeCount)
 	}

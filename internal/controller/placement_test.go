@@ -16,7 +16,9 @@ import (
 func TestRangeThatDependsOnOneRackIsUnhealthyOnceItCanBeSpread(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
+		sequence := uint64(1 << 32) // Later than the heartbeats of the members.
 		sendHeartbeats := func(domains ...string) *pb.ClusterStatus {
+			sequence++
 			for index, domain := range domains {
 				name := fmt.Sprint("metadata-", index)
 				report := &pb.NodeReport{Name: name, Role: pb.NodeRole_NODE_ROLE_METADATA, Address: name + ":1", StoreId: uint64(index + 1)}
@@ -24,11 +26,12 @@ func TestRangeThatDependsOnOneRackIsUnhealthyOnceItCanBeSpread(t *testing.T) {
 					report = c.findNode(name).Report.CloneVT()
 				}
 				report.FailureDomain = domain
-				heartbeat := &pb.Heartbeat{Node: report, ClusterId: testClusterID, Sequence: uint64(len(domains)) << 32}
+				heartbeat := &pb.Heartbeat{Node: report, ClusterId: testClusterID, Sequence: sequence}
 				c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_Heartbeat{Heartbeat: heartbeat}})
 			}
 			return c.getStatus()
 		}
+		require.Empty(t, sendHeartbeats("a", "a", "a").Checks)
 		status := sendHeartbeats("a", "a", "b")
 		require.Equal(t, []string{checkFailureDomainsInsufficient}, listCodes(status.Checks))
 		require.True(t, status.IsHealthy)

@@ -23,7 +23,7 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	var checks checkList
 	checks.checkRanges(topology, t.ranges)
 	checks.checkVolumes(status.Volumes)
-	checks.checkRangePlacement(topology)
+	checks.checkPlacement(status, topology)
 	t.nodeStateMutex.Lock()
 	defer t.nodeStateMutex.Unlock()
 	for _, node := range status.Nodes {

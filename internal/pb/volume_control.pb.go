@@ -286,7 +286,7 @@ type VolumeStatus struct {
 	// The part of degraded_count whose only defect is that the loss of one failure domain would make
 	// the volume unreadable, although the nodes allow a placement where it would not.
 	MisplacedCount uint64 `protobuf:"varint,20,opt,name=misplaced_count,json=misplacedCount,proto3" json:"misplaced_count,omitempty"`
-	// The other volumes that the loss of one of several failure domains would make unreadable.
+	// The other volumes that the loss of one failure domain would make unreadable.
 	ExposedCount uint64 `protobuf:"varint,21,opt,name=exposed_count,json=exposedCount,proto3" json:"exposed_count,omitempty"`
 	// Why new volumes do not have the configured erasure code, unless the cause is transient.
 	ErasureCodeProblem string `protobuf:"bytes,22,opt,name=erasure_code_problem,json=erasureCodeProblem,proto3" json:"erasure_code_problem,omitempty"`

@@ -55,7 +55,7 @@ type Exposure struct {
 	IsMisplaced bool
 }
 
-// FindExposure returns nil if the range survives the loss of any failure domain, or if the cluster has only one.
+// FindExposure returns nil if the range survives the loss of any failure domain.
 func (t *Topology) FindExposure(descriptor *pb.RangeDescriptor) *Exposure {
 	counts, voterCount := failuredomain.Counts{}, countVoters(descriptor)
 	for _, replica := range descriptor.Replicas {
@@ -64,7 +64,7 @@ func (t *Topology) FindExposure(descriptor *pb.RangeDescriptor) *Exposure {
 			continue
 		}
 		domain := failuredomain.GetName(node.Report)
-		if counts[domain]++; counts[domain] > max(1, getToleratedCount(voterCount)) && t.domainCount > 1 {
+		if counts[domain]++; counts[domain] > max(1, getToleratedCount(voterCount)) {
 			return &Exposure{
 				Description: fmt.Sprintf("its %d voters have no majority without failure domain %q", voterCount, domain),
 				IsMisplaced: t.getDomainLimit(descriptor, voterCount) != noDomainLimit,

@@ -30,8 +30,7 @@ type Topology struct {
 	settings  *pb.Settings
 	// memberCount is the number of nodes that are not leaving, live or not.
 	memberCount int
-	// domainCount is the number of their failure domains, and targetCounts counts those with canTakeReplica.
-	domainCount  int
+	// targetCounts counts the nodes with canTakeReplica.
 	targetCounts failuredomain.Counts
 }
 
@@ -47,7 +46,6 @@ func NewTopology(nodes []*pb.NodeStatus, ranges []*pb.RangeReport, settings *pb.
 			t.memberCount++
 		}
 	}
-	t.domainCount = len(t.countByDomain(func(node *pb.NodeStatus) bool { return !IsLeaving(node) }))
 	t.targetCounts = t.countByDomain(t.canTakeReplica)
 	return t
 }

@@ -12,8 +12,8 @@ import (
 type spreader struct {
 	// eligibleCounts counts the nodes with isEligible.
 	eligibleCounts failuredomain.Counts
-	// domainCount and declaredDomainCount count the domains of the nodes with isInService.
-	domainCount, declaredDomainCount int
+	// declaredDomainCount counts the domains that the nodes with isInService declare.
+	declaredDomainCount int
 	// misplacedCount omits the volumes with isDegraded.
 	exposedCount, misplacedCount int
 	// weakCount is the number of volumes with too few parity shards, which only format 1 has written.
@@ -53,7 +53,6 @@ func (p *Planner) observeDomains() {
 	}
 	counts := countByDomain(p.nodeList, func(n *node) bool { return n.isEligible })
 	isChanged, p.eligibleCounts = isChanged || !maps.Equal(counts, p.eligibleCounts), counts
-	p.domainCount = len(countByDomain(p.nodeList, (*node).isInService))
 	p.declaredDomainCount = len(countByDomain(p.nodeList, func(n *node) bool { return n.isInService() && n.hasDeclaredDomain() }))
 	if !isChanged {
 		return

@@ -21,10 +21,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		status.VolumeCount = uint64(len(p.volumes) - p.tombstoneCount)
 		status.DegradedCount, status.UnavailableCount = uint64(p.degradedCount+p.misplacedCount), uint64(p.unavailableCount)
 		status.MisplacedCount, status.ErasureCodeProblem = uint64(p.misplacedCount), p.describeCodeProblem()
-		status.WeakCount = uint64(p.weakCount)
-		if p.domainCount > 1 {
-			status.ExposedCount = uint64(p.exposedCount - p.misplacedCount)
-		}
+		status.ExposedCount, status.WeakCount = uint64(p.exposedCount-p.misplacedCount), uint64(p.weakCount)
 		status.RunningRepairCount, status.RepairedBytes = uint64(p.runningRepairCount), p.repairedBytes
 		for _, open := range p.openVolumes {
 			if open.record != nil {
