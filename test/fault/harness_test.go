@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -98,7 +99,7 @@ type scenario struct {
 
 // startScenario starts a cluster with short delays. When the test ends, failed or not, the histories are checked.
 func startScenario(t *testing.T, options cluster.Options) *scenario {
-	directory, err := os.MkdirTemp(*outputDirectory, "rangestore-"+t.Name()+"-")
+	directory, err := os.MkdirTemp(*outputDirectory, "rangestore-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	require.NoError(t, err)
 	nameHash := fnv.New64a()
 	nameHash.Write([]byte(t.Name()))

@@ -22,10 +22,12 @@ const (
 
 // Status is the output of rangestore status.
 type Status struct {
-	Healthy    bool `json:"healthy"`
-	RangeCount int  `json:"range_count"`
+	Healthy    bool   `json:"healthy"`
+	RangeCount int    `json:"range_count"`
+	Controller string `json:"controller"`
 	Nodes      []struct {
 		Name        string `json:"name"`
+		State       string `json:"state"`
 		Live        bool   `json:"live"`
 		StoredBytes int64  `json:"stored_bytes"`
 	} `json:"nodes"`

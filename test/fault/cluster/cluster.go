@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 // Ports come from below the ephemeral range, so that no outgoing connection
@@ -38,6 +37,8 @@ const (
 type Options struct {
 	Binary, Directory                         string
 	MetadataCount, StorageCount, GatewayCount int
+	// RackCount, unless 0, spreads the metadata and storage nodes over the failure domains rack-0, rack-1 and so on.
+	RackCount int
 	// InitFlags are passed to rangestore init.
 	InitFlags []string
 	// Logf receives the cause of each wait that lasts for several seconds.
@@ -53,36 +54,36 @@ type Credentials struct {
 
 // Cluster is a set of node processes whose internal traffic passes through a Network.
 type Cluster struct {
-	Network     *Network
-	Credentials Credentials
-	options     Options
-	nodes       []*Node
-	reservation net.Listener
+	Network      *Network
+	Credentials  Credentials
+	options      Options
+	nodes        []*Node
+	reservations []net.Listener
+	// addedCounts counts the nodes of each role, also the removed ones.
+	addedCounts map[Role]int
 	lastPort    int
 	joinFlags   []string
 }
 
 // Start starts and initializes a cluster. The caller must call Close, also after an error.
 func (c *Cluster) Start(options Options) error {
-	c.options = options
+	c.options, c.addedCounts = options, map[Role]int{}
 	if err := c.reservePorts(); err != nil {
 		return err
 	}
 	c.addNodes(Metadata, options.MetadataCount)
 	c.addNodes(Storage, options.StorageCount)
 	c.addNodes(Gateway, options.GatewayCount)
-	var addresses []string
-	for _, node := range c.ListNodes(Metadata) {
-		addresses = append(addresses, node.proxyAddress)
-	}
 	secretFile := filepath.Join(options.Directory, "secret")
-	c.joinFlags = []string{"--join", strings.Join(addresses, ","), "--secret-file", secretFile}
+	c.joinFlags = []string{"--join", c.formatJoinList(), "--secret-file", secretFile}
 	if err := os.WriteFile(secretFile, []byte(rand.Text()), 0o600); err != nil {
 		return err
 	}
-	c.Network = &Network{nodes: c.nodes}
-	if err := c.Network.startProxies(); err != nil {
-		return err
+	c.Network = newNetwork()
+	for _, node := range c.nodes {
+		if err := c.Network.startProxy(node); err != nil {
+			return err
+		}
 	}
 	for _, node := range c.nodes {
 		node.arguments = append(node.arguments, c.joinFlags...)
@@ -99,7 +100,9 @@ func (c *Cluster) Start(options Options) error {
 func (c *Cluster) reservePorts() (err error) {
 	for _, block := range mathrand.Perm(portBlockCount) {
 		c.lastPort = firstPort + block*portBlockSize - 1
-		if c.reservation, err = net.Listen("tcp", c.allocateAddress()); err == nil {
+		var reservation net.Listener
+		if reservation, err = net.Listen("tcp", c.allocateAddress()); err == nil {
+			c.reservations = append(c.reservations, reservation)
 			return nil
 		}
 	}
@@ -113,19 +116,27 @@ func (c *Cluster) allocateAddress() string {
 
 func (c *Cluster) addNodes(role Role, count int) {
 	for index := range count {
-		name := fmt.Sprintf("%s-%d", role, index)
-		node := &Node{Name: name, Role: role, binary: c.options.Binary, pathPrefix: filepath.Join(c.options.Directory, name),
-			listenAddress: c.allocateAddress(), proxyAddress: c.allocateAddress(), adminAddress: c.allocateAddress()}
-		node.arguments = []string{string(role), "--name", name, "--admin-listen", node.adminAddress, "--test-clock-offset-file", node.getClockFile()}
-		if role != Gateway {
-			node.arguments = append(node.arguments, "--listen", node.listenAddress, "--advertise", node.proxyAddress, "--data-dir", node.getDataDirectory())
+		if node := c.addNode(role); role != Gateway && c.options.RackCount > 0 {
+			node.FailureDomain = fmt.Sprint("rack-", index%c.options.RackCount)
 		}
-		if role != Metadata {
-			node.s3Address = c.allocateAddress()
-			node.arguments = append(node.arguments, "--s3-listen", node.s3Address)
-		}
-		c.nodes = append(c.nodes, node)
 	}
+}
+
+func (c *Cluster) addNode(role Role) *Node {
+	name := fmt.Sprintf("%s-%d", role, c.addedCounts[role])
+	c.addedCounts[role]++
+	node := &Node{Name: name, Role: role, binary: c.options.Binary, pathPrefix: filepath.Join(c.options.Directory, name),
+		listenAddress: c.allocateAddress(), proxyAddress: c.allocateAddress(), adminAddress: c.allocateAddress()}
+	node.arguments = []string{string(role), "--name", name, "--admin-listen", node.adminAddress, "--test-clock-offset-file", node.getClockFile()}
+	if role != Gateway {
+		node.arguments = append(node.arguments, "--listen", node.listenAddress, "--advertise", node.proxyAddress, "--data-dir", node.getDataDirectory())
+	}
+	if role != Metadata {
+		node.s3Address = c.allocateAddress()
+		node.arguments = append(node.arguments, "--s3-listen", node.s3Address)
+	}
+	c.nodes = append(c.nodes, node)
+	return node
 }
 
 // ListNodes returns the nodes with one of roles, or all nodes if none is given.
@@ -159,7 +170,7 @@ func (c *Cluster) Close() {
 	if c.Network != nil {
 		c.Network.closeProxies()
 	}
-	if c.reservation != nil {
-		c.reservation.Close()
+	for _, reservation := range c.reservations {
+		reservation.Close()
 	}
 }

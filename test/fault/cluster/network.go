@@ -35,24 +35,27 @@ type connection struct {
 	isIdentified     bool
 }
 
-func (n *Network) startProxies() error {
-	n.blocked, n.changed, n.connections = map[link]bool{}, make(chan struct{}), map[*connection]bool{}
-	for _, node := range n.nodes {
-		listener, err := net.Listen("tcp", node.proxyAddress)
-		if err != nil {
-			return fmt.Errorf("start proxy of %s: %w", node.Name, err)
-		}
-		n.listeners = append(n.listeners, listener)
-		go func() {
-			for {
-				inbound, err := listener.Accept()
-				if err != nil {
-					return
-				}
-				go n.serveConnection(&connection{inbound: inbound, acceptor: node})
-			}
-		}()
+func newNetwork() *Network {
+	return &Network{blocked: map[link]bool{}, changed: make(chan struct{}), connections: map[*connection]bool{}}
+}
+
+func (n *Network) startProxy(node *Node) error {
+	listener, err := net.Listen("tcp", node.proxyAddress)
+	if err != nil {
+		return fmt.Errorf("start proxy of %s: %w", node.Name, err)
 	}
+	n.identifyMutex.Lock()
+	defer n.identifyMutex.Unlock()
+	n.nodes, n.listeners = append(n.nodes, node), append(n.listeners, listener)
+	go func() {
+		for {
+			inbound, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.serveConnection(&connection{inbound: inbound, acceptor: node})
+		}
+	}()
 	return nil
 }
 

@@ -19,8 +19,9 @@ func TestNetworkStallsOneDirection(t *testing.T) {
 	require.NoError(t, err)
 	acceptor := &Node{listenAddress: server.Addr().String(), proxyAddress: "127.0.0.1:0"}
 	dialer := &Node{process: process, proxyAddress: "127.0.0.1:0"}
-	network := &Network{nodes: []*Node{acceptor, dialer}}
-	require.NoError(t, network.startProxies())
+	network := newNetwork()
+	require.NoError(t, network.startProxy(acceptor))
+	require.NoError(t, network.startProxy(dialer))
 	defer network.closeProxies()
 
 	checkDirection := func(sender, receiver net.Conn) {

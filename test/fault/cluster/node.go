@@ -23,6 +23,8 @@ const (
 type Node struct {
 	Name string
 	Role Role
+	// FailureDomain takes effect at the next start.
+	FailureDomain string
 
 	binary, pathPrefix          string
 	arguments                   []string
@@ -57,6 +59,9 @@ func (n *Node) Start() error {
 	}
 	defer logFile.Close()
 	command := exec.Command(n.binary, n.arguments...)
+	if n.FailureDomain != "" {
+		command.Args = append(command.Args, "--failure-domain", n.FailureDomain)
+	}
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxThreadCount)))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
