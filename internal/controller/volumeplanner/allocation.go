@@ -232,10 +232,11 @@ func (p *Planner) countNodes(expected condition) (nodeCount int) {
 }
 
 func (p *Planner) canOpen(kind poolKind, candidates []*node) bool {
-	if kind == poolCoded && (!p.isCodingEnabled() || p.areDomainsProtected() && p.getDomainLimit(kind, candidates) == noDomainLimit) {
+	dataCount, memberCount := p.getShape(kind)
+	if kind == poolCoded && (!p.isCodingEnabled() ||
+		p.eligibleCounts.CanPlace(memberCount, memberCount-dataCount) && p.getDomainLimit(kind, candidates) == noDomainLimit) {
 		return false
 	}
-	_, memberCount := p.getShape(kind)
 	return len(candidates) >= memberCount && p.openingCount < maxOpeningCount
 }
 

@@ -35,18 +35,16 @@ func (p *Planner) computeRedundancy() redundancy {
 	if shardCount > nodeCount {
 		shardCount = nodeCount - 1 // One node is left for repair.
 	}
-	domainLimit := shardCount
-	if p.areDomainsProtected() {
-		domainLimit = parityCount
-	}
 	// A node that has not reported yet counts, so that a controller failover retires no volume.
 	counts := countByDomain(p.nodeList, func(n *node) bool {
 		return n.isEligible && n.state == pb.NodeState_NODE_STATE_ACTIVE && n.condition != conditionOffline
 	})
-	return redundancy{
-		copyCount: min(parityCount+1, nodeCount), parityCount: parityCount,
-		dataCount: counts.CountPlaceable(shardCount, domainLimit) - parityCount,
+	shardCount = counts.CountPlaceable(shardCount, shardCount)
+	// With fewer domains too, a volume must not open misplaced.
+	if p.areDomainsProtected() || p.eligibleCounts.CanPlace(shardCount, parityCount) {
+		shardCount = counts.CountPlaceable(shardCount, parityCount)
 	}
+	return redundancy{copyCount: min(parityCount+1, nodeCount), dataCount: shardCount - parityCount, parityCount: parityCount}
 }
 
 func (r redundancy) matchesCode(code *pb.RedundancyCode) bool {

@@ -185,6 +185,16 @@ func TestNewVolumesSurviveARackWhileAnotherTakesNoMembers(t *testing.T) {
 	}
 }
 
+func TestDrainingOneOfTwoRacksLeavesNoVolumeMisplaced(t *testing.T) {
+	runSimulation(t, 0, 1, func(s *simulator) {
+		racks := s.addRacks(5, 3)
+		s.startPlanner()
+		s.setState(pb.NodeState_NODE_STATE_DRAINING, racks[1]...)
+		s.requireSteadyState()
+		s.requireNoExposure(s.listOfferedVolumes())
+	})
+}
+
 func formatCode(record *pb.Volume) string {
 	return fmt.Sprintf("%d+%d", record.Code.DataCount, record.Code.ParityCount)
 }
@@ -393,8 +403,8 @@ func TestUnsafeCodeIsRefusedAndAStoredOneIsReportedAndReplaced(t *testing.T) {
 }
 
 // applyRandomChange changes the nodes or settings as an operator or a failure would.
-func (s *simulator) applyRandomChange(random *rand.Rand) {
-	index, domain := random.IntN(len(s.nodes)), fmt.Sprint("rack-", random.IntN(5))
+func (s *simulator) applyRandomChange(random *rand.Rand, rackCount int) {
+	index, domain := random.IntN(len(s.nodes)), fmt.Sprint("rack-", random.IntN(rackCount))
 	switch n := s.nodes[index]; random.IntN(11) {
 	case 0:
 		s.addRack(domain, 1+random.IntN(3))
@@ -415,8 +425,11 @@ func (s *simulator) applyRandomChange(random *rand.Rand) {
 	case 3:
 		s.wipeNode(index)
 	case 4, 5:
-		if n.isInService() {
-			s.setState(pb.NodeState_NODE_STATE_DRAINING, index)
+		isWholeRack := random.IntN(2) == 0
+		for otherIndex, other := range s.nodes {
+			if other.isInService() && (other == n || isWholeRack && other.domain == n.domain) {
+				s.setState(pb.NodeState_NODE_STATE_DRAINING, otherIndex)
+			}
 		}
 	case 6:
 		s.setState(pb.NodeState_NODE_STATE_ACTIVE, index)
@@ -436,7 +449,7 @@ func (s *simulator) applyRandomChange(random *rand.Rand) {
 }
 
 func TestRandomHistoriesEndWithoutMisplacementOrChurn(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(32) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runSimulation(t, 0, 1, func(s *simulator) {
@@ -445,7 +458,7 @@ func TestRandomHistoriesEndWithoutMisplacementOrChurn(t *testing.T) {
 				s.addRacks(3+random.IntN(3), 1+random.IntN(4))
 				s.startPlanner()
 				for range 25 {
-					s.applyRandomChange(random)
+					s.applyRandomChange(random, 2+int(seed%4))
 					if status := s.planner.GetStatus(); status.DegradedCount == 0 {
 						require.Empty(t, s.listRecords(func(record *pb.Volume) bool { return s.isExposed(record) && s.canSpread(record) }))
 					}
