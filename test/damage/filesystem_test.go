@@ -25,13 +25,13 @@ type badSectors struct {
 	Errno      syscall.Errno
 }
 
-// sectorFile is the path at which the badSectors of one inode are stored, if it has any.
-type sectorFile string
+// sectorFile stores at path the badSectors of the inode that was opened as dataPath, if it has any.
+type sectorFile struct{ path, dataPath string }
 
 func (f diskFaults) getSectorFile(path string) sectorFile {
 	var status syscall.Stat_t
 	_ = syscall.Stat(path, &status) // A missing file gets inode 0, which has no bad sectors.
-	return sectorFile(filepath.Join(f.directory, "bad-sectors-"+strconv.FormatUint(status.Ino, 10)))
+	return sectorFile{filepath.Join(f.directory, "bad-sectors-"+strconv.FormatUint(status.Ino, 10)), path}
 }
 
 // getStallPath names a file whose existence blocks the creation of tables.
@@ -39,11 +39,11 @@ func (f diskFaults) getStallPath() string { return filepath.Join(f.directory, "s
 
 func (s sectorFile) saveSectors(sectors badSectors) error {
 	encoded, err := json.Marshal(sectors)
-	return errors.Join(err, os.WriteFile(string(s), encoded, 0o600))
+	return errors.Join(err, os.WriteFile(s.path, encoded, 0o600))
 }
 
 func (s sectorFile) loadSectors() (sectors badSectors, exists bool) {
-	encoded, err := os.ReadFile(string(s))
+	encoded, err := os.ReadFile(s.path)
 	return sectors, err == nil && json.Unmarshal(encoded, &sectors) == nil
 }
 
@@ -53,14 +53,14 @@ func (s sectorFile) readAt(read func([]byte, int64) (int, error), destination []
 	if sectors, exists := s.loadSectors(); exists && offset < sectors.End && offset+int64(count) > sectors.Start {
 		count = int(max(0, sectors.Start-offset))
 		clear(destination[count:])
-		return count, &fs.PathError{Op: "read", Path: string(s), Err: sectors.Errno}
+		return count, &fs.PathError{Op: "read", Path: s.dataPath, Err: sectors.Errno}
 	}
 	return count, err
 }
 
 func (s sectorFile) recordWrite(offset, length int64) {
 	if sectors, exists := s.loadSectors(); exists && offset <= sectors.Start && offset+length >= sectors.End {
-		_ = os.Remove(string(s))
+		_ = os.Remove(s.path)
 	}
 }
 
@@ -127,7 +127,7 @@ func (s storageFS) CreateFile(path string) (volumefile.File, error) {
 		return nil, err
 	}
 	sectors := s.faults.getSectorFile(path)
-	_ = os.Remove(string(sectors)) // The file was truncated.
+	_ = os.Remove(sectors.path) // The file was truncated.
 	return storageFile{file, sectors}, nil
 }
 
