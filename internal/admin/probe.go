@@ -48,6 +48,7 @@ func RegisterService(server *rpc.Server, nodeName string, store Store) {
 				peers[replica.Address] = true
 			}
 		}
+		status.SuspendedCounts = countSuspensions(store.ListReplicas())
 		status.PeerAddresses = slices.Sorted(maps.Keys(peers))
 		return status, nil
 	})
@@ -161,7 +162,8 @@ func (c *Client) GetPartialStatus(ctx context.Context) *Status {
 		Remedy: "Check --join and --secret-file. Restart or reconnect the named metadata nodes with their data directories. A new cluster needs `rangestore init`."}
 	recovering := Check{Code: "replicas_recovering", Severity: formatEnum(pb.Severity_SEVERITY_WARNING), Summary: "Replicas in restart recovery",
 		Remedy: "Restart the nodes that do not answer. If one cannot return and the recovering node's disk was not restored from an image, run `rangestore node confirm-disk NAME`."}
-	for _, result := range c.probeCluster(ctx) {
+	probes := c.probeCluster(ctx)
+	for _, result := range probes {
 		local := result.status
 		status.Nodes = append(status.Nodes, NodeStatus{Name: local.GetName(), Role: formatEnum(pb.NodeRole_NODE_ROLE_METADATA), State: "unknown",
 			Address: result.address, Live: result.err == nil, ReplicaCount: local.GetReplicaCount(), LeaderCount: local.GetLeaderCount(),
@@ -176,7 +178,7 @@ func (c *Client) GetPartialStatus(ctx context.Context) *Status {
 			recovering.Details = append(recovering.Details, fmt.Sprintf("%s: %d of %d replicas", local.Name, local.RecoveringCount, local.ReplicaCount))
 		}
 	}
-	if status.Checks = []Check{unavailable}; recovering.Count > 0 {
+	if status.Checks = append(diagnoseSuspensions(probes), unavailable); recovering.Count > 0 {
 		status.Checks = append(status.Checks, recovering)
 	}
 	return status

@@ -140,6 +140,8 @@ func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangep
 	l.checkGaps(topology)
 	for _, report := range topology.Ranges {
 		switch health := topology.AssessRange(report, 0); {
+		case report.Suspension != pb.Suspension_SUSPENSION_NONE:
+			l.addSuspendedRange(report)
 		case planner.IsUnavailable(report, health):
 			l.addRange(checkRangesUnavailable, report, health)
 		case !health.HasLeader:

@@ -27,6 +27,7 @@ import (
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // leadershipPollInterval is also the delay before a term that failed is begun again.
@@ -47,6 +48,8 @@ type Options struct {
 	Client   *rpc.Client
 	Clock    clock.Clock
 	Logger   *slog.Logger
+	// CheckWitness fails unless the storage node at address has witnessed nothing that the system range lacks.
+	CheckWitness func(ctx context.Context, address string) error
 	// AnnounceContacts sends contacts to a node that sends no heartbeats. It may block, and may be nil.
 	AnnounceContacts func(ctx context.Context, target *pb.NodeReport, contacts *pb.Contacts)
 	Secret           clusterkey.Secret
@@ -77,6 +80,7 @@ type Controller struct {
 	queryObject      func(context.Context, keys.RangeKey, *pb.Query) (*pb.QueryResult, error)
 	changeRange      func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error
 	announceContacts func(context.Context, *pb.NodeReport, *pb.Contacts)
+	checkWitness     func(ctx context.Context, address string) error
 	newVolumePlanner func(volumeplanner.Cluster) volumePlanner
 
 	leadershipChanged chan struct{}
@@ -88,7 +92,7 @@ func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
 		secret: options.Secret, onFatal: options.OnFatal,
-		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query,
+		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query, checkWitness: options.CheckWitness,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)
 			return err
@@ -206,6 +210,8 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 		response.AccessKeys, err = t.changeAccessKey(ctx, operation.ChangeAccessKey, request.RequestId)
 	case *pb.ControlRequest_ListAccessKeys:
 		response.AccessKeys = removeSecrets(config.AccessKeys)
+	case *pb.ControlRequest_ListWitnesses:
+		response.Witnesses = witness.RankNodes(t.ListStorageNodes(), int(operation.ListWitnesses))
 	case *pb.ControlRequest_GetStatus:
 		response.Status = t.getStatus()
 	case *pb.ControlRequest_SetNodeState:

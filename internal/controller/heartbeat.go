@@ -107,6 +107,9 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	case report.GetName() == "":
 		return nil, object.NewError(object.InvalidArgument, "the node at address %q has no name", report.GetAddress())
 	}
+	if err := t.checkNewWitness(ctx, heartbeat.Node); err != nil {
+		return nil, err
+	}
 	admission, err := t.nodes.admitHeartbeat(heartbeat)
 	if err != nil {
 		return nil, err

@@ -81,6 +81,7 @@ func hasChanged(sent, current *pb.RangeReport) bool {
 		sent.Location.Term != current.Location.Term ||
 		sent.Location.LeaderStoreId != current.Location.LeaderStoreId ||
 		sent.IsRecovering != current.IsRecovering ||
+		sent.Suspension != current.Suspension ||
 		!slices.Equal(sent.LaggingStoreIds, current.LaggingStoreIds) ||
 		differsMarkedly(sent.Size, current.Size, minSizeChange) ||
 		differsMarkedly(int64(sent.RequestsPerSecond), int64(current.RequestsPerSecond), minRateChange)

@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/metadata"
+	"github.com/rangestore/rangestore/internal/metadata/continuity"
 	"github.com/rangestore/rangestore/internal/metadata/maintenance"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
@@ -37,9 +38,11 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	logger := n.options.Logger
 	// The store reports leadership changes from the moment that it opens.
 	var startedController atomic.Pointer[controller.Controller]
+	historyChanges := continuity.NewSignal()
 	store, err := replica.Open(replica.Options{
 		Directory: options.Directory, FS: options.FS, Address: n.address, Server: n.server, Client: n.client, Clock: n.options.Clock,
 		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: logger, OnFatal: n.reportFailure,
+		OnHistoryChange: historyChanges.NotifyWaiter,
 		OnLeadershipChange: func(span keys.Span, _ bool) {
 			if control := startedController.Load(); control != nil && span.Start.GetSpace() == keys.SpaceSystem {
 				control.NotifyLeadershipChange()
@@ -76,14 +79,17 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	}, store.SetClusterID)
 	maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
 		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger})
+	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Client: n.client, Controller: n.metadata,
+		Cluster: n.member, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
-		AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), OnFatal: n.reportFailure})
+		AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), OnFatal: n.reportFailure, CheckWitness: witnessed.CheckWitness})
 	startedController.Store(control)
 	control.NotifyLeadershipChange()
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger,
 		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
 		AuditLogger: logger.With("log", "audit"), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
 	admin.RegisterService(n.server, n.options.Name, store)
+	n.startWorker(witnessed.Run)
 	n.startWorker(control.Run)
 	n.startWorker(n.member.Run)
 	n.startContactExchange(func() *pb.RangeLocation {

@@ -6,6 +6,7 @@ import (
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/storage"
+	"github.com/rangestore/rangestore/internal/storage/marks"
 	"github.com/rangestore/rangestore/internal/storage/repair"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
@@ -41,6 +42,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	repairer := repair.New(repair.Options{Server: n.server, Client: n.client, Metadata: n.metadata.RequireMajority(), Volumes: volumes,
 		Cluster: n.member, ListDisks: service.ListDisks, Logger: n.options.Logger})
 	n.startWorker(service.Run)
+	n.startWorker(marks.New(marks.Options{Server: n.server, FS: options.FS, Disks: service, Logger: n.options.Logger}).Run)
 	n.startWorker(n.member.Run)
 	n.startContactExchange(locateNoReplica)
 	for _, directory := range options.Directories {

@@ -240,8 +240,12 @@ func (r *reader) getChunkState(volumeID uint64, chunk *pb.ChunkReference) pb.Chu
 	if r.hasRecord(keys.ColumnGarbage, owner.RangeKey, chunk.WriteId) {
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED
 	}
-	if r.isBehindFloor(writeID) || r.hasRecord(keys.ColumnToken, owner.RangeKey, makeTokenSuffix(kindFence, chunk.WriteId)) {
+	switch isBehindFloor := r.isBehindFloor(writeID); {
+	case isBehindFloor && r.isQuarantined(writeID):
+		return pb.ChunkState_CHUNK_STATE_QUARANTINED
+	case isBehindFloor || r.hasRecord(keys.ColumnToken, owner.RangeKey, makeTokenSuffix(kindFence, chunk.WriteId)):
 		return pb.ChunkState_CHUNK_STATE_RECLAIMABLE
+	default:
+		return pb.ChunkState_CHUNK_STATE_UNDECIDED
 	}
-	return pb.ChunkState_CHUNK_STATE_UNDECIDED
 }

@@ -55,6 +55,9 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 		return t.inheritTokens(operation.InheritTokens)
 	case *pb.Command_AdvanceFloor:
 		return makeRejection(t.advanceFloor(operation.AdvanceFloor.GetLagUs()))
+	case *pb.Command_ResumeRange:
+		t.resumeRange(operation.ResumeRange)
+		return nil
 	case *pb.Command_RemoveGarbage:
 		t.removeGarbage(operation.RemoveGarbage)
 		return nil

@@ -36,8 +36,10 @@ type LocalStatus struct {
 	Address string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
 	// The addresses of all replicas of the node's ranges, sorted.
 	PeerAddresses []string `protobuf:"bytes,7,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The local replicas by Suspension.
+	SuspendedCounts map[int32]uint32 `protobuf:"bytes,50,rep,name=suspended_counts,json=suspendedCounts,proto3" json:"suspended_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LocalStatus) Reset() {
@@ -119,12 +121,19 @@ func (x *LocalStatus) GetPeerAddresses() []string {
 	return nil
 }
 
+func (x *LocalStatus) GetSuspendedCounts() map[int32]uint32 {
+	if x != nil {
+		return x.SuspendedCounts
+	}
+	return nil
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"rangestore\"\xfc\x01\n" +
+	"rangestore\"\x99\x03\n" +
 	"\vLocalStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eis_initialized\x18\x02 \x01(\bR\risInitialized\x12#\n" +
@@ -132,7 +141,11 @@ const file_admin_proto_rawDesc = "" +
 	"\fleader_count\x18\x04 \x01(\rR\vleaderCount\x12)\n" +
 	"\x10recovering_count\x18\x05 \x01(\rR\x0frecoveringCount\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12%\n" +
-	"\x0epeer_addresses\x18\a \x03(\tR\rpeerAddressesB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x0epeer_addresses\x18\a \x03(\tR\rpeerAddresses\x12W\n" +
+	"\x10suspended_counts\x182 \x03(\v2,.rangestore.LocalStatus.SuspendedCountsEntryR\x0fsuspendedCounts\x1aB\n" +
+	"\x14SuspendedCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -146,16 +159,18 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_admin_proto_goTypes = []any{
 	(*LocalStatus)(nil), // 0: rangestore.LocalStatus
+	nil,                 // 1: rangestore.LocalStatus.SuspendedCountsEntry
 }
 var file_admin_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: rangestore.LocalStatus.suspended_counts:type_name -> rangestore.LocalStatus.SuspendedCountsEntry
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -169,7 +184,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

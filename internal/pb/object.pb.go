@@ -188,6 +188,8 @@ const (
 	ChunkState_CHUNK_STATE_REFERENCED ChunkState = 1
 	// Unreferenced, and can never be committed.
 	ChunkState_CHUNK_STATE_RECLAIMABLE ChunkState = 2
+	// Unreferenced, and can never be committed, but a commit may have been lost with a rolled-back disk.
+	ChunkState_CHUNK_STATE_QUARANTINED ChunkState = 3
 )
 
 // Enum value maps for ChunkState.
@@ -196,11 +198,13 @@ var (
 		0: "CHUNK_STATE_UNDECIDED",
 		1: "CHUNK_STATE_REFERENCED",
 		2: "CHUNK_STATE_RECLAIMABLE",
+		3: "CHUNK_STATE_QUARANTINED",
 	}
 	ChunkState_value = map[string]int32{
 		"CHUNK_STATE_UNDECIDED":   0,
 		"CHUNK_STATE_REFERENCED":  1,
 		"CHUNK_STATE_RECLAIMABLE": 2,
+		"CHUNK_STATE_QUARANTINED": 3,
 	}
 )
 
@@ -885,6 +889,7 @@ type Command struct {
 	//	*Command_ApplyLifecycle
 	//	*Command_RejectRequest
 	//	*Command_InheritTokens
+	//	*Command_ResumeRange
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The sender may not change the bucket's lock configuration, so its default and maximum retention bind it.
 	IsRetentionBounded bool `protobuf:"varint,25,opt,name=is_retention_bounded,json=isRetentionBounded,proto3" json:"is_retention_bounded,omitempty"`
@@ -1109,6 +1114,15 @@ func (x *Command) GetInheritTokens() *TokenRecords {
 	return nil
 }
 
+func (x *Command) GetResumeRange() *ResumeRange {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ResumeRange); ok {
+			return x.ResumeRange
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetIsRetentionBounded() bool {
 	if x != nil {
 		return x.IsRetentionBounded
@@ -1218,6 +1232,10 @@ type Command_InheritTokens struct {
 	InheritTokens *TokenRecords `protobuf:"bytes,20,opt,name=inherit_tokens,json=inheritTokens,proto3,oneof"`
 }
 
+type Command_ResumeRange struct {
+	ResumeRange *ResumeRange `protobuf:"bytes,50,opt,name=resume_range,json=resumeRange,proto3,oneof"`
+}
+
 func (*Command_PutObject) isCommand_Operation() {}
 
 func (*Command_CreateUpload) isCommand_Operation() {}
@@ -1251,6 +1269,8 @@ func (*Command_ApplyLifecycle) isCommand_Operation() {}
 func (*Command_RejectRequest) isCommand_Operation() {}
 
 func (*Command_InheritTokens) isCommand_Operation() {}
+
+func (*Command_ResumeRange) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
 type PutObject struct {
@@ -3466,7 +3486,7 @@ var File_object_proto protoreflect.FileDescriptor
 const file_object_proto_rawDesc = "" +
 	"\n" +
 	"\fobject.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\"\x80\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\rwitness.proto\"\x80\x01\n" +
 	"\bChecksum\x12;\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\talgorithm\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12!\n" +
@@ -3518,7 +3538,7 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xb1\v\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xef\v\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -3542,7 +3562,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0eexpire_records\x18\x11 \x01(\v2\x19.rangestore.ExpireRecordsH\x00R\rexpireRecords\x12E\n" +
 	"\x0fapply_lifecycle\x18\x12 \x01(\v2\x1a.rangestore.ApplyLifecycleH\x00R\x0eapplyLifecycle\x12:\n" +
 	"\x0ereject_request\x18\x13 \x01(\v2\x11.rangestore.ErrorH\x00R\rrejectRequest\x12A\n" +
-	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokens\x120\n" +
+	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokens\x12<\n" +
+	"\fresume_range\x182 \x01(\v2\x17.rangestore.ResumeRangeH\x00R\vresumeRange\x120\n" +
 	"\x14is_retention_bounded\x18\x19 \x01(\bR\x12isRetentionBounded\x12,\n" +
 	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
 	"\x11source_version_id\x18\x1b \x01(\tR\x0fsourceVersionId\x12)\n" +
@@ -3742,12 +3763,13 @@ const file_object_proto_rawDesc = "" +
 	"\bListKind\x12\x15\n" +
 	"\x11LIST_KIND_OBJECTS\x10\x00\x12\x16\n" +
 	"\x12LIST_KIND_VERSIONS\x10\x01\x12\x15\n" +
-	"\x11LIST_KIND_UPLOADS\x10\x02*`\n" +
+	"\x11LIST_KIND_UPLOADS\x10\x02*}\n" +
 	"\n" +
 	"ChunkState\x12\x19\n" +
 	"\x15CHUNK_STATE_UNDECIDED\x10\x00\x12\x1a\n" +
 	"\x16CHUNK_STATE_REFERENCED\x10\x01\x12\x1b\n" +
-	"\x17CHUNK_STATE_RECLAIMABLE\x10\x02B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x17CHUNK_STATE_RECLAIMABLE\x10\x02\x12\x1b\n" +
+	"\x17CHUNK_STATE_QUARANTINED\x10\x03B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_object_proto_rawDescOnce sync.Once
@@ -3817,7 +3839,8 @@ var file_object_proto_goTypes = []any{
 	(*Empty)(nil),            // 50: rangestore.Empty
 	(*BucketConfig)(nil),     // 51: rangestore.BucketConfig
 	(*Error)(nil),            // 52: rangestore.Error
-	(Versioning)(0),          // 53: rangestore.Versioning
+	(*ResumeRange)(nil),      // 53: rangestore.ResumeRange
+	(Versioning)(0),          // 54: rangestore.Versioning
 }
 var file_object_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -3851,58 +3874,59 @@ var file_object_proto_depIdxs = []int32{
 	28, // 28: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
 	52, // 29: rangestore.Command.reject_request:type_name -> rangestore.Error
 	31, // 30: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	7,  // 31: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	8,  // 32: rangestore.PutObject.part:type_name -> rangestore.Part
-	7,  // 33: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	4,  // 34: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	8,  // 35: rangestore.CommitPart.part:type_name -> rangestore.Part
-	17, // 36: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	17, // 37: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	4,  // 38: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	9,  // 39: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	9,  // 40: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	6,  // 41: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	9,  // 42: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,  // 43: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	9,  // 44: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	48, // 45: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	25, // 46: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	52, // 47: rangestore.Outcome.error:type_name -> rangestore.Error
-	10, // 48: rangestore.Outcome.version:type_name -> rangestore.Version
-	53, // 49: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	8,  // 50: rangestore.Outcome.part:type_name -> rangestore.Part
-	30, // 51: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	30, // 52: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	36, // 53: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	37, // 54: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	39, // 55: rangestore.Query.list:type_name -> rangestore.List
-	44, // 56: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	32, // 57: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	45, // 58: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	11, // 59: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	9,  // 60: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	35, // 61: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	4,  // 62: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	2,  // 63: rangestore.List.kind:type_name -> rangestore.ListKind
-	9,  // 64: rangestore.List.after_version:type_name -> rangestore.VersionID
-	40, // 65: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	42, // 66: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	43, // 67: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	25, // 68: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	52, // 69: rangestore.QueryResult.error:type_name -> rangestore.Error
-	10, // 70: rangestore.QueryResult.version:type_name -> rangestore.Version
-	53, // 71: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	8,  // 72: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	38, // 73: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	41, // 74: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	3,  // 75: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	33, // 76: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	29, // 77: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	53, // 31: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	7,  // 32: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	8,  // 33: rangestore.PutObject.part:type_name -> rangestore.Part
+	7,  // 34: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	4,  // 35: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	8,  // 36: rangestore.CommitPart.part:type_name -> rangestore.Part
+	17, // 37: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	17, // 38: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	4,  // 39: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	9,  // 40: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	9,  // 41: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	6,  // 42: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	9,  // 43: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,  // 44: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	9,  // 45: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	48, // 46: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	25, // 47: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	52, // 48: rangestore.Outcome.error:type_name -> rangestore.Error
+	10, // 49: rangestore.Outcome.version:type_name -> rangestore.Version
+	54, // 50: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	8,  // 51: rangestore.Outcome.part:type_name -> rangestore.Part
+	30, // 52: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	30, // 53: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	36, // 54: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	37, // 55: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	39, // 56: rangestore.Query.list:type_name -> rangestore.List
+	44, // 57: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	32, // 58: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	45, // 59: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	11, // 60: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	9,  // 61: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	35, // 62: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	4,  // 63: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	2,  // 64: rangestore.List.kind:type_name -> rangestore.ListKind
+	9,  // 65: rangestore.List.after_version:type_name -> rangestore.VersionID
+	40, // 66: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	42, // 67: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	43, // 68: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	25, // 69: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	52, // 70: rangestore.QueryResult.error:type_name -> rangestore.Error
+	10, // 71: rangestore.QueryResult.version:type_name -> rangestore.Version
+	54, // 72: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	8,  // 73: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	38, // 74: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	41, // 75: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	3,  // 76: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	33, // 77: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	29, // 78: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3912,6 +3936,7 @@ func file_object_proto_init() {
 	}
 	file_bucket_proto_init()
 	file_common_proto_init()
+	file_witness_proto_init()
 	file_object_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_PutObject)(nil),
 		(*Command_CreateUpload)(nil),
@@ -3930,6 +3955,7 @@ func file_object_proto_init() {
 		(*Command_ApplyLifecycle)(nil),
 		(*Command_RejectRequest)(nil),
 		(*Command_InheritTokens)(nil),
+		(*Command_ResumeRange)(nil),
 	}
 	file_object_proto_msgTypes[14].OneofWrappers = []any{}
 	file_object_proto_msgTypes[30].OneofWrappers = []any{

@@ -44,8 +44,10 @@ type ObjectRangeState struct {
 	LatestPutUptimeUs int64 `protobuf:"varint,9,opt,name=latest_put_uptime_us,json=latestPutUptimeUs,proto3" json:"latest_put_uptime_us,omitempty"`
 	// A head record has been written to the ETag column.
 	HasNonliveHeads bool `protobuf:"varint,10,opt,name=has_nonlive_heads,json=hasNonliveHeads,proto3" json:"has_nonlive_heads,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For write IDs that began in these intervals, a missing record proves nothing. Sorted and disjoint.
+	Quarantines   []*UptimeInterval `protobuf:"bytes,50,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectRangeState) Reset() {
@@ -146,6 +148,13 @@ func (x *ObjectRangeState) GetHasNonliveHeads() bool {
 		return x.HasNonliveHeads
 	}
 	return false
+}
+
+func (x *ObjectRangeState) GetQuarantines() []*UptimeInterval {
+	if x != nil {
+		return x.Quarantines
+	}
+	return nil
 }
 
 // VersionDetails are the fields of a version that listings do not need.
@@ -409,7 +418,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\"\xa0\x03\n" +
+	"rangestore\x1a\fobject.proto\x1a\rwitness.proto\"\xde\x03\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -421,7 +430,8 @@ const file_object_record_proto_rawDesc = "" +
 	"\x15lifecycle_write_count\x18\b \x01(\x04R\x13lifecycleWriteCount\x12/\n" +
 	"\x14latest_put_uptime_us\x18\t \x01(\x03R\x11latestPutUptimeUs\x12*\n" +
 	"\x11has_nonlive_heads\x18\n" +
-	" \x01(\bR\x0fhasNonliveHeads\"\xb7\x01\n" +
+	" \x01(\bR\x0fhasNonliveHeads\x12<\n" +
+	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\"\xb7\x01\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
@@ -461,20 +471,22 @@ var file_object_record_proto_goTypes = []any{
 	(*UploadRecord)(nil),     // 2: rangestore.UploadRecord
 	(*OutcomeRecord)(nil),    // 3: rangestore.OutcomeRecord
 	(*GarbageRecord)(nil),    // 4: rangestore.GarbageRecord
-	(*ObjectAttributes)(nil), // 5: rangestore.ObjectAttributes
-	(*Checksum)(nil),         // 6: rangestore.Checksum
-	(*Outcome)(nil),          // 7: rangestore.Outcome
+	(*UptimeInterval)(nil),   // 5: rangestore.UptimeInterval
+	(*ObjectAttributes)(nil), // 6: rangestore.ObjectAttributes
+	(*Checksum)(nil),         // 7: rangestore.Checksum
+	(*Outcome)(nil),          // 8: rangestore.Outcome
 }
 var file_object_record_proto_depIdxs = []int32{
-	5, // 0: rangestore.VersionDetails.attributes:type_name -> rangestore.ObjectAttributes
-	6, // 1: rangestore.VersionDetails.checksum:type_name -> rangestore.Checksum
-	1, // 2: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
-	7, // 3: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: rangestore.ObjectRangeState.quarantines:type_name -> rangestore.UptimeInterval
+	6, // 1: rangestore.VersionDetails.attributes:type_name -> rangestore.ObjectAttributes
+	7, // 2: rangestore.VersionDetails.checksum:type_name -> rangestore.Checksum
+	1, // 3: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
+	8, // 4: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_object_record_proto_init() }
@@ -483,6 +495,7 @@ func file_object_record_proto_init() {
 		return
 	}
 	file_object_proto_init()
+	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

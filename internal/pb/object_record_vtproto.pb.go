@@ -34,6 +34,13 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.LifecycleWriteCount = m.LifecycleWriteCount
 	r.LatestPutUptimeUs = m.LatestPutUptimeUs
 	r.HasNonliveHeads = m.HasNonliveHeads
+	if rhs := m.Quarantines; rhs != nil {
+		tmpContainer := make([]*UptimeInterval, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Quarantines = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -169,6 +176,23 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	}
 	if this.HasNonliveHeads != that.HasNonliveHeads {
 		return false
+	}
+	if len(this.Quarantines) != len(that.Quarantines) {
+		return false
+	}
+	for i, vx := range this.Quarantines {
+		vy := that.Quarantines[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &UptimeInterval{}
+			}
+			if q == nil {
+				q = &UptimeInterval{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -312,6 +336,20 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Quarantines) > 0 {
+		for iNdEx := len(m.Quarantines) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Quarantines[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.HasNonliveHeads {
 		i--
@@ -635,6 +673,12 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if m.HasNonliveHeads {
 		n += 2
 	}
+	if len(m.Quarantines) > 0 {
+		for _, e := range m.Quarantines {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -945,6 +989,40 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNonliveHeads = bool(v != 0)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quarantines", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Quarantines = append(m.Quarantines, &UptimeInterval{})
+			if err := m.Quarantines[len(m.Quarantines)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1752,6 +1830,40 @@ func (m *ObjectRangeState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasNonliveHeads = bool(v != 0)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quarantines", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Quarantines = append(m.Quarantines, &UptimeInterval{})
+			if err := m.Quarantines[len(m.Quarantines)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -364,7 +364,9 @@ type RangeReport struct {
 	// Reported by the leader: replicas that are recovering, need a snapshot or are far behind.
 	LaggingStoreIds []uint64 `protobuf:"varint,4,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
 	// The replica has not finished restart recovery, or has not caught up with the logs that it found there.
-	IsRecovering  bool `protobuf:"varint,5,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	IsRecovering bool `protobuf:"varint,5,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// Reported by the leader.
+	Suspension    Suspension `protobuf:"varint,50,opt,name=suspension,proto3,enum=rangestore.Suspension" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +434,13 @@ func (x *RangeReport) GetIsRecovering() bool {
 		return x.IsRecovering
 	}
 	return false
+}
+
+func (x *RangeReport) GetSuspension() Suspension {
+	if x != nil {
+		return x.Suspension
+	}
+	return Suspension_SUSPENSION_NONE
 }
 
 // RangeRequest is served by the leader of the range that contains key.
@@ -833,7 +842,7 @@ var File_range_proto protoreflect.FileDescriptor
 const file_range_proto_rawDesc = "" +
 	"\n" +
 	"\vrange.proto\x12\n" +
-	"rangestore\"\x94\x01\n" +
+	"rangestore\x1a\rwitness.proto\"\x94\x01\n" +
 	"\x11ReplicaDescriptor\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x19\n" +
@@ -852,13 +861,16 @@ const file_range_proto_rawDesc = "" +
 	"\rRangeLocation\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd9\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x91\x02\n" +
 	"\vRangeReport\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.rangestore.RangeLocationR\blocation\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12.\n" +
 	"\x13requests_per_second\x18\x03 \x01(\rR\x11requestsPerSecond\x12*\n" +
 	"\x11lagging_store_ids\x18\x04 \x03(\x04R\x0flaggingStoreIds\x12#\n" +
-	"\ris_recovering\x18\x05 \x01(\bR\fisRecovering\"a\n" +
+	"\ris_recovering\x18\x05 \x01(\bR\fisRecovering\x126\n" +
+	"\n" +
+	"suspension\x182 \x01(\x0e2\x16.rangestore.SuspensionR\n" +
+	"suspension\"a\n" +
 	"\fRangeRequest\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.rangestore.RequestKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -931,23 +943,25 @@ var file_range_proto_goTypes = []any{
 	(*BootstrapPlan)(nil),      // 9: rangestore.BootstrapPlan
 	(*StoreIdentity)(nil),      // 10: rangestore.StoreIdentity
 	(*StoreRequest)(nil),       // 11: rangestore.StoreRequest
+	(Suspension)(0),            // 12: rangestore.Suspension
 }
 var file_range_proto_depIdxs = []int32{
 	0,  // 0: rangestore.ReplicaDescriptor.role:type_name -> rangestore.ReplicaRole
 	2,  // 1: rangestore.RangeDescriptor.replicas:type_name -> rangestore.ReplicaDescriptor
 	3,  // 2: rangestore.RangeLocation.range:type_name -> rangestore.RangeDescriptor
 	4,  // 3: rangestore.RangeReport.location:type_name -> rangestore.RangeLocation
-	1,  // 4: rangestore.RangeRequest.kind:type_name -> rangestore.RequestKind
-	4,  // 5: rangestore.RangeResponse.hints:type_name -> rangestore.RangeLocation
-	2,  // 6: rangestore.ChangeRangeRequest.voters:type_name -> rangestore.ReplicaDescriptor
-	3,  // 7: rangestore.BootstrapPlan.ranges:type_name -> rangestore.RangeDescriptor
-	9,  // 8: rangestore.StoreIdentity.plan:type_name -> rangestore.BootstrapPlan
-	9,  // 9: rangestore.StoreRequest.bootstrap:type_name -> rangestore.BootstrapPlan
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 4: rangestore.RangeReport.suspension:type_name -> rangestore.Suspension
+	1,  // 5: rangestore.RangeRequest.kind:type_name -> rangestore.RequestKind
+	4,  // 6: rangestore.RangeResponse.hints:type_name -> rangestore.RangeLocation
+	2,  // 7: rangestore.ChangeRangeRequest.voters:type_name -> rangestore.ReplicaDescriptor
+	3,  // 8: rangestore.BootstrapPlan.ranges:type_name -> rangestore.RangeDescriptor
+	9,  // 9: rangestore.StoreIdentity.plan:type_name -> rangestore.BootstrapPlan
+	9,  // 10: rangestore.StoreRequest.bootstrap:type_name -> rangestore.BootstrapPlan
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_range_proto_init() }
@@ -955,6 +969,7 @@ func file_range_proto_init() {
 	if File_range_proto != nil {
 		return
 	}
+	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -104,6 +104,7 @@ func (m *RangeReport) CloneVT() *RangeReport {
 	r.Size = m.Size
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.IsRecovering = m.IsRecovering
+	r.Suspension = m.Suspension
 	if rhs := m.LaggingStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -397,6 +398,9 @@ func (this *RangeReport) EqualVT(that *RangeReport) bool {
 		}
 	}
 	if this.IsRecovering != that.IsRecovering {
+		return false
+	}
+	if this.Suspension != that.Suspension {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -821,6 +825,13 @@ func (m *RangeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Suspension != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Suspension))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsRecovering {
 		i--
@@ -1332,6 +1343,9 @@ func (m *RangeReport) SizeVT() (n int) {
 	}
 	if m.IsRecovering {
 		n += 2
+	}
+	if m.Suspension != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Suspension))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2151,6 +2165,25 @@ func (m *RangeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovering = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspension", wireType)
+			}
+			m.Suspension = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Suspension |= Suspension(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3717,6 +3750,25 @@ func (m *RangeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRecovering = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspension", wireType)
+			}
+			m.Suspension = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Suspension |= Suspension(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -144,8 +144,11 @@ type AppliedRecord struct {
 	// Set when the range has no split key: it is not measured again below this size.
 	NextMeasurementSize int64  `protobuf:"varint,6,opt,name=next_measurement_size,json=nextMeasurementSize,proto3" json:"next_measurement_size,omitempty"`
 	MachineState        []byte `protobuf:"bytes,7,opt,name=machine_state,json=machineState,proto3" json:"machine_state,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Absent until the first era begins. The message is immutable.
+	History       *History `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
+	Progress      uint64   `protobuf:"varint,51,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppliedRecord) Reset() {
@@ -225,6 +228,20 @@ func (x *AppliedRecord) GetMachineState() []byte {
 		return x.MachineState
 	}
 	return nil
+}
+
+func (x *AppliedRecord) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *AppliedRecord) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
 }
 
 // LogRecord is the Raft hard state and the end of the log.
@@ -1135,13 +1152,13 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"rangestore\x1a\vrange.proto\"k\n" +
+	"rangestore\x1a\vrange.proto\x1a\rwitness.proto\"k\n" +
 	"\vStoreRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.rangestore.StoreIdentityR\bidentity\"l\n" +
 	"\vRangeRecord\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12*\n" +
-	"\x11creation_boot_ids\x18\x02 \x03(\x06R\x0fcreationBootIds\"\xf6\x01\n" +
+	"\x11creation_boot_ids\x18\x02 \x03(\x06R\x0fcreationBootIds\"\xc1\x02\n" +
 	"\rAppliedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1149,7 +1166,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x0etruncated_term\x18\x04 \x01(\x04R\rtruncatedTerm\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x03R\x04size\x122\n" +
 	"\x15next_measurement_size\x18\x06 \x01(\x03R\x13nextMeasurementSize\x12#\n" +
-	"\rmachine_state\x18\a \x01(\fR\fmachineState\"\x87\x01\n" +
+	"\rmachine_state\x18\a \x01(\fR\fmachineState\x12-\n" +
+	"\ahistory\x182 \x01(\v2\x13.rangestore.HistoryR\ahistory\x12\x1a\n" +
+	"\bprogress\x183 \x01(\x04R\bprogress\"\x87\x01\n" +
 	"\tLogRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1274,27 +1293,29 @@ var file_replica_proto_goTypes = []any{
 	(*TombstoneRecord)(nil),         // 13: rangestore.TombstoneRecord
 	(*StoreIdentity)(nil),           // 14: rangestore.StoreIdentity
 	(*RangeDescriptor)(nil),         // 15: rangestore.RangeDescriptor
-	(*RangeLocation)(nil),           // 16: rangestore.RangeLocation
+	(*History)(nil),                 // 16: rangestore.History
+	(*RangeLocation)(nil),           // 17: rangestore.RangeLocation
 }
 var file_replica_proto_depIdxs = []int32{
 	14, // 0: rangestore.StoreRecord.identity:type_name -> rangestore.StoreIdentity
 	15, // 1: rangestore.RangeRecord.range:type_name -> rangestore.RangeDescriptor
-	1,  // 2: rangestore.RangeControl.record:type_name -> rangestore.RangeRecord
-	15, // 3: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
-	5,  // 4: rangestore.RaftBatch.recovery_requests:type_name -> rangestore.RecoveryRequest
-	6,  // 5: rangestore.RaftBatch.recovery_reports:type_name -> rangestore.RecoveryReport
-	7,  // 6: rangestore.RaftBatch.descriptor_queries:type_name -> rangestore.DescriptorQuery
-	15, // 7: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
-	1,  // 8: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
-	2,  // 9: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
-	9,  // 10: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
-	16, // 11: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
-	15, // 12: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 2: rangestore.AppliedRecord.history:type_name -> rangestore.History
+	1,  // 3: rangestore.RangeControl.record:type_name -> rangestore.RangeRecord
+	15, // 4: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
+	5,  // 5: rangestore.RaftBatch.recovery_requests:type_name -> rangestore.RecoveryRequest
+	6,  // 6: rangestore.RaftBatch.recovery_reports:type_name -> rangestore.RecoveryReport
+	7,  // 7: rangestore.RaftBatch.descriptor_queries:type_name -> rangestore.DescriptorQuery
+	15, // 8: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
+	1,  // 9: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
+	2,  // 10: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
+	9,  // 11: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
+	17, // 12: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
+	15, // 13: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1303,6 +1324,7 @@ func file_replica_proto_init() {
 		return
 	}
 	file_range_proto_init()
+	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

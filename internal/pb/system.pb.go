@@ -1025,6 +1025,7 @@ type ControlRequest struct {
 	//	*ControlRequest_ListRanges
 	//	*ControlRequest_SetNodeState
 	//	*ControlRequest_CheckSafeToStop
+	//	*ControlRequest_ListWitnesses
 	Operation isControlRequest_Operation `protobuf_oneof:"operation"`
 	// Random, and the same on every retry of update_settings, change_access_key or set_node_state,
 	// which then take effect once. Optional.
@@ -1198,6 +1199,15 @@ func (x *ControlRequest) GetCheckSafeToStop() string {
 	return ""
 }
 
+func (x *ControlRequest) GetListWitnesses() uint32 {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ListWitnesses); ok {
+			return x.ListWitnesses
+		}
+	}
+	return 0
+}
+
 func (x *ControlRequest) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
@@ -1284,6 +1294,11 @@ type ControlRequest_CheckSafeToStop struct {
 	CheckSafeToStop string `protobuf:"bytes,13,opt,name=check_safe_to_stop,json=checkSafeToStop,proto3,oneof"`
 }
 
+type ControlRequest_ListWitnesses struct {
+	// Returns at most this many witnesses.
+	ListWitnesses uint32 `protobuf:"varint,50,opt,name=list_witnesses,json=listWitnesses,proto3,oneof"`
+}
+
 func (*ControlRequest_Heartbeat) isControlRequest_Operation() {}
 
 func (*ControlRequest_LookupRanges) isControlRequest_Operation() {}
@@ -1311,6 +1326,8 @@ func (*ControlRequest_ListRanges) isControlRequest_Operation() {}
 func (*ControlRequest_SetNodeState) isControlRequest_Operation() {}
 
 func (*ControlRequest_CheckSafeToStop) isControlRequest_Operation() {}
+
+func (*ControlRequest_ListWitnesses) isControlRequest_Operation() {}
 
 type Initialize struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1984,8 +2001,9 @@ type ControlResponse struct {
 	Status         *ClusterStatus         `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
 	RangeReports   []*RangeReport         `protobuf:"bytes,9,rep,name=range_reports,json=rangeReports,proto3" json:"range_reports,omitempty"`
 	// The key of the next page; empty after the last.
-	NextKey       []byte      `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	StopSafety    *StopSafety `protobuf:"bytes,11,opt,name=stop_safety,json=stopSafety,proto3" json:"stop_safety,omitempty"`
+	NextKey       []byte       `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	StopSafety    *StopSafety  `protobuf:"bytes,11,opt,name=stop_safety,json=stopSafety,proto3" json:"stop_safety,omitempty"`
+	Witnesses     *WitnessList `protobuf:"bytes,50,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2100,6 +2118,13 @@ func (x *ControlResponse) GetNextKey() []byte {
 func (x *ControlResponse) GetStopSafety() *StopSafety {
 	if x != nil {
 		return x.StopSafety
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetWitnesses() *WitnessList {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -3146,7 +3171,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\vrange.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\"Q\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\vrange.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"Q\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -3224,7 +3249,7 @@ const file_system_proto_rawDesc = "" +
 	"\bcontacts\x18( \x01(\v2\x14.rangestore.ContactsR\bcontacts\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xba\a\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xe3\a\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -3244,7 +3269,8 @@ const file_system_proto_rawDesc = "" +
 	"\vlist_ranges\x18\v \x01(\v2\x16.rangestore.ListRangesH\x00R\n" +
 	"listRanges\x12@\n" +
 	"\x0eset_node_state\x18\f \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12-\n" +
-	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12\x1d\n" +
+	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12'\n" +
+	"\x0elist_witnesses\x182 \x01(\rH\x00R\rlistWitnesses\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
 	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoiningB\v\n" +
@@ -3302,7 +3328,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xe9\x04\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xa0\x05\n" +
 	"\x0fControlResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1d.rangestore.HeartbeatResponseR\theartbeat\x121\n" +
@@ -3318,7 +3344,8 @@ const file_system_proto_rawDesc = "" +
 	"\bnext_key\x18\n" +
 	" \x01(\fR\anextKey\x127\n" +
 	"\vstop_safety\x18\v \x01(\v2\x16.rangestore.StopSafetyR\n" +
-	"stopSafety\"\xe2\x02\n" +
+	"stopSafety\x125\n" +
+	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\"\xe2\x02\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
@@ -3482,8 +3509,9 @@ var file_system_proto_goTypes = []any{
 	(*RangeLocation)(nil),         // 43: rangestore.RangeLocation
 	(*Bucket)(nil),                // 44: rangestore.Bucket
 	(*VolumeControlResponse)(nil), // 45: rangestore.VolumeControlResponse
-	(*CommandTime)(nil),           // 46: rangestore.CommandTime
-	(*Volume)(nil),                // 47: rangestore.Volume
+	(*WitnessList)(nil),           // 46: rangestore.WitnessList
+	(*CommandTime)(nil),           // 47: rangestore.CommandTime
+	(*Volume)(nil),                // 48: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -3539,39 +3567,40 @@ var file_system_proto_depIdxs = []int32{
 	19, // 50: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
 	33, // 51: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
 	20, // 52: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	35, // 53: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	34, // 54: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 55: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 56: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	44, // 57: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	42, // 58: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	38, // 59: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	46, // 60: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	4,  // 61: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	47, // 62: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	40, // 63: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	35, // 64: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	13, // 65: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	34, // 66: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	14, // 67: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	27, // 68: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	5,  // 69: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	16, // 70: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	25, // 71: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	26, // 72: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	30, // 73: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	42, // 74: rangestore.SystemResult.error:type_name -> rangestore.Error
-	44, // 75: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	47, // 76: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	22, // 77: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 78: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	23, // 79: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	24, // 80: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	46, // 53: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	35, // 54: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	34, // 55: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 56: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 57: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	44, // 58: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	42, // 59: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	38, // 60: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	47, // 61: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	4,  // 62: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	48, // 63: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	40, // 64: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	35, // 65: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	13, // 66: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	34, // 67: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	14, // 68: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	27, // 69: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	5,  // 70: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	16, // 71: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	25, // 72: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	26, // 73: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	30, // 74: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	42, // 75: rangestore.SystemResult.error:type_name -> rangestore.Error
+	44, // 76: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	48, // 77: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	22, // 78: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 79: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	23, // 80: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	24, // 81: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3585,6 +3614,7 @@ func file_system_proto_init() {
 	file_range_proto_init()
 	file_storage_proto_init()
 	file_volume_control_proto_init()
+	file_witness_proto_init()
 	file_system_proto_msgTypes[9].OneofWrappers = []any{
 		(*ControlRequest_Heartbeat)(nil),
 		(*ControlRequest_LookupRanges)(nil),
@@ -3600,6 +3630,7 @@ func file_system_proto_init() {
 		(*ControlRequest_ListRanges)(nil),
 		(*ControlRequest_SetNodeState)(nil),
 		(*ControlRequest_CheckSafeToStop)(nil),
+		(*ControlRequest_ListWitnesses)(nil),
 	}
 	file_system_proto_msgTypes[11].OneofWrappers = []any{
 		(*AccessKeyChange_Create)(nil),

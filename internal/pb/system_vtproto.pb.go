@@ -429,6 +429,15 @@ func (m *ControlRequest_CheckSafeToStop) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_ListWitnesses) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_ListWitnesses)(nil)
+	}
+	r := new(ControlRequest_ListWitnesses)
+	r.ListWitnesses = m.ListWitnesses
+	return r
+}
+
 func (m *Initialize) CloneVT() *Initialize {
 	if m == nil {
 		return (*Initialize)(nil)
@@ -677,6 +686,7 @@ func (m *ControlResponse) CloneVT() *ControlResponse {
 	r.ClusterVersion = m.ClusterVersion
 	r.Status = m.Status.CloneVT()
 	r.StopSafety = m.StopSafety.CloneVT()
+	r.Witnesses = m.Witnesses.CloneVT()
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*RangeLocation, len(rhs))
 		for k, v := range rhs {
@@ -1894,6 +1904,23 @@ func (this *ControlRequest_CheckSafeToStop) EqualVT(thatIface isControlRequest_O
 	return true
 }
 
+func (this *ControlRequest_ListWitnesses) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_ListWitnesses)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ListWitnesses != that.ListWitnesses {
+		return false
+	}
+	return true
+}
+
 func (this *ControlRequest_FinalizeUpgrade) EqualVT(thatIface isControlRequest_Operation) bool {
 	that, ok := thatIface.(*ControlRequest_FinalizeUpgrade)
 	if !ok {
@@ -2394,6 +2421,9 @@ func (this *ControlResponse) EqualVT(that *ControlResponse) bool {
 		return false
 	}
 	if !this.StopSafety.EqualVT(that.StopSafety) {
+		return false
+	}
+	if !this.Witnesses.EqualVT(that.Witnesses) {
 		return false
 	}
 	if this.ClusterVersion != that.ClusterVersion {
@@ -4212,6 +4242,20 @@ func (m *ControlRequest_CheckSafeToStop) MarshalToSizedBufferVT(dAtA []byte) (in
 	dAtA[i] = 0x6a
 	return len(dAtA) - i, nil
 }
+func (m *ControlRequest_ListWitnesses) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_ListWitnesses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListWitnesses))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0x90
+	return len(dAtA) - i, nil
+}
 func (m *ControlRequest_FinalizeUpgrade) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4870,6 +4914,18 @@ func (m *ControlResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.Witnesses != nil {
+		size, err := m.Witnesses.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.StopSafety != nil {
 		size, err := m.StopSafety.MarshalToSizedBufferVT(dAtA[:i])
@@ -6487,6 +6543,15 @@ func (m *ControlRequest_CheckSafeToStop) SizeVT() (n int) {
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *ControlRequest_ListWitnesses) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ListWitnesses))
+	return n
+}
 func (m *ControlRequest_FinalizeUpgrade) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6812,6 +6877,10 @@ func (m *ControlResponse) SizeVT() (n int) {
 	if m.StopSafety != nil {
 		l = m.StopSafety.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Witnesses != nil {
+		l = m.Witnesses.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
@@ -9848,6 +9917,26 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				m.RequestId = []byte{}
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListWitnesses", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &ControlRequest_ListWitnesses{ListWitnesses: v}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FinalizeUpgrade", wireType)
@@ -11788,6 +11877,42 @@ func (m *ControlResponse) UnmarshalVT(dAtA []byte) error {
 				m.StopSafety = &StopSafety{}
 			}
 			if err := m.StopSafety.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Witnesses == nil {
+				m.Witnesses = &WitnessList{}
+			}
+			if err := m.Witnesses.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -16732,6 +16857,26 @@ func (m *ControlRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RequestId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListWitnesses", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &ControlRequest_ListWitnesses{ListWitnesses: v}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FinalizeUpgrade", wireType)
@@ -18702,6 +18847,42 @@ func (m *ControlResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.StopSafety = &StopSafety{}
 			}
 			if err := m.StopSafety.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Witnesses == nil {
+				m.Witnesses = &WitnessList{}
+			}
+			if err := m.Witnesses.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -53,7 +53,9 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 		var err error
 		if !isControlEntry(entry) {
 			err = r.applyCommands(entry)
-		} else if err = r.commitCommands(); err == nil {
+		} else if err = r.commitCommands(); err == nil && isHistoryEntry(entry) {
+			err = r.applyHistoryChange(entry)
+		} else if err == nil {
 			err = r.applyControl(entry)
 		}
 		if err != nil {
@@ -75,6 +77,9 @@ func (r *replica) applyCommands(entry *raftpb.Entry) error {
 	a.wakeupSize += len(entry.Data)
 	if len(entry.Data) == 0 {
 		return nil
+	}
+	if r.applied.History != nil {
+		r.applied.Progress++
 	}
 	input := packed.Decoder{Data: entry.Data[1:]}
 	proposals := r.takeProposals(entry.GetTerm(), input.ReadVarint())
@@ -112,6 +117,9 @@ func (r *replica) commitCommands() error {
 		return err
 	}
 	r.publishStatus()
+	if r.isLeader() {
+		r.store.notifyHistoryChange()
+	}
 	r.releaseProposals(a.proposals)
 	for index, result := range a.results {
 		if request := &a.proposals[index]; result.isOutside {

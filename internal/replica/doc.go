@@ -16,6 +16,7 @@
 //  6. There are no uninitialized replicas. A replica is created with its data, by bootstrap, split
 //     or snapshot. Until then the store persists only a term floor for it, and never votes.
 //  7. Timers affect only liveness. They count the store's ticks, so they do not advance while the process is paused.
+//  8. With Options.OnHistoryChange, a leader serves only if it is known not to have been rolled back; see history.go.
 //
 // Lock order: Store.installMutex, replica.mutex, logWriter.flushMutex, registry.mutex, then the
 // leaf locks (inbox, status, peer, queue).

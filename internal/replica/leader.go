@@ -30,6 +30,7 @@ type leadershipState struct {
 	activityTick uint64
 	control      *pendingControl
 	transfer     *leaderTransfer
+	continuity   continuityState
 }
 
 type pendingControl struct {
@@ -99,6 +100,7 @@ func (r *replica) handleResponse(sender *member, m message) {
 		r.releaseHeartbeatResponse(sender)
 		return
 	}
+	r.recordAcknowledgment(sender, m)
 	if r.stepRaft(m.Message); m.GetReject() {
 		r.refreshFollowers()
 	}
@@ -160,11 +162,12 @@ func (r *replica) runLeaderStep() (hasStepped bool) {
 	for _, m := range r.members {
 		hasStepped = r.releaseHeartbeatResponse(m) || hasStepped
 	}
-	hasStepped = r.serveReads() || hasStepped
+	hasStepped = r.checkContinuity() || hasStepped
+	hasStepped = r.isServing() && r.serveReads() || hasStepped
 	if transfer := r.leadership.transfer; transfer != nil {
 		hasStepped = r.continueTransfer(transfer) || hasStepped
 	}
-	if transfer := r.leadership.transfer; (transfer == nil || !transfer.isHolding) && !r.isBurstHeld() {
+	if transfer := r.leadership.transfer; (transfer == nil || !transfer.isHolding) && r.isServing() && !r.isBurstHeld() {
 		hasStepped = r.proposeCommands() || hasStepped
 	}
 	r.splitIfNeeded()
@@ -279,6 +282,8 @@ func (r *replica) proposeControl(control *pb.RangeControl, isMembershipChange bo
 		return r.makeRedirectError()
 	case control.Generation != r.record.Range.Generation:
 		return r.makeGenerationError(control.Generation)
+	case !r.isServing():
+		return errBusy
 	case r.leadership.control != nil || r.leadership.transfer != nil || r.applied.Term != r.log.term || r.node.HasReady():
 		// Raft would silently replace a membership change by an empty entry.
 		return errBusy

@@ -28,6 +28,8 @@ type member struct {
 type follower struct {
 	match, matchAtTick, applied uint64
 	state                       tracker.StateType
+	// acknowledgedBootID is the boot in which the member has acknowledged an entry of this term, or 0.
+	acknowledgedBootID uint64
 	// needsProbe lets one empty append through, which detects lost ones.
 	needsProbe  bool
 	missingTick uint64

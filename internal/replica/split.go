@@ -46,7 +46,8 @@ type sizeProfile struct {
 }
 
 func (r *replica) canSplit() bool {
-	return !r.splitting.isMeasuring && !r.isChanging && r.span.Start.GetSpace() != keys.SpaceSystem && isStable(r.record.Range)
+	return r.isServing() && !r.splitting.isMeasuring && !r.isChanging &&
+		r.span.Start.GetSpace() != keys.SpaceSystem && isStable(r.record.Range)
 }
 
 func (r *replica) needsMeasurement() bool {
@@ -194,6 +195,7 @@ func (r *replica) applySplit(control *pb.RangeControl) error {
 	totalSize := max(0, r.applied.Size+control.SizeCorrection)
 	r.applied.Size = max(0, totalSize-control.RightSize)
 	rightApplied := newInitialAppliedRecord(r.applied.MachineState, max(0, totalSize-control.LeftSize))
+	rightApplied.History, rightApplied.Progress = r.applied.History, r.applied.Progress
 	err := putRecord(batch, makeLocalKey(prefixRange, r.rangeID), leftRecord)
 	if isRightRemoved {
 		err = errors.Join(err, clearBounds(s.db, batch, getColumnBounds(getSpan(rightRecord.Range))...))

@@ -21,6 +21,7 @@ type status struct {
 	requestRate     uint32
 	rateTick        uint64
 	laggingStoreIDs []uint64
+	history         historyStatus
 }
 
 // RedirectError means that the store does not lead the range of the key, or lost leadership with
@@ -39,7 +40,7 @@ func (r *replica) publishStatus() {
 		next.leaderPeer = leader.peer
 	}
 	if next.isLeader {
-		next.laggingStoreIDs = r.listLaggingStores()
+		next.laggingStoreIDs, next.history = r.listLaggingStores(), r.getHistoryStatus()
 	}
 	r.statusMutex.Lock()
 	r.status = next
@@ -71,8 +72,8 @@ func (r *replica) makeRedirectError() *RedirectError {
 	return &RedirectError{Hints: []*pb.RangeLocation{r.getLocation()}}
 }
 
-// Locate returns the local replica of the range that contains key, or nil. The descriptor is shared
-// and must not be modified.
+// Locate returns the local replica of the range that contains key, or nil, and whether it leads and
+// serves. The descriptor is shared and must not be modified.
 func (s *Store) Locate(key keys.RangeKey) (location *pb.RangeLocation, isLeader bool) {
 	for {
 		r := s.registry.findByKey(key)
@@ -81,7 +82,7 @@ func (s *Store) Locate(key keys.RangeKey) (location *pb.RangeLocation, isLeader 
 		}
 		// The route lags the status for a moment during a split.
 		if current := r.getStatus(); getSpan(current.descriptor).Contains(key) || s.isStopped() {
-			return s.makeLocation(&current), current.isLeader
+			return s.makeLocation(&current), current.isLeader && current.history.isServing
 		}
 		runtime.Gosched()
 	}
@@ -96,6 +97,7 @@ func (s *Store) ListReplicas() []*pb.RangeReport {
 		reports[index] = &pb.RangeReport{
 			Location: s.makeLocation(&current), Size: current.size, LaggingStoreIds: slices.Clone(current.laggingStoreIDs), IsRecovering: current.isRecovering,
 		}
+		reports[index].Suspension = current.history.suspension
 		if tick <= current.rateTick+2*ticksPerSecond {
 			reports[index].RequestsPerSecond = current.requestRate
 		}
@@ -128,7 +130,7 @@ func (r *replica) openView(key keys.RangeKey) (view statemachine.View, isInside 
 	r.statusMutex.RLock()
 	defer r.statusMutex.RUnlock()
 	span := getSpan(r.status.descriptor)
-	if isInside = span.Contains(key); !isInside || !r.status.isLeader || r.store.isStopped() {
+	if isInside = span.Contains(key); !isInside || !r.status.isLeader || !r.status.history.isServing || r.store.isStopped() {
 		return view, isInside, &RedirectError{Hints: []*pb.RangeLocation{r.store.makeLocation(&r.status)}}
 	}
 	iterator, err := r.store.db.NewIter(nil)

@@ -66,6 +66,9 @@ type Options struct {
 	Logger    *slog.Logger
 	// OnLeadershipChange, if set, is called when a local replica gains or loses leadership. It must not block.
 	OnLeadershipChange func(span keys.Span, isLeader bool)
+	// OnHistoryChange, if set, makes ranges wait for ResumeRange after a majority of their replicas has
+	// restarted. It is called whenever the result of ListHistories may have changed, and must not block.
+	OnHistoryChange func()
 	// OnFatal, if set, is called once when a storage failure stops the store. It must not wait for Close.
 	OnFatal func(error)
 }

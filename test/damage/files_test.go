@@ -82,6 +82,7 @@ func listFileClasses() []fileClass {
 		{roleStorage, "storage-contacts", regexp.MustCompile(`^contacts$`), nil, []region{{"content", selectHead(64)}}},
 		{roleStorage, "disk-identity", regexp.MustCompile(`^disk-identity$`), nil, append(anywhere, region{"first-copy", selectHead(64)})},
 		{roleStorage, "cluster-key", regexp.MustCompile(`^cluster-key$`), nil, []region{{"first-copy", selectHead(64)}}},
+		{roleStorage, "witness", regexp.MustCompile(`^witness$`), nil, append(anywhere, region{"first-frame", selectHead(32)})},
 		{roleStorage, "scrub-state", regexp.MustCompile(`^scrub-state$`), nil, anywhere},
 		{roleStorage, "open-member", memberPattern, selectMembers(true), memberRegions},
 		{roleStorage, "sealed-member", memberPattern, selectMembers(false), append(memberRegions,

@@ -105,8 +105,8 @@ func (m *machine) startNode(joinAddresses []string, network *network, logger *sl
 			}
 			return m.s3Port.openListener(), nil
 		},
-		ChooseFault: func(target string, _ rpc.MethodID) rpc.Fault {
-			if isDisconnected.Load() {
+		ChooseFault: func(target string, method rpc.MethodID) rpc.Fault {
+			if isDisconnected.Load() || network.blockedMethod.Load() == uint32(method) {
 				return rpc.Fault{DropRequest: true}
 			}
 			return network.chooseFault(m.address, target)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -22,6 +23,9 @@ type link struct{ source, target string }
 
 // network decides what happens to each request between nodes.
 type network struct {
+	// blockedMethod, unless it is 0, is a method whose requests are all lost.
+	blockedMethod atomic.Uint32
+
 	mutex  sync.Mutex
 	random *rand.Rand
 	// faultProbability applies to each kind of message fault.

@@ -187,7 +187,7 @@ func (s *simulation) verifyAfterPowerLoss() {
 func checkLog(t *testing.T, path string) {
 	content, err := os.ReadFile(path)
 	assert.NoError(t, err)
-	pattern := regexp.MustCompile(`(?m)^.*(corrupt|fail verification|unreadable records|disk has failed|lacks acknowledged entries|panicked).*$`)
+	pattern := regexp.MustCompile(`(?m)^.*(corrupt|fail verification|unreadable records|disk has failed|lacks acknowledged entries|was rolled back|replicas disagree|panicked).*$`)
 	assert.Empty(t, pattern.FindAllString(string(content), 3))
 }
 

@@ -130,7 +130,8 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 	var reclaimable []*listedChunk
 	for index, chunk := range chunks {
 		switch state := states[index]; {
-		case state == pb.ChunkState_CHUNK_STATE_RECLAIMABLE:
+		case state == pb.ChunkState_CHUNK_STATE_RECLAIMABLE, state == pb.ChunkState_CHUNK_STATE_QUARANTINED:
+			// Only the target's shard is deleted, which is not intact.
 			reclaimable = append(reclaimable, chunk)
 		case state == pb.ChunkState_CHUNK_STATE_REFERENCED:
 			p.addBlockingChunk(chunk, "is referenced")

@@ -109,9 +109,10 @@ func (w *Worker) sweepBatch(ctx context.Context, volumeID uint64, cursors []*cur
 	}
 	var reclaimable []*listedChunk
 	for index, state := range states {
-		if state == pb.ChunkState_CHUNK_STATE_RECLAIMABLE {
+		switch state {
+		case pb.ChunkState_CHUNK_STATE_RECLAIMABLE:
 			reclaimable = append(reclaimable, batch[index])
-		} else if state != pb.ChunkState_CHUNK_STATE_REFERENCED {
+		case pb.ChunkState_CHUNK_STATE_UNDECIDED:
 			pass.hasUndecided = true
 		}
 	}

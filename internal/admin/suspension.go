@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"fmt"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+// diagnoseSuspensions reports the ranges whose leaders serve nothing, from the answers of the metadata nodes.
+func diagnoseSuspensions(probes []probe) (checks []Check) {
+	for _, suspension := range []pb.Suspension{pb.Suspension_SUSPENSION_ROLLED_BACK, pb.Suspension_SUSPENSION_AWAITING_WITNESSES} {
+		definition := witness.DescribeSuspension(suspension)
+		check := Check{Code: definition.Code, Severity: formatEnum(definition.Severity), Summary: definition.Summary, Remedy: definition.Remedy}
+		for _, result := range probes {
+			if count := result.status.GetSuspendedCounts()[int32(suspension)]; count > 0 {
+				check.Count += uint64(count)
+				check.Details = append(check.Details, fmt.Sprintf("%s leads %d of them", result.status.Name, count))
+			}
+		}
+		if check.Count > 0 {
+			checks = append(checks, check)
+		}
+	}
+	return checks
+}
+
+func countSuspensions(reports []*pb.RangeReport) map[int32]uint32 {
+	counts := map[int32]uint32{}
+	for _, report := range reports {
+		counts[int32(report.Suspension)]++
+	}
+	return counts
+}

@@ -1,0 +1,32 @@
+package controller
+
+import (
+	"context"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+// checkNewWitness admits an unregistered storage node only after comparing its marks: the system
+// range may have been restored to a time before the node joined, and so has not waited for it.
+func (t *term) checkNewWitness(ctx context.Context, report *pb.NodeReport) error {
+	if report.Role != pb.NodeRole_NODE_ROLE_STORAGE || t.checkWitness == nil {
+		return nil
+	}
+	if node, err := t.nodes.getNode(report.Name); err == nil && node.Report.Address == report.Address {
+		return nil
+	}
+	return t.checkWitness(ctx, report.Address)
+}
+
+func (l *checkList) addSuspendedRange(report *pb.RangeReport) {
+	check, descriptor := witness.DescribeSuspension(report.Suspension), report.Location.Range
+	if l.byCode == nil {
+		l.byCode = make(map[string]*pb.HealthCheck)
+	}
+	if l.byCode[check.Code] == nil {
+		l.byCode[check.Code], l.isDegraded = check, true
+	}
+	l.addFinding(check.Code, 1, "range %016x at %v", descriptor.RangeId, keys.RangeKey(descriptor.StartKey))
+}

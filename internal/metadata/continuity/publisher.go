@@ -1,0 +1,144 @@
+package continuity
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+const (
+	// The first promptWitnessCount live witnesses get a mark at once, or after publishInterval under load.
+	promptWitnessCount = 7
+	publishInterval    = 50 * time.Millisecond
+	// The other witnesses get marks at this interval, so that any majority of them notices an older copy.
+	backgroundInterval = 10 * time.Second
+	// retryInterval follows a failure or a conflict.
+	retryInterval = 250 * time.Millisecond
+	// listInterval is the period of asking the controller for the witnesses, and emptyListInterval while there is none.
+	listInterval      = time.Second
+	emptyListInterval = 100 * time.Millisecond
+)
+
+// publisher sends each witness the claims that have changed since its last answer.
+type publisher struct {
+	*Worker
+	round   uint64
+	claims  map[uint64]*listedClaim
+	targets map[targetKey]*target
+}
+
+type listedClaim struct {
+	claim *pb.Claim
+	// changedRound is the round in which the claim last changed, and listedRound that in which it was last seen.
+	changedRound, listedRound uint64
+}
+
+// targetKey includes the boot, because a restarted witness may have lost any mark.
+type targetKey struct {
+	address string
+	bootID  uint64
+}
+
+// target belongs to the goroutine of its request while isBusy is set.
+type target struct {
+	isBusy atomic.Bool
+	// isOverdue is set if a round has skipped the target because it was busy.
+	isOverdue         atomic.Bool
+	acknowledgedRound uint64
+	notBefore         time.Time
+}
+
+func (w *Worker) refreshWitnesses(ctx context.Context) {
+	for interval := time.Duration(0); clock.WaitForDuration(ctx, interval) == nil; {
+		list, err := w.fetchWitnesses(ctx, witnessCount)
+		if err == nil && !w.witnesses.Swap(list).EqualVT(list) {
+			w.Changes.NotifyWaiter()
+		}
+		if interval = listInterval; len(list.GetWitnesses()) == 0 {
+			interval = emptyListInterval
+		}
+	}
+}
+
+func (p *publisher) runPublisher(ctx context.Context) {
+	p.claims = map[uint64]*listedClaim{}
+	throttle := witness.Throttle{Interval: publishInterval}
+	for p.Changes.waitForNotification(ctx, listInterval) && throttle.WaitForTurn(ctx) == nil {
+		p.round++
+		p.collectClaims()
+		targets, promptCount := map[targetKey]*target{}, 0
+		for _, listed := range p.witnesses.Load().GetWitnesses() {
+			key := targetKey{listed.Address, listed.BootId}
+			if targets[key] = p.targets[key]; targets[key] == nil {
+				targets[key] = &target{}
+			}
+			// A node that the controller cannot hear may still be reachable from here.
+			pause := backgroundInterval
+			if listed.IsLive && promptCount < promptWitnessCount {
+				promptCount, pause = promptCount+1, 0
+			}
+			p.startRequest(ctx, listed.Address, targets[key], pause)
+		}
+		p.targets = targets
+	}
+}
+
+// collectClaims updates the claims of the serving ranges, and wakes the resumers for the others.
+func (p *publisher) collectClaims() {
+	for _, history := range p.Store.ListHistories() {
+		switch {
+		case history.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES && isSystemRange(&history):
+			p.systemResumer.wakeup.NotifyWaiter()
+		case history.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES:
+			p.resumer.wakeup.NotifyWaiter()
+		case history.Suspension == pb.Suspension_SUSPENSION_NONE:
+			listed := p.claims[history.Range.RangeId]
+			if listed == nil || listed.claim.Progress != history.Progress || string(listed.claim.EndKey) != string(history.Range.EndKey) {
+				listed = &listedClaim{claim: history.MakeClaim(), changedRound: p.round}
+				p.claims[history.Range.RangeId] = listed
+			}
+			listed.listedRound = p.round
+		}
+	}
+	for rangeID, listed := range p.claims {
+		if listed.listedRound != p.round {
+			delete(p.claims, rangeID)
+		}
+	}
+}
+
+// startRequest sends the target what it lacks, unless its last request began less than pause ago or is still running.
+func (p *publisher) startRequest(ctx context.Context, address string, t *target, pause time.Duration) {
+	if t.isOverdue.Store(true); t.isBusy.Load() {
+		return
+	}
+	if t.isOverdue.Store(false); time.Since(t.notBefore) < pause {
+		return
+	}
+	var claims []*pb.Claim
+	for _, listed := range p.claims {
+		if listed.changedRound > t.acknowledgedRound {
+			claims = append(claims, listed.claim)
+		}
+	}
+	if len(claims) == 0 {
+		return
+	}
+	round := p.round
+	t.isBusy.Store(true)
+	p.tasks.Go(func() {
+		t.notBefore = time.Now()
+		if response, err := p.submitClaims(ctx, address, claims, false); err == nil && len(response.Conflicts) == 0 {
+			t.acknowledgedRound = round
+		} else {
+			t.notBefore = time.Now().Add(retryInterval)
+		}
+		if t.isBusy.Store(false); t.isOverdue.Load() {
+			p.Changes.NotifyWaiter()
+		}
+	})
+}

@@ -1,0 +1,176 @@
+package continuity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/objectstate"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/systemstate"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+const (
+	resumeInterval = 100 * time.Millisecond
+	// minorityTimeout is how long the other witnesses can still object after a majority has answered.
+	minorityTimeout = 500 * time.Millisecond
+	logInterval     = 10 * time.Second
+	// quarantineMargin covers write IDs that are ahead of the cluster's uptime, which may have lost its last
+	// samples too, and which a gateway extrapolates until its configuration expires.
+	quarantineMargin = 7 * time.Second
+	// skippedVolumeCount is how many volume IDs are skipped for each storage node that has not answered.
+	skippedVolumeCount = 16
+)
+
+// resumer resumes the system range, or all other ranges.
+type resumer struct {
+	*Worker
+	isSystem bool
+	wakeup   Signal
+	loggedAt time.Time
+}
+
+// survey is what the witnesses have answered.
+type survey struct {
+	answerCount     int
+	conflicts       []*pb.Mark
+	highestVolumeID uint64
+	// silentAddresses were asked and have not answered.
+	silentAddresses []string
+}
+
+func (r *resumer) runResumer(ctx context.Context) {
+	for r.wakeup.waitForNotification(ctx, time.Hour) {
+		for waiting := r.listWaitingRanges(); len(waiting) > 0 && ctx.Err() == nil; waiting = r.listWaitingRanges() {
+			if err := r.resumeRanges(ctx, waiting); err != nil && ctx.Err() == nil && time.Since(r.loggedAt) > logInterval {
+				r.loggedAt = time.Now()
+				r.Logger.Info("restarted ranges wait for their witnesses", "range_count", len(waiting), "cause", err)
+			}
+			_ = clock.WaitForDuration(ctx, resumeInterval) // The loop checks ctx.
+		}
+	}
+}
+
+func (r *resumer) listWaitingRanges() []replica.RangeHistory {
+	return slices.DeleteFunc(r.Store.ListHistories(), func(history replica.RangeHistory) bool {
+		return history.Suspension != pb.Suspension_SUSPENSION_AWAITING_WITNESSES || isSystemRange(&history) != r.isSystem
+	})
+}
+
+func (r *resumer) resumeRanges(ctx context.Context, waiting []replica.RangeHistory) error {
+	list, err := r.listAllWitnesses(ctx, &waiting[0])
+	if err != nil {
+		return err
+	}
+	claims := make([]*pb.Claim, len(waiting))
+	for index := range waiting {
+		claims[index] = waiting[index].MakeClaim()
+	}
+	// The nodes that receive marks are asked first. If most of them are down, a majority of all nodes decides.
+	nodes, answers := list.GetWitnesses(), &survey{}
+	firstCount := min(len(nodes), witnessCount)
+	if !r.askWitnesses(ctx, nodes[:firstCount], claims, firstCount/2+1, answers) && len(nodes) > 0 &&
+		!r.askWitnesses(ctx, nodes[firstCount:], claims, len(nodes)/2+1, answers) {
+		return fmt.Errorf("%d of %d storage nodes answer, which is no majority; silent: %v", answers.answerCount, len(nodes),
+			answers.silentAddresses[:min(len(answers.silentAddresses), witnessCount)])
+	}
+	answers.highestVolumeID += skippedVolumeCount * uint64(len(nodes)-answers.answerCount)
+	for index := range waiting {
+		if slices.ContainsFunc(answers.conflicts, func(mark *pb.Mark) bool { return witness.IsConflict(claims[index], mark) }) {
+			continue
+		}
+		key, command, commandErr := r.makeResumeCommand(&waiting[index], answers.highestVolumeID)
+		if commandErr != nil {
+			err = commandErr
+			continue
+		}
+		r.Store.ResumeRange(&waiting[index], key, command)
+	}
+	return err
+}
+
+// listAllWitnesses reads the system range's own records for that range, because it has no controller yet.
+func (r *resumer) listAllWitnesses(ctx context.Context, first *replica.RangeHistory) (*pb.WitnessList, error) {
+	if !r.isSystem {
+		return r.fetchWitnesses(ctx, math.MaxInt32)
+	}
+	view, err := r.Store.ReadReplica(ctx, first.Range.RangeId, 0, keys.MakeSystemKey())
+	if err != nil {
+		return nil, err
+	}
+	records, err := systemstate.ReadNodes(view)
+	nodes := make([]*pb.NodeStatus, len(records))
+	for index, record := range records {
+		nodes[index] = &pb.NodeStatus{Report: record.Report, State: record.State}
+	}
+	return witness.RankNodes(nodes, len(nodes)), errors.Join(err, view.Iterator.Close())
+}
+
+// askWitnesses adds the answers of nodes to answers, and reports whether that has requiredCount of them.
+func (r *resumer) askWitnesses(ctx context.Context, nodes []*pb.Witness, claims []*pb.Claim, requiredCount int, answers *survey) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		address  string
+		response *pb.WitnessResponse
+		err      error
+	}
+	received := make(chan answer, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			response, err := r.submitClaims(ctx, node.Address, claims, true)
+			received <- answer{node.Address, response, err}
+		}()
+	}
+	for range nodes {
+		next := <-received
+		answers.conflicts = append(answers.conflicts, next.response.Conflicts...)
+		answers.highestVolumeID = max(answers.highestVolumeID, next.response.HighestVolumeId)
+		if next.err != nil {
+			answers.silentAddresses = append(answers.silentAddresses, next.address)
+		} else if answers.answerCount++; answers.answerCount == requiredCount {
+			defer time.AfterFunc(minorityTimeout, cancel).Stop()
+		}
+	}
+	return answers.answerCount >= requiredCount
+}
+
+// makeResumeCommand returns the command, if any, that makes the loss of unwitnessed commands harmless.
+func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolumeID uint64) (key keys.RangeKey, command []byte, err error) {
+	span := witness.GetSpan(history.Range)
+	switch volumeKey := keys.MakeVolumeKey(highestVolumeID); {
+	case history.History == nil:
+		// The range is new, or has served only with a release that had no witnesses.
+		return nil, nil, nil
+	case span.Contains(volumeKey) && highestVolumeID != 0:
+		// The planner allocates above the highest record. The tombstone has no effect if the record exists.
+		tombstone := &pb.Volume{Id: highestVolumeID, Generation: 1, IsSealed: true, IsSwept: true}
+		command, err = clusterversion.EncodeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_PutVolume{PutVolume: tombstone}})
+		return volumeKey, command, err
+	case span.Start.GetSpace() != keys.SpaceObject:
+		return nil, nil, nil
+	}
+	now, settings := r.Cluster.GetTime(), r.Cluster.GetSettings()
+	if now == nil || settings == nil {
+		return nil, nil, errors.New("the node has no cluster time yet")
+	}
+	state, err := objectstate.DecodeState(history.MachineState)
+	if err != nil {
+		return nil, nil, err
+	}
+	// A lost command came after the range's last one, for a write that had begun within the commit floor.
+	quarantine := &pb.UptimeInterval{
+		StartUs: state.UptimeUs - settings.CommitFloorUs - quarantineMargin.Microseconds(),
+		EndUs:   max(state.UptimeUs, now.UptimeUs+now.ElapsedUs) + quarantineMargin.Microseconds(),
+	}
+	command, err = clusterversion.EncodeCommand(&pb.Command{Operation: &pb.Command_ResumeRange{ResumeRange: &pb.ResumeRange{Quarantine: quarantine}}})
+	return span.Start, command, err
+}

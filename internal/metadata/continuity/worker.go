@@ -1,0 +1,154 @@
+// Package continuity connects the ranges that a store leads to their witnesses: it publishes their
+// progress, and resumes those that have restarted once the witnesses raise no objection.
+//
+// Invariants:
+//
+//  1. No request waits for a mark to be published, and an idle range costs no message.
+//  2. Marks go to a bounded number of storage nodes, whatever the size of the cluster.
+//  3. A range resumes only after a majority of the witnesses has answered, and none with a conflict.
+//     A conflict that arrives later still suspends it.
+//  4. Commands that no witness has seen may be lost unnoticed. Resuming keeps their IDs from being
+//     issued again, and their chunks from being swept.
+package continuity
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+const (
+	// witnessCount is how many storage nodes, by rank, receive marks.
+	witnessCount   = 31
+	requestTimeout = 3 * time.Second
+	// maxClaimCount bounds the size of one request.
+	maxClaimCount = 512
+)
+
+// Cluster provides the cluster time and settings. Both are nil until the node is ready.
+type Cluster interface {
+	GetTime() *pb.CommandTime
+	GetSettings() *pb.Settings
+}
+
+// Controller is the part of *metadataclient.Client that the worker uses.
+type Controller interface {
+	Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
+}
+
+// Options are the dependencies of a Worker.
+type Options struct {
+	Store *replica.Store
+	// Changes is signaled by replica.Options.OnHistoryChange.
+	Changes    Signal
+	Client     *rpc.Client
+	Controller Controller
+	Cluster    Cluster
+	Logger     *slog.Logger
+}
+
+// Signal wakes one goroutine, and coalesces the notifications that it has not consumed.
+type Signal chan struct{}
+
+// NewSignal returns a Signal without a notification.
+func NewSignal() Signal { return make(Signal, 1) }
+
+// NotifyWaiter never blocks.
+func (s Signal) NotifyWaiter() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// waitForNotification also returns after timeout. It returns false once ctx has ended.
+func (s Signal) waitForNotification(ctx context.Context, timeout time.Duration) bool {
+	select {
+	case <-s:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// Worker serves the ranges that one store leads.
+type Worker struct {
+	Options
+	witnesses atomic.Pointer[pb.WitnessList]
+	// The system range has its own resumer, because the other ranges wait for its controller.
+	systemResumer, resumer resumer
+	tasks                  sync.WaitGroup
+}
+
+// New returns a Worker that does nothing until Run.
+func New(options Options) *Worker {
+	w := &Worker{Options: options}
+	w.systemResumer = resumer{Worker: w, isSystem: true, wakeup: NewSignal()}
+	w.resumer = resumer{Worker: w, wakeup: NewSignal()}
+	return w
+}
+
+// Run works until ctx ends.
+func (w *Worker) Run(ctx context.Context) {
+	w.tasks.Go(func() { w.systemResumer.runResumer(ctx) })
+	w.tasks.Go(func() { w.resumer.runResumer(ctx) })
+	w.tasks.Go(func() { w.refreshWitnesses(ctx) })
+	(&publisher{Worker: w}).runPublisher(ctx)
+	w.tasks.Wait()
+}
+
+// CheckWitness fails unless the storage node at address has witnessed nothing that the system range lacks.
+func (w *Worker) CheckWitness(ctx context.Context, address string) error {
+	for _, history := range w.Store.ListHistories() {
+		if !isSystemRange(&history) {
+			continue
+		}
+		response, err := w.submitClaims(ctx, address, []*pb.Claim{history.MakeClaim()}, true)
+		if err != nil {
+			return object.NewError(object.ServiceUnavailable, "the controller cannot reach storage node %s: %v", address, err)
+		}
+		if len(response.Conflicts) == 0 {
+			return nil
+		}
+	}
+	return object.NewError(object.ServiceUnavailable, "the system range has not confirmed the progress that storage node %s has witnessed", address)
+}
+
+func isSystemRange(history *replica.RangeHistory) bool {
+	return keys.RangeKey(history.Range.StartKey).GetSpace() == keys.SpaceSystem
+}
+
+// submitClaims also reports the conflicts to the store.
+func (w *Worker) submitClaims(ctx context.Context, address string, claims []*pb.Claim, isReadOnly bool) (*pb.WitnessResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	combined := &pb.WitnessResponse{}
+	for batch := range slices.Chunk(claims, maxClaimCount) {
+		response, err := witness.SubmitClaims.Call(ctx, w.Client, address, &pb.WitnessRequest{Claims: batch, IsReadOnly: isReadOnly})
+		if err != nil {
+			return combined, err
+		}
+		for _, mark := range response.Conflicts {
+			w.Store.ReportConflict(mark)
+		}
+		combined.Conflicts, combined.HighestVolumeId = append(combined.Conflicts, response.Conflicts...), response.HighestVolumeId
+	}
+	return combined, nil
+}
+
+func (w *Worker) fetchWitnesses(ctx context.Context, limit uint32) (*pb.WitnessList, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := w.Controller.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListWitnesses{ListWitnesses: limit}})
+	return response.GetWitnesses(), err
+}

@@ -1,0 +1,44 @@
+package objectstate
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// skippedSequenceCount is far more than a range allocates before its progress is witnessed.
+	skippedSequenceCount = 1 << 24
+	// maxQuarantineCount bounds the range state. Beyond it the two oldest intervals become one.
+	maxQuarantineCount = 4
+)
+
+// resumeRange makes the loss of commands that no witness has seen harmless: their version and
+// upload IDs are not issued again, and their chunks are not swept.
+func (t *transaction) resumeRange(request *pb.ResumeRange) {
+	t.state.Sequence += skippedSequenceCount
+	added := &pb.UptimeInterval{StartUs: max(request.GetQuarantine().GetStartUs(), t.state.FloorUptimeUs), EndUs: request.GetQuarantine().GetEndUs()}
+	var intervals []*pb.UptimeInterval
+	for _, interval := range t.state.Quarantines {
+		if interval.EndUs < added.StartUs || added.EndUs < interval.StartUs {
+			intervals = append(intervals, interval)
+		} else {
+			added.StartUs, added.EndUs = min(added.StartUs, interval.StartUs), max(added.EndUs, interval.EndUs)
+		}
+	}
+	intervals = append(intervals, added)
+	slices.SortFunc(intervals, func(left, right *pb.UptimeInterval) int { return cmp.Compare(left.StartUs, right.StartUs) })
+	if len(intervals) > maxQuarantineCount {
+		intervals[1].StartUs, intervals = intervals[0].StartUs, intervals[1:]
+	}
+	t.state.Quarantines = intervals
+}
+
+func (r *reader) isQuarantined(writeID object.WriteID) bool {
+	start := writeID.GetStartUptime()
+	return slices.ContainsFunc(r.state.Quarantines, func(interval *pb.UptimeInterval) bool {
+		return interval.StartUs <= start && start <= interval.EndUs
+	})
+}

@@ -1,0 +1,248 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+const (
+	// entryKindHistory: a pb.HistoryChange.
+	entryKindHistory byte = 16
+	// continuityTimeoutTicks bounds the wait for a live voter that does not acknowledge the leader.
+	continuityTimeoutTicks = 30
+)
+
+var historySchema = clusterversion.NewSchema(&pb.HistoryChange{})
+
+// continuityState protects a range from the rollback of a majority, which restart recovery cannot
+// notice. The history names the boots in which stores have acknowledged it. A new leader serves once
+//
+//   - a majority has acknowledged it from those boots: they have not restarted, so they lack nothing; or
+//   - ResumeRange has begun a new era, after the witnesses have raised no objection.
+//
+// So a failover, and a restart of a minority, involve no witness.
+type continuityState struct {
+	isProven, needsWitnesses bool
+	// isChangePending is set while a history entry of this term is not applied.
+	isChangePending bool
+	deadlineTick    uint64
+}
+
+// historyStatus is published by a leader.
+type historyStatus struct {
+	isServing  bool
+	suspension pb.Suspension
+	history    *pb.History
+	progress   uint64
+}
+
+// RangeHistory is the state of a range that the store leads. Its messages are shared and must not be modified.
+type RangeHistory struct {
+	Range        *pb.RangeDescriptor
+	Term         uint64
+	Suspension   pb.Suspension
+	History      *pb.History
+	Progress     uint64
+	MachineState []byte
+}
+
+// MakeClaim returns what the witnesses compare with their marks.
+func (h *RangeHistory) MakeClaim() *pb.Claim {
+	return &pb.Claim{StartKey: h.Range.StartKey, EndKey: h.Range.EndKey, Progress: h.Progress,
+		History: &pb.History{Epoch: h.History.GetEpoch(), Eras: h.History.GetEras()}}
+}
+
+// ListHistories describes the ranges that the store leads and that serve or are suspended.
+func (s *Store) ListHistories() (histories []RangeHistory) {
+	for _, entry := range s.registry.listRoutes() {
+		current := entry.replica.getStatus()
+		if h := &current.history; current.isLeader && (h.isServing || h.suspension != pb.Suspension_SUSPENSION_NONE) {
+			histories = append(histories, RangeHistory{current.descriptor, current.term, h.suspension, h.history, h.progress, current.machineState})
+		}
+	}
+	return histories
+}
+
+// ResumeRange begins an era in a range that awaits its witnesses, and applies command, unless it is nil, for
+// key before any other. It does not block, and has no effect if the range has changed since checked was listed.
+func (s *Store) ResumeRange(checked *RangeHistory, key keys.RangeKey, command []byte) {
+	if r := s.registry.findByID(checked.Range.RangeId); r != nil {
+		r.postCall(func() {
+			if r.getHistoryStatus().suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES && r.log.term == checked.Term {
+				r.proposeHistoryChange(&pb.HistoryChange{BootIds: r.listAcknowledgedBoots(), EraId: s.newID(), CommandKey: key, Command: command})
+			}
+		})
+	}
+}
+
+// ReportConflict suspends for good the ranges that the store leads and whose history lacks mark. It
+// does not block, and may have to be repeated. Apply decides, so a stale leader suspends nothing.
+func (s *Store) ReportConflict(mark *pb.Mark) {
+	for _, entry := range s.registry.findRoutesFrom(mark.StartKey) {
+		if !entry.span.Overlaps(witness.GetSpan(mark)) {
+			return
+		}
+		r := entry.replica
+		r.postCall(func() {
+			if r.applied.History.GetForgottenMark() == nil && r.hasForgotten(mark) {
+				r.proposeHistoryChange(&pb.HistoryChange{ForgottenMark: mark})
+			}
+		})
+	}
+}
+
+func (s *Store) notifyHistoryChange() {
+	if notify := s.options.OnHistoryChange; notify != nil {
+		notify()
+	}
+}
+
+func (r *replica) hasForgotten(mark *pb.Mark) bool {
+	return witness.IsConflict(&pb.Claim{StartKey: r.span.Start, EndKey: r.span.End, History: r.applied.History, Progress: r.applied.Progress}, mark)
+}
+
+// isServing reports whether a leader may accept reads, commands, splits and membership changes.
+func (r *replica) isServing() bool {
+	return r.store.options.OnHistoryChange == nil || r.leadership.continuity.isProven && r.applied.History.GetForgottenMark() == nil
+}
+
+func (r *replica) getHistoryStatus() historyStatus {
+	current := historyStatus{isServing: r.isServing(), history: r.applied.History, progress: r.applied.Progress}
+	if current.history.GetForgottenMark() != nil {
+		current.suspension = pb.Suspension_SUSPENSION_ROLLED_BACK
+	} else if !current.isServing && r.leadership.continuity.needsWitnesses {
+		current.suspension = pb.Suspension_SUSPENSION_AWAITING_WITNESSES
+	}
+	return current
+}
+
+func (r *replica) recordAcknowledgment(sender *member, m message) {
+	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() >= r.log.lastTermStart {
+		sender.acknowledgedBootID = m.peer.bootID.Load()
+	}
+}
+
+func (r *replica) getAcknowledgedBoot(m *member) uint64 {
+	if m.peer == nil {
+		return r.store.bootID
+	}
+	return m.acknowledgedBootID
+}
+
+func (r *replica) isBootRecorded(bootID uint64) bool {
+	return slices.Contains(r.applied.History.GetBootIds(), bootID)
+}
+
+// listAcknowledgedBoots returns the boots in which the members have acknowledged this term or the history before it.
+func (r *replica) listAcknowledgedBoots() (bootIDs []uint64) {
+	for _, m := range r.members {
+		if bootID := r.getAcknowledgedBoot(m); m.isListed && bootID != 0 {
+			bootIDs = append(bootIDs, bootID)
+		} else if m.isListed && r.isBootRecorded(m.peer.bootID.Load()) {
+			bootIDs = append(bootIDs, m.peer.bootID.Load())
+		}
+	}
+	return bootIDs
+}
+
+// checkContinuity decides whether the leader serves, and keeps the recorded boots current. It reports whether it stepped Raft.
+func (r *replica) checkContinuity() bool {
+	if r.store.options.OnHistoryChange == nil {
+		return false
+	}
+	if !r.leadership.continuity.isProven && r.applied.Term == r.log.term {
+		r.proveContinuity()
+	}
+	if !r.isServing() {
+		if tick := r.store.getTick(); tick > requestHoldTicks && r.getHistoryStatus().suspension != pb.Suspension_SUSPENSION_NONE {
+			r.redirectQueuedRequests(tick - requestHoldTicks)
+		}
+		return false
+	}
+	hasNewBoot := slices.ContainsFunc(r.members, func(m *member) bool {
+		bootID := r.getAcknowledgedBoot(m)
+		return m.isListed && bootID != 0 && !r.isBootRecorded(bootID)
+	})
+	return hasNewBoot && !r.leadership.continuity.isChangePending && r.proposeHistoryChange(&pb.HistoryChange{BootIds: r.listAcknowledgedBoots()})
+}
+
+func (r *replica) proveContinuity() {
+	c, tick := &r.leadership.continuity, r.store.getTick()
+	hasAcknowledged := func(replicaID uint64) bool { return r.isBootRecorded(r.getAcknowledgedBoot(r.findMember(replicaID))) }
+	mayAcknowledge := func(replicaID uint64) bool {
+		p := r.findMember(replicaID).peer
+		return hasAcknowledged(replicaID) || p != nil && !p.isSilent() && r.isBootRecorded(p.bootID.Load())
+	}
+	c.deadlineTick = cmp.Or(c.deadlineTick, tick+continuityTimeoutTicks)
+	if hasQuorum(r.record.Range, hasAcknowledged) {
+		c.isProven = true
+		r.publishHistoryChange()
+	} else if !c.needsWitnesses && (tick >= c.deadlineTick || !hasQuorum(r.record.Range, mayAcknowledge)) {
+		c.needsWitnesses = true
+		r.publishHistoryChange()
+	}
+}
+
+func (r *replica) publishHistoryChange() {
+	r.publishStatus()
+	r.store.notifyHistoryChange()
+	if notify := r.store.options.OnLeadershipChange; notify != nil {
+		notify(r.span, r.isServing())
+	}
+}
+
+func (r *replica) proposeHistoryChange(change *pb.HistoryChange) (isProposed bool) {
+	c := &r.leadership.continuity
+	if !r.isLeader() || c.isChangePending || r.leadership.transfer != nil {
+		return false
+	}
+	data, err := change.MarshalVT()
+	c.isChangePending = err == nil && r.node.Propose(append([]byte{entryKindHistory}, data...)) == nil
+	return c.isChangePending
+}
+
+func isHistoryEntry(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && entry.Data[0] == entryKindHistory
+}
+
+func (r *replica) applyHistoryChange(entry *raftpb.Entry) error {
+	change := &pb.HistoryChange{}
+	if err := historySchema.DecodeCommand(entry.Data[1:], change); err != nil {
+		return err
+	}
+	history, batch := cmp.Or(r.applied.History.CloneVT(), &pb.History{}), r.store.db.NewIndexedBatch()
+	if len(change.BootIds) > 0 {
+		history.BootIds = change.BootIds
+	}
+	if change.EraId != 0 {
+		history.Eras = witness.AppendEra(history.Eras, change.EraId, r.applied.Progress)
+	}
+	if len(change.Command) > 0 {
+		if _, err := r.machine.Apply(batch, change.CommandKey, change.Command, false); err != nil {
+			return err
+		}
+		r.applied.MachineState = r.machine.EncodeState()
+	}
+	if mark := change.ForgottenMark; mark != nil && r.hasForgotten(mark) {
+		history.ForgottenMark = mark
+		r.store.logger.Error("the range was rolled back and serves nothing; put the newer metadata disks back", "range", r.rangeID,
+			"start_key", r.span.Start, "progress", r.applied.Progress, "witnessed_progress", mark.Progress)
+	}
+	r.applied.Index, r.applied.Term, r.applied.History = entry.GetIndex(), entry.GetTerm(), history
+	if err := r.commitAppliedState(batch, pebble.NoSync); err != nil {
+		return err
+	}
+	if c := &r.leadership.continuity; r.isLeader() && entry.GetTerm() == r.log.term {
+		c.isChangePending, c.isProven = false, c.isProven || change.EraId != 0
+		r.publishHistoryChange()
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package marks
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volumefile"
+)
+
+// The file is a sequence of frames, each at a block boundary: the CRC-32 of what follows, the size of
+// a pb.WitnessFrame, both in 4 little-endian bytes, and that message.
+const (
+	fileName        = "witness"
+	frameHeaderSize = 8
+	// maxFrameMarkCount bounds what one damaged block loses.
+	maxFrameMarkCount = 256
+	// The file is rewritten when its appended frames exceed both this size and that of the table.
+	minRewriteSize = 256 << 10
+)
+
+// markFile is the file that a node appends to.
+type markFile struct {
+	volumefile.File
+	size, initialSize int64
+}
+
+// readFrames returns the intact frames in directory. After an error it returns those that it could read too.
+func readFrames(fileSystem volumefile.FS, directory string) (frames []*pb.WitnessFrame, err error) {
+	file, err := fileSystem.OpenFile(filepath.Join(directory, fileName))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, _, err := file.GetSize()
+	content := make([]byte, size)
+	for offset := int64(0); offset < size; offset += volumefile.BlockSize {
+		_, readErr := file.ReadAt(content[offset:min(size, offset+volumefile.BlockSize)], offset)
+		if readErr != nil && !errors.Is(readErr, io.EOF) {
+			err = readErr
+		}
+	}
+	for ; len(content) >= frameHeaderSize; content = content[min(len(content), volumefile.BlockSize):] {
+		end, frame := frameHeaderSize+int(binary.LittleEndian.Uint32(content[4:])), &pb.WitnessFrame{}
+		if end <= len(content) && crc32.ChecksumIEEE(content[4:end]) == binary.LittleEndian.Uint32(content) &&
+			frame.UnmarshalVT(content[frameHeaderSize:end]) == nil {
+			frames = append(frames, frame)
+		}
+	}
+	return frames, err
+}
+
+// createFile atomically and durably replaces the file in directory by one with marks.
+func createFile(fileSystem volumefile.FS, directory string, clusterID uint64, marks []*pb.Mark) (*markFile, error) {
+	path := filepath.Join(directory, fileName)
+	created, err := fileSystem.CreateFile(path + ".new")
+	if err != nil {
+		return nil, err
+	}
+	file := &markFile{File: created}
+	if err = errors.Join(file.appendMarks(clusterID, marks), file.Sync()); err == nil {
+		err = errors.Join(fileSystem.RenameFile(path+".new", path), fileSystem.SyncDirectory(directory))
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	file.initialSize = file.size
+	return file, nil
+}
+
+// appendMarks does not sync.
+func (f *markFile) appendMarks(clusterID uint64, marks []*pb.Mark) error {
+	for batch := range slices.Chunk(marks, maxFrameMarkCount) {
+		frame := &pb.WitnessFrame{ClusterId: clusterID, Marks: batch}
+		end := frameHeaderSize + frame.SizeVT()
+		blocks := volumefile.AllocateBlocks(end)
+		if _, err := frame.MarshalToSizedBufferVT(blocks[frameHeaderSize:end]); err != nil {
+			return err
+		}
+		binary.LittleEndian.PutUint32(blocks[4:], uint32(end-frameHeaderSize))
+		binary.LittleEndian.PutUint32(blocks, crc32.ChecksumIEEE(blocks[4:end]))
+		if err := f.WriteAt([][]byte{blocks}, f.size); err != nil {
+			return err
+		}
+		f.size += int64(len(blocks))
+	}
+	return nil
+}
+
+func (f *markFile) needsRewrite() bool {
+	return f.size-f.initialSize > max(minRewriteSize, f.initialSize)
+}

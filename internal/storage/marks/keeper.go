@@ -1,0 +1,209 @@
+// Package marks is the witness in a storage node: it keeps the highest known progress of every range.
+//
+// Invariants:
+//
+//  1. A mark is replaced only by a claim whose history contains it, so a rolled-back range erases no evidence.
+//  2. Losing marks, to damage or an old disk, can hide a rollback but never reports one. Leaders send
+//     all marks again after the node restarts.
+//  3. Answers come from memory. A slow, full or failed disk delays neither them nor the node.
+package marks
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/volumefile"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+const (
+	// A mark is written at once, or after writeInterval under load, and synced within syncInterval.
+	writeInterval = 250 * time.Millisecond
+	syncInterval  = time.Second
+	// loadTimeout is how long a disk that hangs keeps the node from answering.
+	loadTimeout = 10 * time.Second
+)
+
+// Disks is the part of *storage.Service that a Keeper uses.
+type Disks interface {
+	GetClusterID() uint64
+	ListDisks() []*pb.DiskReport
+	GetHighestVolumeID() uint64
+}
+
+// Options are the dependencies of a Keeper.
+type Options struct {
+	Server *rpc.Server
+	// FS is nil for the operating system's file system.
+	FS     volumefile.FS
+	Disks  Disks
+	Logger *slog.Logger
+}
+
+// Keeper serves witness.SubmitClaims.
+type Keeper struct {
+	options Options
+	// loaded is closed when the files of all disks have been read.
+	loaded  chan struct{}
+	changed chan struct{}
+
+	mutex sync.Mutex
+	table table
+	// unwritten holds the marks that are not in the file, by start key and end key.
+	unwritten map[[2]string]*pb.Mark
+
+	// These belong to the goroutine of Run. Each failure moves the file to the next disk.
+	file         *markFile
+	failureCount int
+	isFailing    bool
+}
+
+// New registers the handler of a Keeper, which answers once Run has read the disks.
+func New(options Options) *Keeper {
+	options.FS = cmp.Or[volumefile.FS](options.FS, volumefile.OSFS{})
+	k := &Keeper{options: options, loaded: make(chan struct{}), changed: make(chan struct{}, 1), unwritten: map[[2]string]*pb.Mark{}}
+	witness.SubmitClaims.Handle(options.Server, k.submitClaims)
+	return k
+}
+
+func (k *Keeper) submitClaims(ctx context.Context, request *pb.WitnessRequest) (*pb.WitnessResponse, error) {
+	select {
+	case <-k.loaded:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	response := &pb.WitnessResponse{}
+	if request.IsReadOnly {
+		response.HighestVolumeId = k.options.Disks.GetHighestVolumeID()
+	} else if k.options.Disks.GetClusterID() == 0 {
+		return nil, object.NewError(object.ServiceUnavailable, "the node stores no mark before it has joined the cluster")
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, claim := range request.Claims {
+		if conflict := k.table.findConflict(claim); conflict != nil {
+			response.Conflicts = append(response.Conflicts, conflict)
+		} else if mark := witness.MakeMark(claim); !request.IsReadOnly && mark.Progress > 0 && k.table.mergeMark(mark) {
+			k.unwritten[[2]string{string(mark.StartKey), string(mark.EndKey)}] = mark
+			select {
+			case k.changed <- struct{}{}:
+			default:
+			}
+		}
+	}
+	return response, nil
+}
+
+// Run reads the marks, and then writes their changes until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	k.loadMarks(ctx)
+	throttle := witness.Throttle{Interval: writeInterval}
+	var syncDue <-chan time.Time
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-k.changed:
+			_ = throttle.WaitForTurn(ctx) // The marks are written even if ctx has ended.
+			if k.writeMarks(false); syncDue == nil {
+				syncDue = time.After(syncInterval)
+			}
+		case <-syncDue:
+			if k.writeMarks(true); k.isFailing {
+				syncDue = time.After(syncInterval)
+			} else {
+				syncDue = nil
+			}
+		}
+	}
+	k.writeMarks(true)
+	k.closeFile()
+}
+
+func (k *Keeper) listDirectories() (directories []string) {
+	for _, disk := range k.options.Disks.ListDisks() {
+		if !disk.IsFailed {
+			directories = append(directories, disk.Path)
+		}
+	}
+	return directories
+}
+
+func (k *Keeper) loadMarks(ctx context.Context) {
+	loading, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	directories, clusterID := k.listDirectories(), k.options.Disks.GetClusterID()
+	finished := make(chan struct{}, len(directories))
+	for _, directory := range directories {
+		go func() {
+			frames, err := readFrames(k.options.FS, directory)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				k.options.Logger.Warn("part of the witness file is unreadable, and will be replaced", "directory", directory, "error", err)
+			}
+			k.mutex.Lock()
+			defer k.mutex.Unlock()
+			for _, frame := range slices.DeleteFunc(frames, func(frame *pb.WitnessFrame) bool { return frame.ClusterId != clusterID }) {
+				for _, mark := range frame.Marks {
+					k.table.mergeMark(mark)
+				}
+			}
+			finished <- struct{}{}
+		}()
+	}
+	for range directories {
+		select {
+		case <-finished:
+		case <-loading.Done():
+		}
+	}
+	if ctx.Err() == nil {
+		close(k.loaded)
+	}
+}
+
+// writeMarks appends the changed marks, or rewrites the whole table if the file is new, large or has failed.
+func (k *Keeper) writeMarks(shouldSync bool) {
+	needsRewrite := k.file == nil || k.file.needsRewrite()
+	k.mutex.Lock()
+	marks := slices.Collect(maps.Values(k.unwritten))
+	if clear(k.unwritten); needsRewrite && (len(marks) > 0 || k.isFailing) {
+		marks = k.table.entries.Values()
+	}
+	k.mutex.Unlock()
+
+	var err error
+	if directories, clusterID := k.listDirectories(), k.options.Disks.GetClusterID(); len(directories) == 0 {
+		return
+	} else if needsRewrite && len(marks) > 0 {
+		k.closeFile()
+		k.file, err = createFile(k.options.FS, directories[k.failureCount%len(directories)], clusterID, marks)
+	} else if k.file != nil {
+		if err = k.file.appendMarks(clusterID, marks); err == nil && shouldSync {
+			err = k.file.Sync()
+		}
+	}
+	if err != nil {
+		if !k.isFailing {
+			k.options.Logger.Warn("writing the witness file failed, and will be retried", "error", err)
+		}
+		k.failureCount++
+		k.closeFile()
+	}
+	k.isFailing = err != nil
+}
+
+func (k *Keeper) closeFile() {
+	if k.file != nil {
+		_ = k.file.Close() // The file is synced, or is about to be replaced.
+		k.file = nil
+	}
+}

@@ -1,0 +1,128 @@
+package marks
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc/rpctest"
+	"github.com/rangestore/rangestore/internal/volumefile"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+type fakeDisks struct {
+	clusterID   uint64
+	directories []string
+}
+
+func (d fakeDisks) GetClusterID() uint64     { return d.clusterID }
+func (fakeDisks) GetHighestVolumeID() uint64 { return 0 }
+
+func (d fakeDisks) ListDisks() (reports []*pb.DiskReport) {
+	for _, directory := range d.directories {
+		reports = append(reports, &pb.DiskReport{Path: directory})
+	}
+	return reports
+}
+
+// runKeeper starts a Keeper, submits the claims, stops it, and returns the conflicts.
+func runKeeper(t *testing.T, disks fakeDisks, claims ...*pb.Claim) []*pb.Mark {
+	k := New(Options{Server: rpctest.Start(t, "", nil).Server, Disks: disks, Logger: slog.New(slog.DiscardHandler)})
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { k.Run(ctx) })
+	defer running.Wait()
+	defer cancel()
+	response, err := k.submitClaims(ctx, &pb.WitnessRequest{Claims: claims})
+	require.NoError(t, err)
+	return response.Conflicts
+}
+
+// makeClaims returns the claims of rangeCount adjacent ranges.
+func makeClaims(rangeCount, eraID, progress uint64) (claims []*pb.Claim) {
+	for id := range rangeCount {
+		claims = append(claims, &pb.Claim{StartKey: keys.MakeVolumeKey(id), EndKey: keys.MakeVolumeKey(id + 1), Progress: progress,
+			History: &pb.History{Eras: []*pb.Era{{Id: eraID}}}})
+	}
+	return claims
+}
+
+func TestTableKeepsTheHighestMarkOfEveryKey(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var marks table
+	var expected [32]uint64
+	for step := range uint64(2000) {
+		start := random.IntN(len(expected))
+		end, progress, isRaised := start+1+random.IntN(len(expected)-start), 1+step/10+random.Uint64N(20), false
+		for key := start; key < end; key++ {
+			isRaised, expected[key] = isRaised || expected[key] < progress, max(expected[key], progress)
+		}
+		require.Equal(t, isRaised, marks.mergeMark(&pb.Mark{StartKey: []byte{byte(start)}, EndKey: []byte{byte(end)}, Progress: progress}))
+		var actual [len(expected)]uint64
+		for _, mark := range marks.entries.Values() {
+			for key := mark.StartKey[0]; key < mark.EndKey[0]; key++ {
+				actual[key] += mark.Progress
+			}
+		}
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestConflictingClaimsReplaceNoMark(t *testing.T) {
+	disks := fakeDisks{1, []string{t.TempDir()}}
+	require.Empty(t, runKeeper(t, disks, makeClaims(1, 1, 10)...))
+	for _, claim := range []*pb.Claim{makeClaims(1, 1, 9)[0], makeClaims(1, 2, 11)[0]} {
+		conflicts := runKeeper(t, disks, claim)
+		require.Len(t, conflicts, 1)
+		require.True(t, conflicts[0].EqualVT(witness.MakeMark(makeClaims(1, 1, 10)[0])))
+	}
+	require.Empty(t, runKeeper(t, disks, makeClaims(1, 1, 10)...))
+	require.Empty(t, runKeeper(t, fakeDisks{2, disks.directories}, makeClaims(1, 1, 9)...), "the marks are of another cluster")
+}
+
+func TestDamageLosesOneFrameAndInventsNoMark(t *testing.T) {
+	const rangeCount = 4 * maxFrameMarkCount
+	disks, random := fakeDisks{1, []string{t.TempDir()}}, rand.New(rand.NewPCG(1, 1))
+	runKeeper(t, disks, makeClaims(rangeCount, 1, 10)...)
+	path := filepath.Join(disks.directories[0], fileName)
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for offset := range 40 {
+		damaged := append([]byte{}, intact...)
+		if offset >= frameHeaderSize {
+			offset = random.IntN(len(damaged))
+		}
+		damaged[offset] ^= 1 << random.IntN(8)
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		require.GreaterOrEqual(t, len(runKeeper(t, disks, makeClaims(rangeCount, 1, 0)...)), rangeCount-maxFrameMarkCount)
+		require.Empty(t, runKeeper(t, disks, makeClaims(rangeCount, 1, 10)...))
+		require.Len(t, runKeeper(t, disks, makeClaims(rangeCount, 1, 9)...), rangeCount, "the leaders have refilled the file")
+	}
+	for _, size := range []int{0, 3, volumefile.BlockSize + 1} {
+		require.NoError(t, os.WriteFile(path, intact[:size], 0o600))
+		require.Empty(t, runKeeper(t, disks, makeClaims(rangeCount, 1, 10)...))
+	}
+}
+
+func TestFileStaysSmallAndMovesOffAFailingDisk(t *testing.T) {
+	disks := fakeDisks{1, []string{filepath.Join(t.TempDir(), "missing"), t.TempDir()}}
+	k := New(Options{Server: rpctest.Start(t, "", nil).Server, Disks: disks, Logger: slog.New(slog.DiscardHandler)})
+	k.loadMarks(t.Context())
+	const lastProgress = 3 * minRewriteSize / volumefile.BlockSize
+	for progress := range uint64(lastProgress + 1) {
+		_, err := k.submitClaims(t.Context(), &pb.WitnessRequest{Claims: makeClaims(1, 1, progress)})
+		require.NoError(t, err)
+		k.writeMarks(false)
+	}
+	require.LessOrEqual(t, k.file.size, int64(minRewriteSize+2*volumefile.BlockSize))
+	k.closeFile()
+	require.Len(t, runKeeper(t, disks, makeClaims(1, 1, lastProgress-1)...), 1)
+}

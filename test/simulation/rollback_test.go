@@ -1,0 +1,383 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/witness"
+	"github.com/rangestore/rangestore/test/fault/client"
+	"github.com/rangestore/rangestore/test/fault/history"
+)
+
+const (
+	smallTopologySeed, fourNodeTopologySeed = 1, 2
+	codeRolledBack, codeAwaitingWitnesses   = "ranges_rolled_back", "ranges_awaiting_witnesses"
+	// refusalTimeout is how long a request is given to get an answer that it must not get.
+	refusalTimeout = 2 * time.Second
+)
+
+// rollback is an idle cluster with one locked bucket, whose disks a test copies and restores.
+type rollback struct {
+	*cluster
+	client    *client.Client
+	bucket    string
+	contentID uint64
+}
+
+func startRollback(t *testing.T, seed uint64) *rollback {
+	t.Parallel()
+	acquireClusterSemaphore(t)
+	logFile, err := os.Create(filepath.Join(t.ArtifactDir(), logName))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = logFile.Close() })
+	r := &rollback{cluster: startCluster(t, seed, slog.New(slog.NewTextHandler(logFile, nil)))}
+	options := client.Options{Region: "us-east-1", AccessKey: r.rootKey.Id, SecretKey: r.rootKey.Secret,
+		AttemptTimeout: 20 * time.Second, OperationTimeout: *progressTimeout}
+	for _, m := range r.storageMachines {
+		options.Endpoints = append(options.Endpoints, "http://"+m.s3Port.Addr().String())
+	}
+	r.client = client.New(options)
+	t.Cleanup(r.client.Close)
+	r.createBucket("vault")
+	return r
+}
+
+func (r *rollback) sendRequest(request history.Request) history.Response {
+	operation := r.client.Send(0, request)
+	require.Equal(r, http.StatusOK, operation.Response.Status, "%v", operation)
+	return operation.Response
+}
+
+func (r *rollback) createBucket(name string) {
+	r.bucket = name
+	r.sendRequest(history.Request{Kind: history.CreateBucket, Bucket: name})
+	r.sendRequest(history.Request{Kind: history.EnableVersioning, Bucket: name})
+}
+
+// putVersion returns the request that reads the new version.
+func (r *rollback) putVersion() history.Request {
+	r.contentID++
+	request := history.Request{Kind: history.PutObject, Bucket: r.bucket, Key: "image", Content: history.Content{ID: r.contentID, Size: 64 << 10}}
+	request.Kind, request.VersionID = history.GetObject, r.sendRequest(request).VersionID
+	return request
+}
+
+// copyDisks returns images of running or stopped machines.
+func (r *rollback) copyDisks(machines ...*machine) (images []disk) {
+	for _, m := range machines {
+		images = append(images, m.disk.cloneAfterCrash(r.random))
+	}
+	return images
+}
+
+// swapDisks gives stopped machines the images, and returns their former disks.
+func swapDisks(machines []*machine, images []disk) (former []disk) {
+	for index, m := range machines {
+		former, m.disk = append(former, m.disk), images[index]
+	}
+	return former
+}
+
+func (r *rollback) restartWithDisks(machines []*machine, images []disk) (former []disk) {
+	r.stopMachines(machines...)
+	former = swapDisks(machines, images)
+	r.startMachines(machines...)
+	return former
+}
+
+func (r *rollback) waitForCheck(code string) {
+	r.Helper()
+	r.waitUntil(func() error {
+		ctx, cancel := context.WithTimeout(r.Context(), time.Second)
+		defer cancel()
+		status, err := admin.GetStatus(ctx, r.admin.Metadata)
+		if err != nil {
+			status = r.admin.GetPartialStatus(r.Context())
+		}
+		if status.Healthy || !slices.ContainsFunc(status.Checks, func(check admin.Check) bool { return check.Code == code }) {
+			return fmt.Errorf("status has no check %s: %+v", code, status.Checks)
+		}
+		return nil
+	})
+}
+
+func (r *rollback) confirmDisks(machines ...*machine) {
+	for _, m := range machines {
+		r.waitUntil(func() error {
+			_, err := rpc.ManageStore.Call(r.Context(), r.admin.Transport, m.address, &pb.StoreRequest{ConfirmDisk: true})
+			return err
+		})
+	}
+}
+
+// requireRefusal requires that neither a read of the version nor a write of its key gets a definitive answer.
+func (r *rollback) requireRefusal(read history.Request) {
+	r.Helper()
+	write := history.Request{Kind: history.PutObject, Bucket: read.Bucket, Key: read.Key, Content: read.Content}
+	for _, request := range []history.Request{read, write} {
+		ctx, cancel := context.WithTimeout(r.Context(), refusalTimeout)
+		operation := r.client.SendOnce(ctx, len(r.storageMachines)-1, request, request.Content.Generate())
+		cancel()
+		require.False(r, operation.Response.IsDefinitive(), "%v", operation)
+	}
+}
+
+func (r *rollback) listRangeMachines(key keys.RangeKey) []*machine {
+	response, err := r.admin.Metadata.Control(r.Context(), &pb.ControlRequest{Operation: &pb.ControlRequest_LookupRanges{
+		LookupRanges: &pb.LookupRanges{Key: key, Limit: 1}}})
+	require.NoError(r, err)
+	return slices.DeleteFunc(slices.Clone(r.metadataMachines), func(m *machine) bool {
+		return !slices.ContainsFunc(response.Ranges[0].Range.Replicas, func(replica *pb.ReplicaDescriptor) bool { return replica.Address == m.address })
+	})
+}
+
+func (r *rollback) getObjectKey() keys.RangeKey {
+	bucket, err := r.admin.GetBucket(r.Context(), r.bucket)
+	require.NoError(r, err)
+	return keys.MakeObjectKey(bucket.Id, "image")
+}
+
+// getWitnessedProgress returns the lowest progress of key that the storage machines know.
+func (r *rollback) getWitnessedProgress(key keys.RangeKey, machines []*machine) uint64 {
+	var progresses []uint64
+	request := &pb.WitnessRequest{IsReadOnly: true, Claims: []*pb.Claim{{StartKey: key, EndKey: append(slices.Clone(key), 0)}}}
+	for _, m := range machines {
+		response, err := witness.SubmitClaims.Call(r.Context(), r.admin.Transport, m.address, request)
+		require.NoError(r, err)
+		progresses = append(progresses, append(response.Conflicts, nil)[0].GetProgress())
+	}
+	return slices.Min(progresses)
+}
+
+// waitForWitnesses returns once every storage machine has seen the range of key advance by count from start.
+func (r *rollback) waitForWitnesses(key keys.RangeKey, start, count uint64) {
+	r.waitUntil(func() error {
+		if progress := r.getWitnessedProgress(key, r.storageMachines); progress < start+count {
+			return fmt.Errorf("the witnessed progress of %v is %d, expected %d", key, progress, start+count)
+		}
+		return nil
+	})
+}
+
+// waitForSamples lets count more time samples be witnessed. The witness files are synced about as often.
+func (r *rollback) waitForSamples(count uint64) {
+	r.waitForWitnesses(keys.MakeSystemKey(), r.getWitnessedProgress(keys.MakeSystemKey(), r.storageMachines), count)
+}
+
+func TestRestoredMetadataTierRefusesUntilTheNewerDisksReturn(t *testing.T) {
+	r := startRollback(t, smallTopologySeed)
+	var images []disk
+	for _, m := range r.metadataMachines {
+		r.putVersion()
+		images = append(images, r.copyDisks(m)...)
+	}
+	newest := r.putVersion()
+	r.waitForSamples(2)
+	newer := r.restartWithDisks(r.metadataMachines, images)
+	r.confirmDisks(r.metadataMachines...)
+	r.waitForCheck(codeRolledBack)
+	r.requireRefusal(newest)
+
+	// The refusal outlasts the restart of every node.
+	r.stopMachines(r.listMachines()...)
+	r.startMachines(r.listMachines()...)
+	r.waitForCheck(codeRolledBack)
+	r.requireRefusal(newest)
+
+	r.restartWithDisks(r.metadataMachines, newer)
+	r.waitUntilHealthy()
+	r.sendRequest(newest)
+	require.NotEqual(t, newest.VersionID, r.putVersion().VersionID)
+}
+
+func TestRestoredMetadataTierWaitsForAMajorityOfItsWitnesses(t *testing.T) {
+	r := startRollback(t, smallTopologySeed)
+	r.putVersion()
+	images, storageImages := r.copyDisks(r.metadataMachines...), r.copyDisks(r.storageMachines[0])
+	newest := r.putVersion()
+	r.waitForSamples(4)
+	r.stopMachines(r.listMachines()...)
+	newer := swapDisks(r.metadataMachines, images)
+	swapDisks(r.storageMachines[:2], append(storageImages, newDisk(false)))
+
+	r.startMachines(r.metadataMachines...)
+	r.waitForCheck(codeAwaitingWitnesses)
+	r.startMachines(r.storageMachines[:2]...)
+	r.confirmDisks(r.metadataMachines...)
+	time.Sleep(refusalTimeout)
+	r.waitForCheck(codeAwaitingWitnesses)
+	r.startMachines(r.storageMachines[3])
+	r.waitForCheck(codeRolledBack)
+	r.requireRefusal(newest)
+
+	r.startMachines(r.storageMachines[2])
+	r.restartWithDisks(r.metadataMachines, newer)
+	r.sendRequest(newest)
+}
+
+func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
+	r := startRollback(t, fourNodeTopologySeed)
+	systemMachines := r.listRangeMachines(keys.MakeSystemKey())
+	for index := 0; slices.Equal(r.listRangeMachines(r.getObjectKey()), systemMachines); index++ {
+		r.createBucket(fmt.Sprintf("vault-%d", index))
+	}
+	key := r.getObjectKey()
+	holders := r.listRangeMachines(key)
+	// Only one of the two restored machines has a replica of the system range.
+	index := slices.IndexFunc(holders, func(m *machine) bool { return !slices.Contains(systemMachines, m) })
+	restored, absent := []*machine{holders[index], holders[(index+1)%3]}, holders[(index+2)%3]
+	r.putVersion()
+	images := r.copyDisks(restored...)
+	newest := r.putVersion()
+	r.waitForSamples(2)
+
+	r.stopMachines(absent)
+	newer := r.restartWithDisks(restored, images)
+	r.confirmDisks(restored...)
+	r.waitForCheck(codeRolledBack)
+	r.requireRefusal(newest)
+
+	r.stopMachines(restored...)
+	swapDisks(restored, newer)
+	r.startMachines(holders...)
+	r.sendRequest(newest)
+}
+
+// The copy knows no storage node, so it waits for none, and its time samples overtake the marks.
+func TestCopyFromBeforeTheStorageNodesJoinedIsNoticed(t *testing.T) {
+	t.Parallel()
+	acquireClusterSemaphore(t)
+	r := &rollback{cluster: startCluster(t, smallTopologySeed, slog.New(slog.DiscardHandler))}
+	r.stopMachines(r.listMachines()...)
+	for _, m := range r.listMachines() {
+		m.disk = newDisk(m.isMetadata)
+	}
+	r.startMachines(r.metadataMachines...)
+	r.initializeCluster()
+	images := r.restartWithDisks(r.metadataMachines, r.copyDisks(r.metadataMachines...))
+	r.startMachines(r.storageMachines...)
+	r.waitUntilHealthy()
+	r.waitForSamples(3)
+	witnessed := r.getWitnessedProgress(keys.MakeSystemKey(), r.storageMachines)
+	r.stopMachines(r.storageMachines...)
+
+	newer := r.restartWithDisks(r.metadataMachines, images)
+	for range witnessed + 10 {
+		r.waitUntil(func() error {
+			_, err := r.admin.UpdateSettings(t.Context(), func(settings *pb.Settings) { settings.MinPartSize++ })
+			return err
+		})
+	}
+	r.startMachines(r.storageMachines...)
+	r.waitForCheck(codeRolledBack)
+	r.restartWithDisks(r.metadataMachines, newer)
+	r.waitUntilHealthy()
+}
+
+func TestCopyOfTheWholeClusterAndOfAMinorityRaiseNoAlarm(t *testing.T) {
+	r := startRollback(t, smallTopologySeed)
+	minorityImage := r.copyDisks(r.metadataMachines[0])
+	first := r.putVersion()
+	r.restartWithDisks(r.metadataMachines[:1], minorityImage)
+	r.waitUntilHealthy()
+	r.sendRequest(first)
+
+	r.stopMachines(r.listMachines()...)
+	images := r.copyDisks(r.listMachines()...)
+	r.startMachines(r.listMachines()...)
+	r.putVersion()
+	r.stopMachines(r.listMachines()...)
+	swapDisks(r.listMachines(), images)
+	r.startMachines(slices.Concat(r.metadataMachines, r.storageMachines[:3])...)
+	r.sendRequest(first)
+	r.putVersion()
+}
+
+// No mark of the last write reaches a witness, so the restore looks like a power loss.
+func TestUnwitnessedRollbackReusesNoIDAndErasesNoByte(t *testing.T) {
+	r := startRollback(t, smallTopologySeed)
+	r.network.blockedMethod.Store(uint32(witness.SubmitClaims.ID))
+	r.stopMachines(r.storageMachines...)
+	images := r.copyDisks(r.metadataMachines...)
+	r.startMachines(r.storageMachines...)
+	forgotten := r.putVersion()
+	shardCount, volumeIDs := r.surveyStorage()
+	r.stopMachines(r.metadataMachines...)
+	r.network.blockedMethod.Store(0)
+	swapDisks(r.metadataMachines, images)
+	r.startMachines(r.metadataMachines...)
+
+	require.NotEqual(t, forgotten.VersionID, r.putVersion().VersionID)
+	r.waitUntilHealthy()
+	require.NoError(t, r.admin.Metadata.ScanVolumes(t.Context(), 0, func(volume *pb.Volume) {
+		require.False(t, slices.Contains(volumeIDs, volume.Id) && len(volume.Members) > 0, "volume ID %d was issued twice", volume.Id)
+	}))
+	laterShardCount, _ := r.surveyStorage()
+	require.Equal(t, 2*shardCount, laterShardCount)
+}
+
+func TestUnwitnessedVersionInARecordedVolumeIsNotSwept(t *testing.T) {
+	r := startRollback(t, smallTopologySeed)
+	r.putVersion()
+	r.network.blockedMethod.Store(uint32(witness.SubmitClaims.ID))
+	r.waitForSettledVolumes()
+	images := r.copyDisks(r.metadataMachines...)
+	r.putVersion()
+	shardCount, _ := r.surveyStorage()
+	r.stopMachines(r.listMachines()...)
+	r.network.blockedMethod.Store(0)
+	swapDisks(r.metadataMachines, images)
+	r.startMachines(r.listMachines()...)
+
+	r.waitUntilHealthy()
+	_, volumeIDs := r.surveyStorage()
+	r.waitUntil(func() error {
+		for _, volumeID := range volumeIDs {
+			if volume, err := r.admin.Metadata.GetVolume(t.Context(), volumeID); err != nil || !volume.IsSwept {
+				return errors.Join(err, fmt.Errorf("volume %d is not swept", volumeID))
+			}
+		}
+		return nil
+	})
+	laterShardCount, _ := r.surveyStorage()
+	require.Equal(t, shardCount, laterShardCount)
+}
+
+// waitForSettledVolumes has every gateway write once, so that no further volume needs to be opened.
+func (r *rollback) waitForSettledVolumes() {
+	for index := range r.storageMachines {
+		r.client.Send(index, history.Request{Kind: history.PutObject, Bucket: r.bucket, Key: "other", Content: history.Content{Size: 1 << 10}})
+	}
+}
+
+// surveyStorage returns the number of shards on all disks, and the volumes that have any.
+func (r *rollback) surveyStorage() (shardCount uint64, volumeIDs []uint64) {
+	status := r.waitUntilHealthy()
+	for _, node := range status.Cluster.Nodes {
+		if node.Report.Role != pb.NodeRole_NODE_ROLE_STORAGE {
+			continue
+		}
+		page, err := rpc.ListMembers.Call(r.Context(), r.admin.Transport, node.Report.Address, &pb.ListMembersRequest{DiskId: node.Report.Disks[0].DiskId})
+		require.NoError(r, err)
+		for _, member := range page.Members {
+			if shardCount += member.ShardCount; member.ShardCount > 0 {
+				volumeIDs = append(volumeIDs, member.VolumeId)
+			}
+		}
+	}
+	return shardCount, volumeIDs
+}
