@@ -43,7 +43,8 @@ func (f *bucketFlags) printBucket(bucket *pb.Bucket) error {
 		IsLockEnabled: config.IsLockEnabled, MaxRetention: object.FormatPeriod(object.GetMaxRetention(config)),
 	}
 	if rule := config.DefaultRetention; rule != nil {
-		output.DefaultRetention = strings.TrimPrefix(rule.Mode.String(), "RETENTION_MODE_") + " " + object.FormatPeriod(object.GetDefaultPeriod(config))
+		mode := strings.TrimPrefix(rule.Mode.String(), "RETENTION_MODE_")
+		output.DefaultRetention = mode + " " + object.FormatPeriod(object.GetDefaultPeriod(config))
 	}
 	return f.printResult(output, func() {
 		table := newTable("BUCKET\tVERSIONING\tOBJECT LOCK\tDEFAULT RETENTION\tMAX RETENTION")
@@ -71,7 +72,7 @@ func (c *bucketShowCommand) Run(ctx context.Context) error {
 
 type bucketSetCommand struct {
 	bucketFlags  `embed:""`
-	MaxRetention string `required:"" placeholder:"PERIOD" help:"Longest lock that a key without write-bucket-config may set: 15y, 400d or default."`
+	MaxRetention string `required:"" placeholder:"PERIOD" help:"Limit for keys without write-bucket-config: 15y, 400d or default."`
 }
 
 func (c *bucketSetCommand) Run(ctx context.Context) error {

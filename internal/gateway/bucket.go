@@ -49,10 +49,13 @@ func (g *Gateway) queryBucket(ctx context.Context, name string, query *pb.System
 }
 
 // ListBuckets returns, in name order, the first maxCount of the buckets that selection selects and isVisible accepts.
-func (g *Gateway) ListBuckets(ctx context.Context, selection *pb.ListBuckets, maxCount int, isVisible func(*pb.Bucket) bool) (buckets []*pb.Bucket, err error) {
+func (g *Gateway) ListBuckets(
+	ctx context.Context, selection *pb.ListBuckets, maxCount int, isVisible func(*pb.Bucket) bool,
+) (buckets []*pb.Bucket, err error) {
 	for page := selection.CloneVT(); len(buckets) < maxCount; {
 		page.Limit = uint32(min(maxCount-len(buckets), MaxPageSize))
-		result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_ListBuckets{ListBuckets: page}})
+		query := &pb.SystemQuery{Operation: &pb.SystemQuery_ListBuckets{ListBuckets: page}}
+		result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
 		if err != nil {
 			return nil, convertMetadataError(err)
 		}
@@ -104,7 +107,8 @@ func (g *Gateway) ReplayDeleteBucket(ctx context.Context, caller Caller, name st
 
 // findChangeOutcome returns the recorded outcome of a bucket change, or NotFound.
 func (g *Gateway) findChangeOutcome(ctx context.Context, requestID []byte) error {
-	_, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_FindOutcome{FindOutcome: requestID}})
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_FindOutcome{FindOutcome: requestID}}
+	_, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
 	return convertMetadataError(err)
 }
 
@@ -172,7 +176,8 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 		return object.NewError(object.NoSuchBucket, "no bucket is named %.64q", change.Name)
 	}
 	change.RequestId = deriveChangeID(caller, change)
-	change.TokenId, change.SignedAtUs, change.ConfigVersion = deriveChangeTokenID(caller, change), caller.SignedAt, getGrantVersion(ctx, change.Name)
+	change.TokenId = deriveChangeTokenID(caller, change)
+	change.SignedAtUs, change.ConfigVersion = caller.SignedAt, getGrantVersion(ctx, change.Name)
 	_, err := g.metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})
 	return convertMetadataError(err)
 }

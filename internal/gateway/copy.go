@@ -18,7 +18,8 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 	if source.ObjectName == request.ObjectName && source.VersionID == "" && !request.ReplaceHeaders && request.ChecksumAlgorithm == checksum.None {
 		return CopyObjectResult{}, object.NewError(object.InvalidRequest, "a copy of key %q onto itself must replace its metadata or checksum", request.Key)
 	}
-	description := fmt.Sprintf("%s %t %t %d", source.describeRequest(), request.ReplaceHeaders, request.ReplaceTags, request.ChecksumAlgorithm)
+	description := fmt.Sprintf("%s %t %t %d", source.describeRequest(),
+		request.ReplaceHeaders, request.ReplaceTags, request.ChecksumAlgorithm)
 	token, err := g.newToken(&request.Caller, 0, makePutCommand(request.Attributes, request.Precondition), description)
 	if err != nil {
 		return CopyObjectResult{}, err
@@ -30,7 +31,8 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 		return CopyObjectResult{}, err
 	}
 	// An outcome of format 1 names no source version.
-	return CopyObjectResult{VersionResult: describeNewVersion(outcome), SourceVersionID: cmp.Or(outcome.SourceVersionId, source.VersionID)}, nil
+	sourceVersionID := cmp.Or(outcome.SourceVersionId, source.VersionID)
+	return CopyObjectResult{VersionResult: describeNewVersion(outcome), SourceVersionID: sourceVersionID}, nil
 }
 
 // describeRequest returns text that is part of stored fingerprints, and so must never change.
@@ -102,7 +104,8 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, to
 func (g *Gateway) CopyPart(ctx context.Context, request *CopyPartRequest) (CopyPartResult, error) {
 	description := fmt.Sprintf("%s %q %t %d %d", request.Source.describeRequest(), request.UploadID,
 		request.Range != nil, request.Range.GetFirst(), request.Range.GetLast())
-	token, err := g.newToken(&request.Caller, int(request.PartNumber), &pb.Command{Operation: &pb.Command_CommitPart{CommitPart: &pb.CommitPart{}}}, description)
+	command := &pb.Command{Operation: &pb.Command_CommitPart{CommitPart: &pb.CommitPart{}}}
+	token, err := g.newToken(&request.Caller, int(request.PartNumber), command, description)
 	if err != nil {
 		return CopyPartResult{}, err
 	}

@@ -40,9 +40,12 @@ func (g *Gateway) UploadPart(ctx context.Context, request *UploadPartRequest) (*
 }
 
 // uploadPart returns the part that it has stored. Only a copy has a token, whose outcome may describe another part.
-func (g *Gateway) uploadPart(ctx context.Context, request *UploadPartRequest, token *pb.RequestToken, sourceVersionID string) (*pb.Part, *pb.Outcome, error) {
+func (g *Gateway) uploadPart(
+	ctx context.Context, request *UploadPartRequest, token *pb.RequestToken, sourceVersionID string,
+) (*pb.Part, *pb.Outcome, error) {
 	if request.PartNumber < 1 || request.PartNumber > object.MaxPartCount {
-		return nil, nil, object.NewError(object.InvalidArgument, "part number %d is not between 1 and %d", request.PartNumber, object.MaxPartCount)
+		return nil, nil, object.NewError(object.InvalidArgument, "part number %d is not between 1 and %d",
+			request.PartNumber, object.MaxPartCount)
 	}
 	id, err := g.resolveUpload(ctx, &request.UploadName)
 	if err != nil {

@@ -25,7 +25,9 @@ func makePutCommand(attributes *pb.ObjectAttributes, precondition *pb.Preconditi
 	return &pb.Command{Precondition: precondition, Operation: &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: attributes}}}
 }
 
-func (g *Gateway) putObject(ctx context.Context, request *PutObjectRequest, token *pb.RequestToken, sourceVersionID string) (*pb.Outcome, error) {
+func (g *Gateway) putObject(
+	ctx context.Context, request *PutObjectRequest, token *pb.RequestToken, sourceVersionID string,
+) (*pb.Outcome, error) {
 	if len(request.Precondition.GetIfMatch())+len(request.Precondition.GetIfNoneMatch()) > 0 {
 		if err := g.checkPrecondition(ctx, request, token); err != nil {
 			return nil, err

@@ -165,7 +165,8 @@ func TestRetriedCopyStoresNoBytes(t *testing.T) {
 		_, err := g.CopyObject(t.Context(), &CopyObjectRequest{Caller: testCaller, ObjectName: testName, Source: source})
 		require.NoError(t, err)
 		for _, number := range []uint32{1, 2} {
-			result, err := g.CopyPart(t.Context(), &CopyPartRequest{Caller: testCaller, UploadName: upload, PartNumber: number, Source: source})
+			request := &CopyPartRequest{Caller: testCaller, UploadName: upload, PartNumber: number, Source: source}
+			result, err := g.CopyPart(t.Context(), request)
 			require.NoError(t, err)
 			require.Equal(t, number, result.Part.Number)
 		}

@@ -69,16 +69,7 @@ func (r *reader) readLifecycleRules(key keys.RangeKey) (rules []*pb.LifecycleRul
 	return rules
 }
 
-// saveBucket replaces the records of the command's bucket.
-func (t *transaction) saveBucket(bucketKey keys.RangeKey, config *pb.BucketConfig, rules []*pb.LifecycleRule) {
-	if t.isFormat1Command() {
-		t.setMessage(keys.ColumnBucket, bucketKey, nil, t.command.GetConfigureBucket())
-		return
-	}
-	t.setMessage(keys.ColumnBucket, bucketKey, nil, config)
-	if t.hasLifecycleRules(rules) {
-		return
-	}
+func (t *transaction) saveLifecycleRules(bucketKey keys.RangeKey, rules []*pb.LifecycleRule) {
 	_, upper := getKeyBounds(keys.ColumnBucket, bucketKey)
 	t.deleteRecords(makeRecordKey(keys.ColumnBucket, bucketKey, []byte{0}), upper)
 	for index, rule := range rules {
@@ -138,8 +129,7 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 	if !ok {
 		return object.NewError(object.InvalidArgument, "key %s is not in a bucket", t.key)
 	}
-	rules := config.Lifecycle.GetRules()
-	config = config.CloneVT()
+	lifecycle, rules := config.Lifecycle, config.Lifecycle.GetRules()
 	config.Lifecycle = nil
 	if stored := t.getBucket(); stored.EqualVT(config) && t.hasLifecycleRules(rules) {
 		return nil
@@ -162,7 +152,12 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 	if len(rules) > 0 {
 		t.state.LifecycleWriteCount++
 	}
-	t.saveBucket(span.Start, config, rules)
+	if t.isFormat1Command() {
+		config.Lifecycle = lifecycle
+	}
+	if t.setMessage(keys.ColumnBucket, span.Start, nil, config); !t.hasLifecycleRules(rules) {
+		t.saveLifecycleRules(span.Start, rules)
+	}
 	delete(t.cache.buckets, bucketID)
 	return nil
 }

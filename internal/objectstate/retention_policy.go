@@ -15,7 +15,8 @@ func hasComplianceDefault(bucket *pb.BucketConfig) bool {
 
 // startPeriod returns the details of a version that is committed now under a COMPLIANCE default of period.
 func (t *transaction) startPeriod(period *pb.RetentionPeriod) *pb.VersionDetails {
-	rule, details := &pb.DefaultRetention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, Days: period.Days, Years: period.Years}, &pb.VersionDetails{}
+	details := &pb.VersionDetails{}
+	rule := &pb.DefaultRetention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, Days: period.Days, Years: period.Years}
 	applyDefaultRetention(&pb.BucketConfig{DefaultRetention: rule}, details, t.now)
 	return details
 }
@@ -56,7 +57,9 @@ func raiseRetention(requested *pb.Retention, minRetainUntil int64) *pb.Retention
 
 // boundRetentionChange returns what replaces the active retention, or nil, of a version when a PutRetention that the lock
 // permits asks for requested. The default counts from the creation of the version, so an extension is stored as it is.
-func (t *transaction) boundRetentionChange(bucket *pb.BucketConfig, id *pb.VersionID, active, requested *pb.Retention) (*pb.Retention, error) {
+func (t *transaction) boundRetentionChange(
+	bucket *pb.BucketConfig, id *pb.VersionID, active, requested *pb.Retention,
+) (*pb.Retention, error) {
 	if !t.command.IsRetentionBounded || requested == nil && active == nil {
 		return requested, nil
 	}

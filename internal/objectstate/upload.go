@@ -84,7 +84,8 @@ func (t *transaction) createUpload(bucket *pb.BucketConfig, request *pb.CreateUp
 	uploadID := binary.BigEndian.AppendUint64(make([]byte, 0, object.IDSize), t.allocateSequence())
 	uploadID = binary.BigEndian.AppendUint64(uploadID, request.Nonce)
 	t.setMessage(keys.ColumnUpload, t.key, uploadID, &pb.UploadRecord{
-		InitiatedAtUs: t.now.latestWall, InitiatedUptimeUs: t.now.latestUptime, Details: details, IsRetentionBounded: t.command.IsRetentionBounded,
+		InitiatedAtUs: t.now.latestWall, InitiatedUptimeUs: t.now.latestUptime, Details: details,
+		IsRetentionBounded: t.command.IsRetentionBounded,
 	})
 	t.cacheUpload(identifier(uploadID), details)
 	return &pb.Outcome{UploadId: uploadID}, nil

@@ -35,7 +35,8 @@ func getStatus(code object.Code) int {
 	case object.BadDigest, object.EntityTooLarge, object.EntityTooSmall, object.IdempotentParameterMismatch,
 		object.IncompleteBody, object.InvalidArgument, object.InvalidPart, object.InvalidPartOrder, object.InvalidRequest,
 		auth.AuthorizationHeaderMalformed, auth.AuthorizationQueryParametersError, auth.ContentSHA256Mismatch,
-		auth.MalformedTrailer, auth.RequestTimeout, badRequest, headerTooLarge, object.InvalidBucketName, invalidDigest, invalidLocationConstraint,
+		auth.MalformedTrailer, auth.RequestTimeout, badRequest, headerTooLarge, object.InvalidBucketName,
+		invalidDigest, invalidLocationConstraint,
 		invalidRetentionPeriod, invalidTag, invalidURI, keyTooLong, malformedXML, maxMessageLengthExceeded, metadataTooLarge:
 		return http.StatusBadRequest
 	case object.AccessDenied, auth.InvalidAccessKeyID, auth.RequestTimeTooSkewed, auth.SignatureDoesNotMatch:

@@ -100,7 +100,8 @@ func (c *call) parsePrecondition() (*pb.Precondition, error) {
 	if c.Header.Has("if-unmodified-since") {
 		return nil, object.NewError(object.NotImplemented, "If-Unmodified-Since is not implemented for %s; use If-Match.", c.operation.name)
 	}
-	ifMatch, ifNoneMatch := parseETagHeader(c.Header, "if-match", strongComparison), parseETagHeader(c.Header, "if-none-match", weakComparison)
+	ifMatch := parseETagHeader(c.Header, "if-match", strongComparison)
+	ifNoneMatch := parseETagHeader(c.Header, "if-none-match", weakComparison)
 	if ifMatch == nil && ifNoneMatch == nil {
 		return nil, nil
 	}

@@ -165,7 +165,8 @@ func TestMaxRetentionIsNotSetBelowTheDefault(t *testing.T) {
 	lock := &pb.SetObjectLock{DefaultRetention: &pb.DefaultRetention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, Years: 7}}
 	r.runChanges(create, makeChange(&pb.BucketChange{Change: &pb.BucketChange_SetObjectLock{SetObjectLock: lock}}))
 	for dayCount, expected := range map[uint32]error{2556: object.InvalidArgument, 2557: nil, 0: nil} {
-		_, err := r.runChange(makeChange(&pb.BucketChange{Change: &pb.BucketChange_SetMaxRetention{SetMaxRetention: &pb.RetentionPeriod{Days: dayCount}}}))
+		change := &pb.BucketChange_SetMaxRetention{SetMaxRetention: &pb.RetentionPeriod{Days: dayCount}}
+		_, err := r.runChange(makeChange(&pb.BucketChange{Change: change}))
 		require.ErrorIs(t, err, expected)
 	}
 }

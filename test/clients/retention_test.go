@@ -28,7 +28,8 @@ type retentionFixture struct {
 
 func newRetentionFixture(t *testing.T) *retentionFixture {
 	t.Parallel()
-	f := &retentionFixture{T: t, root: cluster.NewS3Client(1), key: new("image"), start: time.Now().UTC().Truncate(time.Second).Add(-time.Minute)}
+	f := &retentionFixture{T: t, root: cluster.NewS3Client(1), key: new("image")}
+	f.start = time.Now().UTC().Truncate(time.Second).Add(-time.Minute)
 	f.bucket = createLockedBucket(t, f.root)
 	f.agent = connectWithGrant(t, *f.bucket, "", "read-write", "bypass-governance")
 	putText(t, f.root, f.bucket, "source", "content")
@@ -77,7 +78,8 @@ func (f *retentionFixture) putPresigned(client *s3.Client, mode types.ObjectLock
 
 func (f *retentionFixture) copyObject(client *s3.Client, mode types.ObjectLockMode, yearCount int) string {
 	return getErrorCode(client.CopyObject(f.Context(), &s3.CopyObjectInput{
-		Bucket: f.bucket, Key: f.key, CopySource: new(*f.bucket + "/source"), ObjectLockMode: mode, ObjectLockRetainUntilDate: f.getDate(yearCount),
+		Bucket: f.bucket, Key: f.key, CopySource: new(*f.bucket + "/source"),
+		ObjectLockMode: mode, ObjectLockRetainUntilDate: f.getDate(yearCount),
 	}))
 }
 
@@ -90,7 +92,9 @@ func (f *retentionFixture) openUpload(client *s3.Client, mode types.ObjectLockMo
 		if err != nil {
 			return getErrorCode(nil, err)
 		}
-		part, err := client.UploadPart(f.Context(), &s3.UploadPartInput{Bucket: f.bucket, Key: f.key, UploadId: upload.UploadId, PartNumber: new(int32(1))})
+		part, err := client.UploadPart(f.Context(), &s3.UploadPartInput{
+			Bucket: f.bucket, Key: f.key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		})
 		require.NoError(f, err)
 		return getErrorCode(client.CompleteMultipartUpload(f.Context(), &s3.CompleteMultipartUploadInput{
 			Bucket: f.bucket, Key: f.key, UploadId: upload.UploadId,
@@ -186,7 +190,8 @@ func TestMaximumRetentionIsABucketSetting(t *testing.T) {
 	f := newRetentionFixture(t)
 	getMaximum := func(arguments ...string) string {
 		var output map[string]any
-		require.NoError(t, json.Unmarshal(cluster.RunCommand(t, append(append([]string{"bucket"}, arguments...), *f.bucket, "--json")...), &output))
+		arguments = append(append([]string{"bucket"}, arguments...), *f.bucket, "--json")
+		require.NoError(t, json.Unmarshal(cluster.RunCommand(t, arguments...), &output))
 		return fmt.Sprint(output["max_retention"])
 	}
 	require.Equal(t, "10y", getMaximum("show"))

@@ -69,7 +69,8 @@ func TestCommands(t *testing.T) {
 		}
 	})
 	t.Run("bucket", func(t *testing.T) {
-		require.Regexp(t, `backups +enabled +true +- +400d`, string(cluster.RunCommand(t, "bucket", "set", bucket, "--max-retention", "400d")))
+		output := cluster.RunCommand(t, "bucket", "set", bucket, "--max-retention", "400d")
+		require.Regexp(t, `backups +enabled +true +- +400d`, string(output))
 		requireAudit(t, `"msg":"maximum retention changed".*"bucket":"backups".*"max_retention":"400d"`)
 	})
 	t.Run("settings", func(t *testing.T) {

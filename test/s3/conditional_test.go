@@ -76,7 +76,8 @@ func TestIfMatchIsStrongAndIfNoneMatchIsWeak(t *testing.T) {
 	f.requireSuccess(copyObject(new(*weak+", "+etag), nil))
 	requireFailed(copyObject(nil, weak))
 	f.expectError(304, "NotModified")(f.reader.GetObject(f.ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: key, IfNoneMatch: weak}))
-	head, err := f.reader.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: f.bucket, Key: key, Range: new("bytes=0-0")}, withHeader("If-Range", *weak))
+	head, err := f.reader.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: f.bucket, Key: key, Range: new("bytes=0-0")},
+		withHeader("If-Range", *weak))
 	require.NoError(t, err)
 	require.EqualValues(t, 2, *head.ContentLength)
 

@@ -153,7 +153,8 @@ func TestCopyRetryReturnsItsOriginalSource(t *testing.T) {
 	f := newFixture(t, versionedBucket)
 	sourceIDs, upload := []*string{f.putObject("source", "one").VersionId}, f.openUpload("image")
 	partInput := &s3.UploadPartCopyInput{
-		Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: f.makeCopy("", "source").CopySource,
+		Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		CopySource: f.makeCopy("", "source").CopySource,
 	}
 	sendCopies := func(client *s3.Client) []any {
 		version, err := client.CopyObject(f.ctx, f.makeCopy("target", "source"), withToken("copy"))
@@ -199,5 +200,6 @@ func TestBucketTokenAdmitsOneRequest(t *testing.T) {
 	f.requireSuccess(f.writer.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: other}, withToken("setup")))
 	f.requireSuccess(putVersioning(other, types.BucketVersioningStatusSuspended))
 	f.requireSuccess(f.writer.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: other}, withToken("setup")))
-	requireMismatch(f.writer.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: other, ObjectLockEnabledForBucket: new(true)}, withToken("setup")))
+	withLock := &s3.CreateBucketInput{Bucket: other, ObjectLockEnabledForBucket: new(true)}
+	requireMismatch(f.writer.CreateBucket(f.ctx, withLock, withToken("setup")))
 }

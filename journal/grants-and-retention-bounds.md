@@ -1,0 +1,45 @@
+# What a key may do: retention bounds and the lifetime of grants
+
+## Retention bounds
+
+An `upload-only` key could store a 2 s GOVERNANCE lock under a 7-year COMPLIANCE default, or lock a version for 7,000 years.
+
+The gateway knows the key, and only the range knows the configuration at the commit. So the command carries one bit,
+`is_retention_bounded`, and apply does the rest. The bit is outside the token's fingerprint, because a grant may change between two attempts.
+Log entries of format 1 lack it, and so apply as before.
+
+| Question | Decision | Rejected |
+|---|---|---|
+| A lock below the default | Raised | Refusal: an agent that asks for "now + 7 years" is always short by the duration of its upload. |
+| GOVERNANCE for 9 years under a default of 7 | COMPLIANCE for 9 | COMPLIANCE for 7 would shorten what the client was promised. |
+| Start of the default in PutObjectRetention | The version's creation | The request: extending a 6-year-old version by a day would add 6 years. |
+| Removal of a lock under the default | 403 | Raising it would answer 200 to the opposite of the request. |
+| Whose grant counts in a multipart upload | Both keys must be exempt | The creator chooses the lock, and the completer the content. Format 1 did not record the creator, so there the completer decides. |
+
+The first version of the property test passed with the bounds of PutObjectRetention removed: its workload rarely changed the retention of an
+existing version. `TestRetentionChangesMatchModel` does little else.
+
+## Grants end with their bucket
+
+DeleteBucket removes the grants in the command that publishes it. That is not enough, because a gateway may use its copy of a key for 4.5 s,
+and a request in flight follows a name to its new bucket.
+
+| Option | Verdict |
+|---|---|
+| A bucket ID in each grant | Needs a migration, and a second rule for grants that precede their bucket. |
+| CreateBucket waits until every copy has expired | 5 s for each reused name, and a slow upload still crosses over. |
+| **The new bucket records the configuration version that ended the grants** | Chosen. A request that relies on a named grant carries the version of its copy, and each lookup of the name compares the two. |
+
+No stored grant changes, and a name that was never reused costs one comparison with 0. With the comparison removed,
+`TestGrantEndsWithItsBucket` fails on a development cluster, so the window is real.
+
+- Format 1 kept the grants of deleted buckets, and they cannot be told from grants made in advance. They end when the name next gets a bucket or a
+  grant. If format 1 had already reused the name, they stay.
+- Ending grants broke two retries: DeleteBucket itself, and a copy whose source bucket was deleted. Both now look for their outcome before they
+  report the denial.
+- A key with a grant on `*` and a further one on the name can get a 403 in the new bucket until its gateway's next heartbeat.
+
+## Null versions
+
+A delete marker in a suspended bucket replaces the null version, so that now needs `delete-version`. A write replaces it too. That stays allowed:
+overwriting is what suspension is for, and a refusal would stop every `upload-only` agent at its second upload.
