@@ -38,6 +38,7 @@ type commandLine struct {
 	Range      rangeCommands     `cmd:"" group:"Operate" help:"List and split metadata ranges."`
 	Bucket     bucketCommands    `cmd:"" group:"Operate" help:"Show and change the settings of a bucket."`
 	Key        keyCommands       `cmd:"" group:"Operate" help:"Manage access keys and their grants."`
+	Clock      clockCommands     `cmd:"" group:"Operate" help:"Confirm or correct the cluster time."`
 	Verify     verifyCommand     `cmd:"" group:"Operate" help:"Read every version of a bucket and check its bytes."`
 	Settings   settingsCommand   `cmd:"" group:"Operate" help:"Show or change the cluster-wide settings."`
 	Upgrade    upgradeCommands   `cmd:"" group:"Operate" help:"Finish a rolling upgrade."`

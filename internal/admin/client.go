@@ -124,6 +124,14 @@ func (c *Client) SetNodeState(ctx context.Context, name string, state pb.NodeSta
 	return err
 }
 
+// ConfirmClock states that now is the correct time, and sets the cluster time to the clocks of the
+// metadata nodes if they agree with it.
+func (c *Client) ConfirmClock(ctx context.Context, now time.Time) (*pb.ClockConfirmation, error) {
+	request := &pb.ControlRequest_ConfirmClock{ConfirmClock: &pb.ConfirmClock{WallUs: now.UnixMicro()}}
+	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: request})
+	return response.GetClockConfirmation(), err
+}
+
 // GetBucket returns the record of a bucket, without its tags and lifecycle.
 func (c *Client) GetBucket(ctx context.Context, name string) (*pb.Bucket, error) {
 	result, err := c.Metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}})

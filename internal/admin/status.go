@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"strings"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
@@ -22,6 +23,9 @@ type Status struct {
 	Controller     string       `json:"controller"`
 	ClusterVersion uint32       `json:"cluster_version"`
 	Volumes        VolumeStatus `json:"volumes"`
+	// ClusterTime is what the Date header reports. It is at most UnverifiedOffset ahead of the true time.
+	ClusterTime      time.Time `json:"cluster_time,omitzero"`
+	UnverifiedOffset float64   `json:"unverified_clock_offset_seconds"`
 	// Progress has an entry for each node that is being drained or decommissioned.
 	Progress []NodeProgress `json:"progress"`
 	// Cluster is everything that the controller reported.
@@ -110,6 +114,8 @@ func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, e
 	cluster := response.Status
 	status := &Status{Healthy: cluster.IsHealthy, Severity: formatEnum(cluster.Severity), Checks: []Check{}, RangeCount: cluster.RangeCount, Cluster: cluster}
 	status.Description, status.ClusterVersion = describeHealth(cluster), cluster.ClusterVersion
+	status.ClusterTime = time.UnixMicro(cluster.Time.GetWallUs()).UTC()
+	status.UnverifiedOffset = float64(max(0, cluster.Time.GetUnverifiedOffsetUs())) / 1e6
 	volumes := cluster.Volumes
 	status.Controller, status.Progress = cluster.ControllerName, []NodeProgress{}
 	status.Volumes = VolumeStatus{volumes.GetVolumeCount(), volumes.GetDegradedCount(), volumes.GetUnavailableCount(),

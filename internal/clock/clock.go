@@ -8,6 +8,7 @@
 //  1. The UptimeUs of a command time is a committed sample, so it never exceeds the cluster's uptime.
 //  2. ElapsedUs counts from the earliest moment at which that sample can have been taken.
 //  3. The local wall clock never affects a command time.
+//  4. A carried time counts only raw monotonic time that has passed since its sample was taken.
 package clock
 
 import (
@@ -16,8 +17,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // Clock is a node's local time source.
@@ -29,6 +28,8 @@ type Clock interface {
 	GetMonotonic() time.Duration
 	// GetRawMonotonic is GetMonotonic with another origin, at a rate that nothing adjusts. It costs a system call.
 	GetRawMonotonic() time.Duration
+	// GetSuspendedDuration returns the time in system suspend, which the monotonic clocks do not count. It costs two system calls.
+	GetSuspendedDuration() time.Duration
 }
 
 var processStart = time.Now()
@@ -45,44 +46,21 @@ func (l *Local) GetWall() time.Time {
 func (*Local) GetMonotonic() time.Duration { return time.Since(processStart) }
 
 // GetRawMonotonic implements Clock.
-func (*Local) GetRawMonotonic() time.Duration {
+func (*Local) GetRawMonotonic() time.Duration { return readSystemClock(unix.CLOCK_MONOTONIC_RAW) }
+
+// GetSuspendedDuration implements Clock.
+func (*Local) GetSuspendedDuration() time.Duration {
+	bootTime := readSystemClock(unix.CLOCK_BOOTTIME)
+	return bootTime - readSystemClock(unix.CLOCK_MONOTONIC)
+}
+
+func readSystemClock(clockID int32) time.Duration {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &reading); err != nil {
-		panic(fmt.Errorf("read CLOCK_MONOTONIC_RAW: %w", err))
+	if err := unix.ClockGettime(clockID, &reading); err != nil {
+		panic(fmt.Errorf("read system clock %d: %w", clockID, err))
 	}
 	return time.Duration(reading.Nano())
 }
 
 // SetWallOffset shifts the wall time relative to the operating system's.
 func (l *Local) SetWallOffset(offset time.Duration) { l.wallOffset.Store(int64(offset)) }
-
-// Cluster extrapolates the latest committed time sample that the node has received.
-type Cluster struct {
-	local  Clock
-	latest atomic.Pointer[reading]
-}
-
-type reading struct {
-	wall, uptime int64
-	// origin is the earliest local monotonic time at which the sample can have been taken.
-	origin time.Duration
-}
-
-// NewCluster returns a Cluster without a sample.
-func NewCluster(local Clock) *Cluster { return &Cluster{local: local} }
-
-// SetSample records a sample that was at most age old at some moment after requestedAt, a reading
-// of the local monotonic clock.
-func (c *Cluster) SetSample(sample *pb.TimeSample, age, requestedAt time.Duration) {
-	c.latest.Store(&reading{wall: sample.GetWallUs(), uptime: sample.GetUptimeUs(), origin: requestedAt - age})
-}
-
-// GetTime returns the time for a new command, or nil before the first sample.
-func (c *Cluster) GetTime() *pb.CommandTime {
-	latest := c.latest.Load()
-	if latest == nil {
-		return nil
-	}
-	elapsed := c.local.GetMonotonic() - latest.origin
-	return &pb.CommandTime{WallUs: latest.wall, UptimeUs: latest.uptime, ElapsedUs: elapsed.Microseconds()}
-}

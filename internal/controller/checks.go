@@ -36,6 +36,7 @@ const (
 	checkDisksFull             = "disks_full"
 	checkDisksFilling          = "disks_filling"
 	checkClockSkew             = "clock_skew"
+	checkClockUnverified       = "clock_unverified"
 	checkReclaimBacklog        = "reclaim_backlog"
 	checkNodeRemovalBlocked    = "node_removal_blocked"
 
@@ -88,7 +89,9 @@ func getCheckDefinition(code string) checkDefinition {
 		checkDisksFilling: {warning, false, "Disks that are nearly full",
 			"Add disks, or nodes of the same role."},
 		checkClockSkew: {warning, false, "Nodes whose clock differs from the cluster time",
-			"Check time synchronization on these nodes and on the metadata nodes. Locks do not expire early meanwhile."},
+			"Check time synchronization on these nodes. If their clocks are correct, the cluster time is wrong: run `rangestore clock confirm`."},
+		checkClockUnverified: {warning, false, "Cluster time that has advanced by more than monotonic clocks have measured",
+			"Check that the clocks of the metadata nodes are correct, and then run `rangestore clock confirm`."},
 		checkReclaimBacklog: {warning, false, "Garbage records that await reclaiming",
 			"Reclaiming needs every member of a volume: restart or decommission dead storage nodes."},
 		checkNodeRemovalBlocked: {warning, false, "Drains or decommissions that make no progress",
@@ -182,7 +185,7 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 		l.addFinding(checkControllerStarting, 1, "%s has not reported", report.Name)
 		return
 	}
-	if skew := time.Duration(node.ClockSkewUs) * time.Microsecond; skew.Abs() > maxClockSkew {
+	if skew := toDuration(node.ClockSkewUs); skew.Abs() > maxClockSkew {
 		l.addFinding(checkClockSkew, 1, "%s: %v", report.Name, skew.Round(time.Second))
 	}
 	if report.RecoveringCount > 0 {

@@ -69,12 +69,18 @@ type testClock struct {
 	clock.Local
 	// slew is what time synchronization has added to the monotonic clock.
 	slew atomic.Int64
+	// missed is the time that the monotonic clocks have not counted, and suspended the part of it that the system knows.
+	missed, suspended atomic.Int64
 }
 
-func (c *testClock) GetRawMonotonic() time.Duration { return c.Local.GetMonotonic() }
+func (c *testClock) GetRawMonotonic() time.Duration {
+	return c.Local.GetMonotonic() - time.Duration(c.missed.Load())
+}
+
+func (c *testClock) GetSuspendedDuration() time.Duration { return time.Duration(c.suspended.Load()) }
 
 func (c *testClock) GetMonotonic() time.Duration {
-	return c.Local.GetMonotonic() + time.Duration(c.slew.Load())
+	return c.GetRawMonotonic() + time.Duration(c.slew.Load())
 }
 
 type testNode struct {

@@ -8,6 +8,7 @@
 //     range refuses its commands after the next one.
 //  2. All state that a successor needs is replicated or arrives in heartbeats.
 //  3. Uptime advances only by the raw monotonic time that has passed since begin_term was applied.
+//     The verified wall time advances only by raw monotonic time too; see timerules.go.
 //  4. A heartbeat is answered from a linearizable read that began after the heartbeat arrived.
 package controller
 
@@ -216,6 +217,8 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 		response.Status = t.getStatus()
 	case *pb.ControlRequest_SetNodeState:
 		err = t.setNodeState(operation.SetNodeState, request.RequestId)
+	case *pb.ControlRequest_ConfirmClock:
+		response.ClockConfirmation, err = t.confirmClock(ctx, operation.ConfirmClock)
 	case *pb.ControlRequest_CheckSafeToStop:
 		response.StopSafety, err = t.checkSafeToStop(operation.CheckSafeToStop)
 	default:

@@ -116,13 +116,19 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	}
 	if admission.isLatest {
 		t.directory.mergeReports(heartbeat.ChangedRanges, heartbeat.Node.StoreId)
-		sendSignal(t.readingArrived)
 	}
+	needsRepeat := admission.isLatest && t.recordClockReport(heartbeat)
 	if err := t.storeRegistration(admission); err != nil {
 		return nil, err
 	}
+	if needsRepeat {
+		return &pb.HeartbeatResponse{ClusterId: t.clusterID, ControllerId: t.id}, nil
+	}
 	confirmed, err := t.confirmState(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := t.checkContinuity(); err != nil {
 		return nil, err
 	}
 	response := &pb.HeartbeatResponse{

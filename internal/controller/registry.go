@@ -216,17 +216,6 @@ func (n *node) getStatus(now time.Duration) *pb.NodeStatus {
 	}
 }
 
-func (r *registry) getWallReading(voter *pb.ReplicaDescriptor, now time.Duration) (wall int64, isFresh bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	current := r.byAddress[voter.Address]
-	if current == nil || !current.hasReported || current.report.StoreId != voter.StoreId {
-		return 0, false
-	}
-	age := now - current.receivedAt
-	return current.report.WallUs + age.Microseconds(), age < maxReadingAge
-}
-
 // isConfigDistributed reports whether every node that sends heartbeats has at least this version.
 func (r *registry) isConfigDistributed(version uint64) bool {
 	r.mutex.Lock()

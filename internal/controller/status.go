@@ -8,10 +8,11 @@ import (
 )
 
 func (t *term) getStatus() *pb.ClusterStatus {
-	now, topology := t.getTime(t.confirmed.Load().sample), t.getTopology()
+	sample := t.confirmed.Load().sample
+	now, topology := t.getTime(sample), t.getTopology()
 	status := &pb.ClusterStatus{
 		Nodes: t.nodes.listNodes(), RangeCount: uint64(len(topology.Ranges)), Volumes: t.volumes.GetStatus(),
-		ClusterId: t.clusterID, Time: &pb.TimeSample{WallUs: now.WallUs, UptimeUs: now.UptimeUs},
+		ClusterId: t.clusterID, Time: sample,
 		RunningChangeCount: uint32(t.ranges.GetRunningCount()), ClusterVersion: t.confirmed.Load().config.GetClusterVersion(),
 	}
 	requestRates := make(map[uint64]uint64)
@@ -24,6 +25,7 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	checks.checkRanges(topology, t.ranges)
 	checks.checkVolumes(status.Volumes)
 	checks.checkPlacement(status, topology)
+	checks.checkClusterTime(now)
 	t.nodeStateMutex.Lock()
 	defer t.nodeStateMutex.Unlock()
 	for _, node := range status.Nodes {

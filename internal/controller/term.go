@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
@@ -32,6 +33,7 @@ type term struct {
 	clusterID  uint64
 	clusterKey *clusterkey.Key
 	uptime     uptimeSource
+	timeline   timeline
 	nodes      *registry
 	directory  directory
 	ranges     *rangeplanner.Planner
@@ -72,7 +74,7 @@ func (t *term) loadState() error {
 	if err != nil {
 		return err
 	}
-	t.uptime = uptimeSource{base: result.State.GetSample().GetUptimeUs(), origin: t.clock.GetRawMonotonic()}
+	t.uptime = uptimeSource{base: result.State.GetSample().GetUptimeUs(), origin: clock.TakeReading(t.clock)}
 	t.clusterID = t.store.GetIdentity().GetClusterId()
 
 	if err := t.prepareSystemRange(result.State); err != nil {

@@ -1,76 +1,188 @@
 package controller
 
 import (
-	"cmp"
+	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
 	sampleInterval = time.Second
-	// maxReadingAge is how long a voter's clock reading is extrapolated.
-	maxReadingAge = 2 * time.Second
-	// firstSampleTimeout bounds how long a new term holds back requests while it waits for the
-	// clock readings of a majority. After downtime, the stored wall time is too old to hand out.
-	firstSampleTimeout = 3 * time.Second
+	// A new term holds back requests while it waits for reports: at most reportTimeout, or longReportTimeout
+	// if it would otherwise step the time by more than maxUncheckedGap or from a minority of the clocks.
+	reportTimeout     = 2 * time.Second
+	longReportTimeout = 6 * time.Second
+	maxUncheckedGap   = time.Minute
+	// maxConfirmationError is how far the time that an operator states may be from the voters' clocks.
+	maxConfirmationError = time.Minute
 )
+
+var errSuspended = errors.New("the system was suspended, and the monotonic clock has not counted that time")
 
 // uptimeSource computes a term's uptime. base was committed before the raw monotonic reading origin was
 // taken, and no earlier term can commit anything after base. So no interval is counted twice, and
 // no later term's uptime ever exceeds what this source would give at the same moment.
 type uptimeSource struct {
 	base   int64
-	origin time.Duration
+	origin clock.Reading
+}
+
+// timeline is the cluster time as one term commits it.
+type timeline struct {
+	reports clockReports
+	// mutex is held from the computation of a sample until it is committed, and guards the fields below.
+	mutex  sync.Mutex
+	latest *pb.TimeSample
+	// isSkewed is set while the voters' clocks differ from the cluster time.
+	isSkewed bool
 }
 
 func (t *term) getUptime() int64 {
-	return t.uptime.base + (t.clock.GetRawMonotonic() - t.uptime.origin).Microseconds()
+	return t.uptime.base + (t.clock.GetRawMonotonic() - t.uptime.origin.Raw).Microseconds()
 }
 
 // getTime returns a committed sample with the uptime that has passed since, rounded up.
 func (t *term) getTime(sample *pb.TimeSample) *pb.CommandTime {
-	elapsed := t.getUptime() + 1 - sample.GetUptimeUs()
-	return &pb.CommandTime{WallUs: sample.GetWallUs(), UptimeUs: sample.GetUptimeUs(), ElapsedUs: elapsed}
+	return clock.MakeCommandTime(sample, t.getUptime()+1-sample.GetUptimeUs())
 }
 
-func (t *term) runSampler() {
-	previous, hasSampled := t.confirmed.Load().sample, false
-	for t.ctx.Err() == nil {
-		sample := &pb.TimeSample{UptimeUs: t.getUptime()}
-		expectedWall := t.clock.GetWall().UnixMicro()
-		if previous != nil {
-			expectedWall = previous.WallUs + sample.UptimeUs - previous.UptimeUs
-		}
-		readings, voterCount := t.collectReadings(t.clock.GetMonotonic())
-		var hasMajority bool
-		sample.WallUs, hasMajority = chooseWall(readings, voterCount, expectedWall)
-		if !hasMajority && !hasSampled && sample.UptimeUs-t.uptime.base < firstSampleTimeout.Microseconds() {
-			select {
-			case <-t.readingArrived:
-			case <-time.After(100 * time.Millisecond):
-			case <-t.ctx.Done():
-			}
-			continue
-		}
-		if _, err := t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}}); err == nil {
-			if step := time.Duration(sample.WallUs-expectedWall) * time.Microsecond; step.Abs() > maxClockSkew {
-				t.logger.Warn("cluster wall time stepped", "step", step, "wall", time.UnixMicro(sample.WallUs).UTC())
-			}
-			if previous = sample; !hasSampled {
-				hasSampled = true
-				close(t.sampled)
-			}
-		}
-		t.sleepFor(sampleInterval)
+// checkContinuity ends the term after a system suspend, so that the next one treats it as a stop.
+func (t *term) checkContinuity() error {
+	if t.uptime.origin.WasSuspended(t.clock) {
+		t.cancel(errSuspended)
+		return errSuspended
+	}
+	return nil
+}
+
+func (t *term) isSampled() bool {
+	select {
+	case <-t.sampled:
+		return true
+	default:
+		return false
 	}
 }
 
-// collectReadings returns the fresh wall clock readings of the system range's voters, extrapolated to now.
-func (t *term) collectReadings(now time.Duration) (readings []int64, voterCount int) {
+// recordClockReport reports whether the node must repeat its heartbeat at once. One that does not
+// name this controller may have been retried for seconds, and the first sample needs fresh readings.
+func (t *term) recordClockReport(heartbeat *pb.Heartbeat) (needsRepeat bool) {
+	isSampled := t.isSampled()
+	if !isSampled && heartbeat.ControllerId != t.id {
+		return true
+	}
+	t.timeline.reports.addReport(heartbeat, t.getUptime(), isSampled)
+	sendSignal(t.readingArrived)
+	return false
+}
+
+func (t *term) runSampler() {
+	for t.ctx.Err() == nil && !t.commitFirstSample() {
+		select {
+		case <-t.readingArrived:
+			// At 1,000 nodes, one attempt per heartbeat would cost quadratic time.
+			t.sleepFor(minReadInterval)
+		case <-time.After(100 * time.Millisecond):
+		case <-t.ctx.Done():
+		}
+	}
+	for t.sleepFor(sampleInterval) && t.checkContinuity() == nil {
+		t.commitNextSample()
+	}
+}
+
+// commitSample requires the timeline's mutex. The system range ignores a sample that adds no uptime.
+func (t *term) commitSample(sample *pb.TimeSample) error {
+	result, err := t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}})
+	if err != nil {
+		return err
+	}
+	if t.timeline.latest = result.State.Sample; !sample.EqualVT(result.State.Sample) {
+		return object.NewError(object.ServiceUnavailable, "a time sample at uptime %d µs is committed already", sample.UptimeUs)
+	}
+	return nil
+}
+
+func (t *term) commitFirstSample() (isCommitted bool) {
+	t.timeline.mutex.Lock()
+	defer t.timeline.mutex.Unlock()
+	sample, isAfterStop := t.chooseFirstSample(t.confirmed.Load().sample)
+	if sample == nil || t.commitSample(sample) != nil {
+		return false
+	}
+	if isAfterStop {
+		t.logger.Info("cluster time resumed from the wall clocks", "wall", formatWall(sample.WallUs),
+			"unverified_offset", toDuration(sample.UnverifiedOffsetUs).String())
+	}
+	close(t.sampled)
+	return true
+}
+
+// chooseFirstSample returns nil while it waits for more reports. stored is nil in a new cluster.
+func (t *term) chooseFirstSample(stored *pb.TimeSample) (sample *pb.TimeSample, isAfterStop bool) {
+	uptime := t.getUptime()
+	waited := toDuration(uptime - t.uptime.base)
+	sample = &pb.TimeSample{WallUs: t.clock.GetWall().UnixMicro(), UptimeUs: uptime, Epoch: 1}
+	if stored != nil {
+		sample = extrapolateSample(stored, uptime)
+	}
+	readings, voterCount := t.collectReadings(uptime)
+	clockWall, hasMajority := chooseWall(readings, voterCount, sample.WallUs)
+	if carriedTimes := t.timeline.reports.listCarriedTimes(sample.Epoch, uptime); len(carriedTimes) > 0 {
+		if !hasMajority && waited < reportTimeout {
+			return nil, false
+		}
+		resumeFromCarriedTimes(sample, carriedTimes)
+		return sample, false
+	}
+	timeout := reportTimeout
+	if !hasMajority || toDuration(clockWall-sample.WallUs).Abs() > maxUncheckedGap {
+		timeout = longReportTimeout
+	}
+	if waited < timeout && (len(readings) < voterCount || !t.timeline.reports.hasAllReports(t.nodes.listNodes())) {
+		return nil, false
+	}
+	if !hasMajority {
+		clockWall, _ = chooseWall(readings, len(readings), sample.WallUs)
+	}
+	if stored == nil {
+		sample.WallUs = clockWall
+		return sample, false
+	}
+	resumeAfterStop(sample, clockWall)
+	return sample, true
+}
+
+func (t *term) commitNextSample() {
+	line := &t.timeline
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	sample := extrapolateSample(line.latest, t.getUptime())
+	readings, voterCount := t.collectReadings(sample.UptimeUs)
+	if clockWall, hasMajority := chooseWall(readings, voterCount, sample.WallUs); hasMajority {
+		catchUpSample(sample, line.reports.getFurthestCarriedTime(sample.UptimeUs), clockWall)
+		slewSample(sample, clockWall, sample.UptimeUs-line.latest.UptimeUs)
+		isSkewed := toDuration(clockWall-sample.WallUs).Abs() > maxClockSkew
+		if isSkewed && !line.isSkewed {
+			t.logger.Warn("the clocks of the metadata nodes differ from the cluster time",
+				"clocks", formatWall(clockWall), "wall", formatWall(sample.WallUs))
+		}
+		line.isSkewed = isSkewed
+	}
+	// After a refusal, the next sample covers this interval too.
+	_ = t.commitSample(sample)
+}
+
+// collectReadings returns the fresh wall clock readings of the system range's voters, extrapolated to uptime.
+func (t *term) collectReadings(uptime int64) (readings []int64, voterCount int) {
 	location, _ := t.store.Locate(keys.MakeSystemKey())
 	localStoreID := t.store.GetIdentity().GetStoreId()
 	for _, replica := range location.GetRange().GetReplicas() {
@@ -79,25 +191,56 @@ func (t *term) collectReadings(now time.Duration) (readings []int64, voterCount 
 		}
 		voterCount++
 		if replica.StoreId == localStoreID {
-			readings = append(readings, t.clock.GetWall().UnixMicro())
-		} else if wall, isFresh := t.nodes.getWallReading(replica, now); isFresh {
+			readings = append(readings, t.clock.GetWall().UnixMicro()-(t.getUptime()-uptime))
+		} else if wall, isFresh := t.timeline.reports.getWall(replica.StoreId, uptime); isFresh {
 			readings = append(readings, wall)
 		}
 	}
 	return readings, voterCount
 }
 
-// chooseWall returns the median of the voters' clocks, or expected if readings are no majority.
-// When readings are missing or voterCount is even, several readings could be that median, and the one
-// closest to expected is chosen: the wall time steps only as far as a majority of all voters has.
-func chooseWall(readings []int64, voterCount int, expected int64) (wall int64, hasMajority bool) {
-	quorum := voterCount/2 + 1
-	if len(readings) < quorum {
-		return expected, false
+// confirmClock sets the cluster time to the voters' clocks and clears the unverified offset. It leaves
+// the uptime as it is, and so the end of every existing lock.
+func (t *term) confirmClock(ctx context.Context, request *pb.ConfirmClock) (*pb.ClockConfirmation, error) {
+	confirmation, err := t.commitConfirmedSample(request.GetWallUs())
+	if err != nil {
+		return nil, err
 	}
-	slices.Sort(readings)
-	getDistance := func(reading int64) int64 { return max(reading-expected, expected-reading) }
-	return slices.MinFunc(readings[len(readings)-quorum:quorum], func(left, right int64) int {
-		return cmp.Compare(getDistance(left), getDistance(right))
-	}), true
+	t.logAudit("clock confirmed", "wall", formatWall(confirmation.WallUs), "step", toDuration(confirmation.StepUs).String(),
+		"previous_unverified_offset", toDuration(confirmation.PreviousUnverifiedOffsetUs).String())
+	// Every node that sends heartbeats has the new time after this.
+	_ = clock.WaitForDuration(ctx, distributionTimeout)
+	return confirmation, nil
 }
+
+func (t *term) commitConfirmedSample(statedWall int64) (*pb.ClockConfirmation, error) {
+	t.timeline.mutex.Lock()
+	defer t.timeline.mutex.Unlock()
+	previous := extrapolateSample(t.timeline.latest, t.getUptime())
+	readings, voterCount := t.collectReadings(previous.UptimeUs)
+	agreeing := slices.DeleteFunc(slices.Clone(readings), func(wall int64) bool { return toDuration(wall-statedWall).Abs() > maxConfirmationError })
+	if len(readings) <= voterCount/2 {
+		return nil, object.NewError(object.ServiceUnavailable, "only %d of %d voters have reported their clocks", len(readings), voterCount)
+	}
+	clockWall, hasMajority := chooseWall(agreeing, voterCount, statedWall)
+	if !hasMajority {
+		return nil, object.NewError(object.InvalidRequest,
+			"the clocks of the system range's nodes show %s to %s, and no majority is within %v of the stated time %s; correct the clocks or --time",
+			formatWall(slices.Min(readings)), formatWall(slices.Max(readings)), maxConfirmationError, formatWall(statedWall))
+	}
+	sample := previous.CloneVT()
+	confirmSample(sample, clockWall)
+	if err := t.commitSample(sample); err != nil {
+		return nil, err
+	}
+	return &pb.ClockConfirmation{WallUs: clockWall, StepUs: clockWall - previous.WallUs, PreviousUnverifiedOffsetUs: previous.UnverifiedOffsetUs}, nil
+}
+
+func (l *checkList) checkClusterTime(now *pb.CommandTime) {
+	if now.UnverifiedOffsetUs > 0 {
+		l.addFinding(checkClockUnverified, 1, "the cluster time is %s; new locks last %v longer",
+			formatWall(now.WallUs), toDuration(now.UnverifiedOffsetUs).Round(time.Second))
+	}
+}
+
+func formatWall(wall int64) string { return time.UnixMicro(wall).UTC().Format(time.RFC3339) }

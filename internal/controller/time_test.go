@@ -42,31 +42,32 @@ func requireWallOffset(t *testing.T, node *testNode, offset time.Duration) {
 	require.WithinDuration(t, time.Now().Add(offset), time.UnixMicro(now.WallUs+now.ElapsedUs), 200*time.Millisecond)
 }
 
-func TestWallFollowsTheMajorityAndUptimeIgnoresIt(t *testing.T) {
+func TestClockStepsAreReportedAndMoveNeitherWallNorUptime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
 		gateway := c.startGateway("gateway", "gateway:1")
 		gateway.clock.SetWallOffset(-tenYears)
 		startedAt, startUptime := time.Now(), c.nodes[0].GetTime().UptimeUs
 		for _, step := range []struct {
-			offsets  [3]time.Duration
-			expected time.Duration
+			offsets     [3]time.Duration
+			skewedCount uint64
 		}{
-			{[3]time.Duration{tenYears, 0, 0}, 0},
-			{[3]time.Duration{tenYears, tenYears, 0}, tenYears},
-			{[3]time.Duration{-tenYears, -tenYears, -tenYears}, -tenYears},
-			{[3]time.Duration{-tenYears, 0, 0}, 0},
+			{[3]time.Duration{tenYears, 0, 0}, 2},
+			{[3]time.Duration{tenYears, tenYears, 0}, 3},
+			{[3]time.Duration{-tenYears, -tenYears, -tenYears}, 4},
+			{[3]time.Duration{time.Minute, time.Minute, time.Minute}, 4},
+			{[3]time.Duration{-tenYears, 0, 0}, 2},
 		} {
 			for index, offset := range step.offsets {
 				c.nodes[index].clock.SetWallOffset(offset)
 			}
 			time.Sleep(3 * time.Second)
-			requireWallOffset(t, gateway, step.expected)
+			requireWallOffset(t, gateway, 0)
 			require.InDelta(t, time.Since(startedAt).Microseconds(), gateway.GetTime().UptimeUs-startUptime, 2e6)
+			status := c.getStatus()
+			require.Equal(t, []string{checkClockSkew}, listCodes(status.Checks))
+			require.Equal(t, step.skewedCount, status.Checks[0].Count)
 		}
-		status := c.getStatus()
-		require.Equal(t, []string{checkClockSkew}, listCodes(status.Checks))
-		require.EqualValues(t, 2, status.Checks[0].Count)
 	})
 }
 

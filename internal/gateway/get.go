@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -81,7 +82,7 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 		return result, nil, object.NewError(object.MethodNotAllowed, "version %s of key %q is a delete marker", request.VersionID, request.Key)
 	}
 	// HTTP evaluates conditions before the range.
-	if result.IsNotModified, err = request.Conditions.evaluateVersion(version); err != nil || result.IsNotModified {
+	if result.IsNotModified, err = request.Conditions.evaluateVersion(version, g.cluster); err != nil || result.IsNotModified {
 		return result, nil, err
 	}
 	result.Offset, result.Length = layout.Offset, layout.Length
@@ -92,20 +93,23 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 }
 
 // evaluateVersion follows RFC 9110: an ETag condition overrides the date condition of the same sense.
-func (c *ReadConditions) evaluateVersion(version *pb.Version) (isNotModified bool, err error) {
+func (c *ReadConditions) evaluateVersion(version *pb.Version, cluster Cluster) (isNotModified bool, err error) {
 	// HTTP dates have whole seconds.
 	lastModified := time.UnixMicro(version.LastModifiedUs).Truncate(time.Second).UnixMicro()
+	isModifiedSince := func(date int64) bool {
+		return lastModified > date || lastModified != date && clock.IsRetractedDate(cluster.GetTime(), date)
+	}
 	if len(c.IfMatch) > 0 {
 		if !matchesETag(c.IfMatch, version.Etag) {
 			return false, object.NewError(object.PreconditionFailed, "If-Match does not list the ETag of the version")
 		}
-	} else if c.IfUnmodifiedSince != 0 && lastModified > c.IfUnmodifiedSince {
+	} else if c.IfUnmodifiedSince != 0 && isModifiedSince(c.IfUnmodifiedSince) {
 		return false, object.NewError(object.PreconditionFailed, "the version was modified after If-Unmodified-Since")
 	}
 	if len(c.IfNoneMatch) > 0 {
 		return matchesETag(c.IfNoneMatch, version.Etag), nil
 	}
-	return c.IfModifiedSince != 0 && lastModified <= c.IfModifiedSince, nil
+	return c.IfModifiedSince != 0 && !isModifiedSince(c.IfModifiedSince), nil
 }
 
 func matchesETag(candidates []string, etag *pb.ETag) bool {

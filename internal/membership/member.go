@@ -146,8 +146,9 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 	if m.options.ListRanges != nil && m.clusterID != 0 {
 		heartbeat.ChangedRanges = m.ranges.collectChanges(m.options.ListRanges(), heartbeat.Node, m.sequence)
 	}
+	requestedAt := clock.TakeReading(m.options.Clock)
 	heartbeat.Node.WallUs = m.options.Clock.GetWall().UnixMicro()
-	requestedAt := m.options.Clock.GetMonotonic()
+	heartbeat.CarriedTime = m.clusterTime.GetCarriedTime()
 	reply, err := m.options.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Heartbeat{Heartbeat: heartbeat}})
 	if err != nil {
 		m.ranges.invalidateReports(heartbeat.ChangedRanges)
@@ -166,6 +167,14 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 			m.ranges = rangeTracker{}
 			m.SendHeartbeatSoon()
 		}
+	}
+	if response.Sample == nil {
+		m.SendHeartbeatSoon()
+		return nil
+	}
+	// The duration of the call is added to the node's time, so a pause during it would put that time ahead.
+	if duration := m.options.Clock.GetMonotonic() - requestedAt.Monotonic; duration > 2*heartbeatTimeout {
+		return fmt.Errorf("the heartbeat response arrived after %v", duration)
 	}
 	if m.options.OnNewerRanges != nil {
 		m.options.OnNewerRanges(response.NewerRanges)
@@ -187,10 +196,10 @@ func (m *Member) acceptClusterID(clusterID uint64) error {
 	return nil
 }
 
-func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt time.Duration) {
+func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt clock.Reading) {
 	m.clusterTime.SetSample(response.Sample, time.Duration(response.SampleAgeUs)*time.Microsecond, requestedAt)
 	next := *m.latest.Load()
-	next.state, next.confirmedAt, next.refusal = response.State, requestedAt, nil
+	next.state, next.confirmedAt, next.refusal = response.State, requestedAt.Monotonic, nil
 	if response.Contacts != nil {
 		next.contacts, next.contactsDigest = response.Contacts, ComputeDigest(response.Contacts)
 	}

@@ -1,15 +1,20 @@
 package objectstate
 
-import "github.com/rangestore/rangestore/internal/pb"
+import (
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const microsecondsPerSecond = 1_000_000
 
 // commandTime bounds the time at which a command applies.
 type commandTime struct {
-	// wall and uptime are the newest committed sample that the range has seen. They are a lower
-	// bound, and decide whether a deadline has passed.
+	// wall and uptime are the newest committed sample that the range has seen, without its unverified
+	// offset. They are a lower bound, and decide whether a deadline has passed.
 	wall, uptime int64
 	// latestWall and latestUptime are an upper bound, from which deadlines start.
 	latestWall, latestUptime int64
-	// earliestWall is the lesser of the command's wall sample and its signed date.
+	// earliestWall is the lesser of the command's wall sample, without its unverified offset, and its signed date.
 	earliestWall int64
 	signedAt     int64
 }
@@ -18,21 +23,48 @@ type commandTime struct {
 // command is therefore judged by the range's time and not by its own.
 func observeTime(state *pb.ObjectRangeState, sample *pb.CommandTime) commandTime {
 	if sample == nil {
-		sample = &pb.CommandTime{WallUs: state.WallUs, UptimeUs: state.UptimeUs}
+		sample = &pb.CommandTime{WallUs: state.WallUs, UptimeUs: state.UptimeUs, UnverifiedOffsetUs: state.UnverifiedOffsetUs}
 	}
 	if sample.UptimeUs >= state.UptimeUs {
-		state.UptimeUs, state.WallUs = sample.UptimeUs, sample.WallUs
+		state.UptimeUs, state.WallUs, state.UnverifiedOffsetUs = sample.UptimeUs, sample.WallUs, sample.UnverifiedOffsetUs
 	}
 	now := commandTime{
-		wall: state.WallUs, uptime: state.UptimeUs,
+		wall: state.WallUs - state.UnverifiedOffsetUs, uptime: state.UptimeUs,
 		latestWall: sample.WallUs + sample.ElapsedUs, latestUptime: sample.UptimeUs + sample.ElapsedUs,
-		earliestWall: sample.WallUs, signedAt: sample.SignedAtUs,
+		earliestWall: clock.GetEarliestWall(sample), signedAt: sample.SignedAtUs,
 	}
 	if now.latestUptime < now.uptime {
-		now.latestWall, now.latestUptime = now.wall, now.uptime
-	}
-	if now.signedAt != 0 {
-		now.earliestWall = min(now.earliestWall, now.signedAt)
+		now.latestWall, now.latestUptime = state.WallUs, now.uptime
 	}
 	return now
+}
+
+// observeCommandTime is observeTime for the command that t applies.
+func (t *transaction) observeCommandTime() commandTime {
+	if !t.isFormat1Command() && t.command.Time.GetUptimeUs() > t.state.UptimeUs {
+		t.state.SampleSequence = t.state.Sequence
+	}
+	return observeTime(t.state, t.command.Time)
+}
+
+// chooseLastModified returns the time of the version that follows h.current. It never decreases within
+// a key. If a wrong clock has put the key's time in the future, it still advances by a whole second,
+// the resolution of If-Modified-Since, for each write that is not within a second of the previous one.
+func (t *transaction) chooseLastModified(h *head) int64 {
+	previous, now := h.current.lastModified, t.now.latestWall/microsecondsPerMillisecond*microsecondsPerMillisecond
+	if t.isFormat1Command() || previous-now <= microsecondsPerSecond {
+		return max(previous, now)
+	}
+	// Uptime omits stops of the cluster, but a new sample follows each of them.
+	if h.current.sequence > t.state.SampleSequence && t.now.latestUptime-t.getCreatedUptime(h) < microsecondsPerSecond {
+		return previous
+	}
+	return previous + microsecondsPerSecond
+}
+
+func (t *transaction) getCreatedUptime(h *head) int64 {
+	if current := t.getVersion(h.key, h.current.sequence); current != nil {
+		return current.createdUptime
+	}
+	return 0
 }

@@ -41,7 +41,8 @@ func (t *transaction) endTransaction() error {
 func (t *transaction) isFormat1Command() bool { return t.command.RequiredVersion == 0 }
 
 func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
-	t.command, t.now = command, observeTime(t.state, command.Time)
+	t.command = command
+	t.now = t.observeCommandTime()
 	switch operation := command.Operation.(type) {
 	case *pb.Command_CommitPart:
 		return t.commitPart(operation.CommitPart)

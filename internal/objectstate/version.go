@@ -100,6 +100,7 @@ func (t *transaction) saveVersion(key keys.RangeKey, v *version) {
 // addVersion makes v the current version, in place of the null version unless versioning is enabled.
 // It sets the sequence and the times of v.
 func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, consumesETag bool) error {
+	v.lastModified = t.chooseLastModified(h)
 	if v.isNull = bucket.Versioning != pb.Versioning_VERSIONING_ENABLED; v.isNull {
 		if replaced := t.getVersion(h.key, h.nullSequence); replaced != nil {
 			if err := t.removeVersion(h, replaced, false); err != nil {
@@ -111,7 +112,6 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 		t.consumeETag(h)
 	}
 	v.sequence = t.allocateSequence()
-	v.lastModified = max(h.current.lastModified, t.now.latestWall/microsecondsPerMillisecond*microsecondsPerMillisecond)
 	v.createdUptime = roundUpToMillisecond(t.now.latestUptime)
 	t.replaceConsumedETag(h, v)
 	t.saveVersion(h.key, v)

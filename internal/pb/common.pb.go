@@ -114,11 +114,18 @@ func (x *Error) GetMessage() string {
 
 // TimeSample is one committed reading of the two cluster clocks.
 type TimeSample struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WallUs        int64                  `protobuf:"varint,1,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
-	UptimeUs      int64                  `protobuf:"varint,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	WallUs   int64                  `protobuf:"varint,1,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
+	UptimeUs int64                  `protobuf:"varint,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	// The sum of the slews, and of the gaps that no node has measured, since init or the last
+	// confirmation. wall_us is at most this far ahead of the true time. It may be negative.
+	UnverifiedOffsetUs int64 `protobuf:"varint,3,opt,name=unverified_offset_us,json=unverifiedOffsetUs,proto3" json:"unverified_offset_us,omitempty"`
+	// Increases whenever wall_us is taken from wall clocks. 0 in format 1.
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The highest wall_us before a step back. Clients may hold dates up to it.
+	RetractedWallUs int64 `protobuf:"varint,5,opt,name=retracted_wall_us,json=retractedWallUs,proto3" json:"retracted_wall_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TimeSample) Reset() {
@@ -165,6 +172,27 @@ func (x *TimeSample) GetUptimeUs() int64 {
 	return 0
 }
 
+func (x *TimeSample) GetUnverifiedOffsetUs() int64 {
+	if x != nil {
+		return x.UnverifiedOffsetUs
+	}
+	return 0
+}
+
+func (x *TimeSample) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TimeSample) GetRetractedWallUs() int64 {
+	if x != nil {
+		return x.RetractedWallUs
+	}
+	return 0
+}
+
 // CommandTime is the time that a command carries. wall_us and uptime_us are a committed sample: a
 // lower bound, for expiry. Adding elapsed_us gives an upper bound, where deadlines start.
 type CommandTime struct {
@@ -173,9 +201,13 @@ type CommandTime struct {
 	UptimeUs  int64                  `protobuf:"varint,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
 	ElapsedUs int64                  `protobuf:"varint,3,opt,name=elapsed_us,json=elapsedUs,proto3" json:"elapsed_us,omitempty"`
 	// The SigV4 date of the request; 0 for internal commands.
-	SignedAtUs    int64 `protobuf:"varint,4,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SignedAtUs int64 `protobuf:"varint,4,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
+	// The unverified offset of the sample if it is large enough to lengthen locks, and otherwise 0.
+	UnverifiedOffsetUs int64 `protobuf:"varint,5,opt,name=unverified_offset_us,json=unverifiedOffsetUs,proto3" json:"unverified_offset_us,omitempty"`
+	// That of the sample while it is in the future, and otherwise 0. Only reads use it.
+	RetractedWallUs int64 `protobuf:"varint,6,opt,name=retracted_wall_us,json=retractedWallUs,proto3" json:"retracted_wall_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommandTime) Reset() {
@@ -232,6 +264,20 @@ func (x *CommandTime) GetElapsedUs() int64 {
 func (x *CommandTime) GetSignedAtUs() int64 {
 	if x != nil {
 		return x.SignedAtUs
+	}
+	return 0
+}
+
+func (x *CommandTime) GetUnverifiedOffsetUs() int64 {
+	if x != nil {
+		return x.UnverifiedOffsetUs
+	}
+	return 0
+}
+
+func (x *CommandTime) GetRetractedWallUs() int64 {
+	if x != nil {
+		return x.RetractedWallUs
 	}
 	return 0
 }
@@ -426,18 +472,23 @@ const file_common_proto_rawDesc = "" +
 	"\x05Empty\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"B\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xb6\x01\n" +
 	"\n" +
 	"TimeSample\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
-	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\x84\x01\n" +
+	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x120\n" +
+	"\x14unverified_offset_us\x18\x03 \x01(\x03R\x12unverifiedOffsetUs\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12*\n" +
+	"\x11retracted_wall_us\x18\x05 \x01(\x03R\x0fretractedWallUs\"\xe2\x01\n" +
 	"\vCommandTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12\x1d\n" +
 	"\n" +
 	"elapsed_us\x18\x03 \x01(\x03R\telapsedUs\x12 \n" +
 	"\fsigned_at_us\x18\x04 \x01(\x03R\n" +
-	"signedAtUs\"R\n" +
+	"signedAtUs\x120\n" +
+	"\x14unverified_offset_us\x18\x05 \x01(\x03R\x12unverifiedOffsetUs\x12*\n" +
+	"\x11retracted_wall_us\x18\x06 \x01(\x03R\x0fretractedWallUs\"R\n" +
 	"\x0eRedundancyCode\x12\x1d\n" +
 	"\n" +
 	"data_count\x18\x01 \x01(\rR\tdataCount\x12!\n" +

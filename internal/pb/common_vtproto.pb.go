@@ -61,6 +61,9 @@ func (m *TimeSample) CloneVT() *TimeSample {
 	r := new(TimeSample)
 	r.WallUs = m.WallUs
 	r.UptimeUs = m.UptimeUs
+	r.UnverifiedOffsetUs = m.UnverifiedOffsetUs
+	r.Epoch = m.Epoch
+	r.RetractedWallUs = m.RetractedWallUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -81,6 +84,8 @@ func (m *CommandTime) CloneVT() *CommandTime {
 	r.UptimeUs = m.UptimeUs
 	r.ElapsedUs = m.ElapsedUs
 	r.SignedAtUs = m.SignedAtUs
+	r.UnverifiedOffsetUs = m.UnverifiedOffsetUs
+	r.RetractedWallUs = m.RetractedWallUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -187,6 +192,15 @@ func (this *TimeSample) EqualVT(that *TimeSample) bool {
 	if this.UptimeUs != that.UptimeUs {
 		return false
 	}
+	if this.UnverifiedOffsetUs != that.UnverifiedOffsetUs {
+		return false
+	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.RetractedWallUs != that.RetractedWallUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -213,6 +227,12 @@ func (this *CommandTime) EqualVT(that *CommandTime) bool {
 		return false
 	}
 	if this.SignedAtUs != that.SignedAtUs {
+		return false
+	}
+	if this.UnverifiedOffsetUs != that.UnverifiedOffsetUs {
+		return false
+	}
+	if this.RetractedWallUs != that.RetractedWallUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -406,6 +426,21 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetractedWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetractedWallUs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.UnverifiedOffsetUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedOffsetUs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.UptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeUs))
 		i--
@@ -448,6 +483,16 @@ func (m *CommandTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetractedWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetractedWallUs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.UnverifiedOffsetUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedOffsetUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.SignedAtUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedAtUs))
@@ -650,6 +695,15 @@ func (m *TimeSample) SizeVT() (n int) {
 	if m.UptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeUs))
 	}
+	if m.UnverifiedOffsetUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedOffsetUs))
+	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.RetractedWallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetractedWallUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -671,6 +725,12 @@ func (m *CommandTime) SizeVT() (n int) {
 	}
 	if m.SignedAtUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignedAtUs))
+	}
+	if m.UnverifiedOffsetUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedOffsetUs))
+	}
+	if m.RetractedWallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetractedWallUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -970,6 +1030,63 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)
+			}
+			m.UnverifiedOffsetUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedOffsetUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetractedWallUs", wireType)
+			}
+			m.RetractedWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetractedWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1093,6 +1210,44 @@ func (m *CommandTime) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignedAtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)
+			}
+			m.UnverifiedOffsetUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedOffsetUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetractedWallUs", wireType)
+			}
+			m.RetractedWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetractedWallUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1739,6 +1894,63 @@ func (m *TimeSample) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)
+			}
+			m.UnverifiedOffsetUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedOffsetUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetractedWallUs", wireType)
+			}
+			m.RetractedWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetractedWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1862,6 +2074,44 @@ func (m *CommandTime) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignedAtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)
+			}
+			m.UnverifiedOffsetUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedOffsetUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetractedWallUs", wireType)
+			}
+			m.RetractedWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetractedWallUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -34,8 +34,11 @@ type ObjectRangeState struct {
 	// Write IDs that began before this uptime are refused.
 	FloorUptimeUs int64 `protobuf:"varint,3,opt,name=floor_uptime_us,json=floorUptimeUs,proto3" json:"floor_uptime_us,omitempty"`
 	// The time sample with the highest uptime that a command has carried.
-	UptimeUs int64 `protobuf:"varint,4,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
-	WallUs   int64 `protobuf:"varint,5,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
+	UptimeUs           int64 `protobuf:"varint,4,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	WallUs             int64 `protobuf:"varint,5,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
+	UnverifiedOffsetUs int64 `protobuf:"varint,40,opt,name=unverified_offset_us,json=unverifiedOffsetUs,proto3" json:"unverified_offset_us,omitempty"`
+	// The value of sequence when that sample arrived. Commands of format 1 do not update it.
+	SampleSequence uint64 `protobuf:"varint,41,opt,name=sample_sequence,json=sampleSequence,proto3" json:"sample_sequence,omitempty"`
 	// These count the records ever written, so that the leader notices new work without a scan.
 	GarbageWriteCount   uint64 `protobuf:"varint,6,opt,name=garbage_write_count,json=garbageWriteCount,proto3" json:"garbage_write_count,omitempty"`
 	TokenWriteCount     uint64 `protobuf:"varint,7,opt,name=token_write_count,json=tokenWriteCount,proto3" json:"token_write_count,omitempty"`
@@ -111,6 +114,20 @@ func (x *ObjectRangeState) GetUptimeUs() int64 {
 func (x *ObjectRangeState) GetWallUs() int64 {
 	if x != nil {
 		return x.WallUs
+	}
+	return 0
+}
+
+func (x *ObjectRangeState) GetUnverifiedOffsetUs() int64 {
+	if x != nil {
+		return x.UnverifiedOffsetUs
+	}
+	return 0
+}
+
+func (x *ObjectRangeState) GetSampleSequence() uint64 {
+	if x != nil {
+		return x.SampleSequence
 	}
 	return 0
 }
@@ -418,13 +435,15 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\rwitness.proto\"\xde\x03\n" +
+	"rangestore\x1a\fobject.proto\x1a\rwitness.proto\"\xb9\x04\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x0ffloor_uptime_us\x18\x03 \x01(\x03R\rfloorUptimeUs\x12\x1b\n" +
 	"\tuptime_us\x18\x04 \x01(\x03R\buptimeUs\x12\x17\n" +
-	"\awall_us\x18\x05 \x01(\x03R\x06wallUs\x12.\n" +
+	"\awall_us\x18\x05 \x01(\x03R\x06wallUs\x120\n" +
+	"\x14unverified_offset_us\x18( \x01(\x03R\x12unverifiedOffsetUs\x12'\n" +
+	"\x0fsample_sequence\x18) \x01(\x04R\x0esampleSequence\x12.\n" +
 	"\x13garbage_write_count\x18\x06 \x01(\x04R\x11garbageWriteCount\x12*\n" +
 	"\x11token_write_count\x18\a \x01(\x04R\x0ftokenWriteCount\x122\n" +
 	"\x15lifecycle_write_count\x18\b \x01(\x04R\x13lifecycleWriteCount\x12/\n" +

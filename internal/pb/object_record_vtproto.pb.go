@@ -29,6 +29,8 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.FloorUptimeUs = m.FloorUptimeUs
 	r.UptimeUs = m.UptimeUs
 	r.WallUs = m.WallUs
+	r.UnverifiedOffsetUs = m.UnverifiedOffsetUs
+	r.SampleSequence = m.SampleSequence
 	r.GarbageWriteCount = m.GarbageWriteCount
 	r.TokenWriteCount = m.TokenWriteCount
 	r.LifecycleWriteCount = m.LifecycleWriteCount
@@ -175,6 +177,12 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 		return false
 	}
 	if this.HasNonliveHeads != that.HasNonliveHeads {
+		return false
+	}
+	if this.UnverifiedOffsetUs != that.UnverifiedOffsetUs {
+		return false
+	}
+	if this.SampleSequence != that.SampleSequence {
 		return false
 	}
 	if len(this.Quarantines) != len(that.Quarantines) {
@@ -350,6 +358,20 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if m.SampleSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SampleSequence))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.UnverifiedOffsetUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedOffsetUs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HasNonliveHeads {
 		i--
@@ -673,6 +695,12 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if m.HasNonliveHeads {
 		n += 2
 	}
+	if m.UnverifiedOffsetUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnverifiedOffsetUs))
+	}
+	if m.SampleSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SampleSequence))
+	}
 	if len(m.Quarantines) > 0 {
 		for _, e := range m.Quarantines {
 			l = e.SizeVT()
@@ -989,6 +1017,44 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNonliveHeads = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)
+			}
+			m.UnverifiedOffsetUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedOffsetUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SampleSequence", wireType)
+			}
+			m.SampleSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SampleSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Quarantines", wireType)
@@ -1830,6 +1896,44 @@ func (m *ObjectRangeState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasNonliveHeads = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)
+			}
+			m.UnverifiedOffsetUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedOffsetUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SampleSequence", wireType)
+			}
+			m.SampleSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SampleSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Quarantines", wireType)

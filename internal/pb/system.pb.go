@@ -692,8 +692,10 @@ type Heartbeat struct {
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Of the contacts that the node last received.
 	ContactsDigest uint32 `protobuf:"fixed32,40,opt,name=contacts_digest,json=contactsDigest,proto3" json:"contacts_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent unless the node has run continuously since it received a sample.
+	CarriedTime   *CarriedTime `protobuf:"bytes,41,opt,name=carried_time,json=carriedTime,proto3" json:"carried_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -773,6 +775,13 @@ func (x *Heartbeat) GetContactsDigest() uint32 {
 		return x.ContactsDigest
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetCarriedTime() *CarriedTime {
+	if x != nil {
+		return x.CarriedTime
+	}
+	return nil
 }
 
 type ClusterConfig struct {
@@ -856,6 +865,7 @@ type HeartbeatResponse struct {
 	ClusterId    uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	ControllerId uint64                 `protobuf:"fixed64,2,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
 	// Read linearizably after the heartbeat arrived; sample_age_us bounds how far uptime has advanced since.
+	// Absent if a new controller asks for another heartbeat at once.
 	Sample      *TimeSample `protobuf:"bytes,3,opt,name=sample,proto3" json:"sample,omitempty"`
 	SampleAgeUs int64       `protobuf:"varint,4,opt,name=sample_age_us,json=sampleAgeUs,proto3" json:"sample_age_us,omitempty"`
 	// Present if the node's version differs.
@@ -1026,6 +1036,7 @@ type ControlRequest struct {
 	//	*ControlRequest_SetNodeState
 	//	*ControlRequest_CheckSafeToStop
 	//	*ControlRequest_ListWitnesses
+	//	*ControlRequest_ConfirmClock
 	Operation isControlRequest_Operation `protobuf_oneof:"operation"`
 	// Random, and the same on every retry of update_settings, change_access_key or set_node_state,
 	// which then take effect once. Optional.
@@ -1208,6 +1219,15 @@ func (x *ControlRequest) GetListWitnesses() uint32 {
 	return 0
 }
 
+func (x *ControlRequest) GetConfirmClock() *ConfirmClock {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ConfirmClock); ok {
+			return x.ConfirmClock
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
@@ -1299,6 +1319,11 @@ type ControlRequest_ListWitnesses struct {
 	ListWitnesses uint32 `protobuf:"varint,50,opt,name=list_witnesses,json=listWitnesses,proto3,oneof"`
 }
 
+type ControlRequest_ConfirmClock struct {
+	// Returns clock_confirmation.
+	ConfirmClock *ConfirmClock `protobuf:"bytes,40,opt,name=confirm_clock,json=confirmClock,proto3,oneof"`
+}
+
 func (*ControlRequest_Heartbeat) isControlRequest_Operation() {}
 
 func (*ControlRequest_LookupRanges) isControlRequest_Operation() {}
@@ -1328,6 +1353,8 @@ func (*ControlRequest_SetNodeState) isControlRequest_Operation() {}
 func (*ControlRequest_CheckSafeToStop) isControlRequest_Operation() {}
 
 func (*ControlRequest_ListWitnesses) isControlRequest_Operation() {}
+
+func (*ControlRequest_ConfirmClock) isControlRequest_Operation() {}
 
 type Initialize struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2001,11 +2028,12 @@ type ControlResponse struct {
 	Status         *ClusterStatus         `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
 	RangeReports   []*RangeReport         `protobuf:"bytes,9,rep,name=range_reports,json=rangeReports,proto3" json:"range_reports,omitempty"`
 	// The key of the next page; empty after the last.
-	NextKey       []byte       `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	StopSafety    *StopSafety  `protobuf:"bytes,11,opt,name=stop_safety,json=stopSafety,proto3" json:"stop_safety,omitempty"`
-	Witnesses     *WitnessList `protobuf:"bytes,50,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextKey           []byte             `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	StopSafety        *StopSafety        `protobuf:"bytes,11,opt,name=stop_safety,json=stopSafety,proto3" json:"stop_safety,omitempty"`
+	Witnesses         *WitnessList       `protobuf:"bytes,50,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	ClockConfirmation *ClockConfirmation `protobuf:"bytes,40,opt,name=clock_confirmation,json=clockConfirmation,proto3" json:"clock_confirmation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ControlResponse) Reset() {
@@ -2125,6 +2153,13 @@ func (x *ControlResponse) GetStopSafety() *StopSafety {
 func (x *ControlResponse) GetWitnesses() *WitnessList {
 	if x != nil {
 		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetClockConfirmation() *ClockConfirmation {
+	if x != nil {
+		return x.ClockConfirmation
 	}
 	return nil
 }
@@ -3171,7 +3206,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\vrange.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"Q\n" +
+	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\vrange.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"Q\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -3220,7 +3255,7 @@ const file_system_proto_rawDesc = "" +
 	"\rclock_skew_us\x18\x05 \x01(\x03R\vclockSkewUs\x12!\n" +
 	"\fhas_reported\x18\x06 \x01(\bR\vhasReported\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\x12.\n" +
-	"\x13requests_per_second\x18\b \x01(\x04R\x11requestsPerSecond\"\xa7\x02\n" +
+	"\x13requests_per_second\x18\b \x01(\x04R\x11requestsPerSecond\"\xe3\x02\n" +
 	"\tHeartbeat\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x04node\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12#\n" +
@@ -3229,7 +3264,8 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcontacts_digest\x18( \x01(\aR\x0econtactsDigest\"\xec\x01\n" +
+	"\x0fcontacts_digest\x18( \x01(\aR\x0econtactsDigest\x12:\n" +
+	"\fcarried_time\x18) \x01(\v2\x17.rangestore.CarriedTimeR\vcarriedTime\"\xec\x01\n" +
 	"\rClusterConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\bsettings\x18\x02 \x01(\v2\x14.rangestore.SettingsR\bsettings\x126\n" +
@@ -3249,7 +3285,7 @@ const file_system_proto_rawDesc = "" +
 	"\bcontacts\x18( \x01(\v2\x14.rangestore.ContactsR\bcontacts\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xe3\a\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xa4\b\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -3270,7 +3306,8 @@ const file_system_proto_rawDesc = "" +
 	"listRanges\x12@\n" +
 	"\x0eset_node_state\x18\f \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12-\n" +
 	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12'\n" +
-	"\x0elist_witnesses\x182 \x01(\rH\x00R\rlistWitnesses\x12\x1d\n" +
+	"\x0elist_witnesses\x182 \x01(\rH\x00R\rlistWitnesses\x12?\n" +
+	"\rconfirm_clock\x18( \x01(\v2\x18.rangestore.ConfirmClockH\x00R\fconfirmClock\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
 	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoiningB\v\n" +
@@ -3328,7 +3365,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xa0\x05\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xee\x05\n" +
 	"\x0fControlResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1d.rangestore.HeartbeatResponseR\theartbeat\x121\n" +
@@ -3345,7 +3382,8 @@ const file_system_proto_rawDesc = "" +
 	" \x01(\fR\anextKey\x127\n" +
 	"\vstop_safety\x18\v \x01(\v2\x16.rangestore.StopSafetyR\n" +
 	"stopSafety\x125\n" +
-	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\"\xe2\x02\n" +
+	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\x12L\n" +
+	"\x12clock_confirmation\x18( \x01(\v2\x1d.rangestore.ClockConfirmationR\x11clockConfirmation\"\xe2\x02\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
@@ -3497,21 +3535,24 @@ var file_system_proto_goTypes = []any{
 	(*SystemResult)(nil),          // 31: rangestore.SystemResult
 	(*DiskReport)(nil),            // 32: rangestore.DiskReport
 	(*RangeReport)(nil),           // 33: rangestore.RangeReport
-	(*Settings)(nil),              // 34: rangestore.Settings
-	(*TimeSample)(nil),            // 35: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 36: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 37: rangestore.Contacts
-	(*BucketChange)(nil),          // 38: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 39: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 40: rangestore.Empty
-	(*VolumeStatus)(nil),          // 41: rangestore.VolumeStatus
-	(*Error)(nil),                 // 42: rangestore.Error
-	(*RangeLocation)(nil),         // 43: rangestore.RangeLocation
-	(*Bucket)(nil),                // 44: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 45: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 46: rangestore.WitnessList
-	(*CommandTime)(nil),           // 47: rangestore.CommandTime
-	(*Volume)(nil),                // 48: rangestore.Volume
+	(*CarriedTime)(nil),           // 34: rangestore.CarriedTime
+	(*Settings)(nil),              // 35: rangestore.Settings
+	(*TimeSample)(nil),            // 36: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 37: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 38: rangestore.Contacts
+	(*BucketChange)(nil),          // 39: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 40: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 41: rangestore.Empty
+	(*ConfirmClock)(nil),          // 42: rangestore.ConfirmClock
+	(*VolumeStatus)(nil),          // 43: rangestore.VolumeStatus
+	(*Error)(nil),                 // 44: rangestore.Error
+	(*RangeLocation)(nil),         // 45: rangestore.RangeLocation
+	(*Bucket)(nil),                // 46: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 47: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 48: rangestore.WitnessList
+	(*ClockConfirmation)(nil),     // 49: rangestore.ClockConfirmation
+	(*CommandTime)(nil),           // 50: rangestore.CommandTime
+	(*Volume)(nil),                // 51: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -3522,85 +3563,88 @@ var file_system_proto_depIdxs = []int32{
 	1,  // 5: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
 	5,  // 6: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
 	33, // 7: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	34, // 8: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,  // 9: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	35, // 10: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	9,  // 11: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,  // 12: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	36, // 13: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	37, // 14: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	8,  // 15: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	11, // 16: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	38, // 17: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	39, // 18: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	13, // 19: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	40, // 20: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	40, // 21: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	34, // 22: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	14, // 23: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	40, // 24: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	40, // 25: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	15, // 26: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	16, // 27: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	34, // 28: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 29: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 30: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 31: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 32: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 33: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 34: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 35: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 36: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	17, // 37: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	7,  // 38: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	41, // 39: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	18, // 40: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	35, // 41: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	17, // 42: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	42, // 43: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	10, // 44: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	43, // 45: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	44, // 46: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	45, // 47: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	34, // 48: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 49: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	19, // 50: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	33, // 51: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	20, // 52: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	46, // 53: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	35, // 54: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	34, // 55: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 56: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 57: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	44, // 58: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	42, // 59: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	38, // 60: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	47, // 61: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	4,  // 62: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	48, // 63: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	40, // 64: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	35, // 65: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	13, // 66: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	34, // 67: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	14, // 68: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	27, // 69: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	5,  // 70: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	16, // 71: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	25, // 72: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	26, // 73: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	30, // 74: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	42, // 75: rangestore.SystemResult.error:type_name -> rangestore.Error
-	44, // 76: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	48, // 77: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	22, // 78: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 79: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	23, // 80: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	24, // 81: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	34, // 8: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	35, // 9: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,  // 10: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	36, // 11: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	9,  // 12: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,  // 13: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	37, // 14: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	38, // 15: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	8,  // 16: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	11, // 17: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	39, // 18: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	40, // 19: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	13, // 20: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	41, // 21: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	41, // 22: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	35, // 23: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	14, // 24: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	41, // 25: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	41, // 26: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	15, // 27: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	16, // 28: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	42, // 29: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	35, // 30: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 31: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 32: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 33: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 34: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 35: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 36: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 37: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 38: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	17, // 39: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	7,  // 40: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	43, // 41: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	18, // 42: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	36, // 43: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	17, // 44: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	44, // 45: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	10, // 46: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	45, // 47: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	46, // 48: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	47, // 49: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	35, // 50: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 51: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	19, // 52: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	33, // 53: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	20, // 54: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	48, // 55: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	49, // 56: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	36, // 57: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	35, // 58: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 59: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 60: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	46, // 61: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	44, // 62: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	39, // 63: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	50, // 64: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	4,  // 65: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	51, // 66: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	41, // 67: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	36, // 68: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	13, // 69: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	35, // 70: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	14, // 71: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	27, // 72: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	5,  // 73: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	16, // 74: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	25, // 75: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	26, // 76: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	30, // 77: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	44, // 78: rangestore.SystemResult.error:type_name -> rangestore.Error
+	46, // 79: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	51, // 80: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	22, // 81: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 82: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	23, // 83: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	24, // 84: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3609,6 +3653,7 @@ func file_system_proto_init() {
 		return
 	}
 	file_bucket_proto_init()
+	file_clock_proto_init()
 	file_common_proto_init()
 	file_contacts_proto_init()
 	file_range_proto_init()
@@ -3631,6 +3676,7 @@ func file_system_proto_init() {
 		(*ControlRequest_SetNodeState)(nil),
 		(*ControlRequest_CheckSafeToStop)(nil),
 		(*ControlRequest_ListWitnesses)(nil),
+		(*ControlRequest_ConfirmClock)(nil),
 	}
 	file_system_proto_msgTypes[11].OneofWrappers = []any{
 		(*AccessKeyChange_Create)(nil),

@@ -175,6 +175,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.ClusterId = m.ClusterId
 	r.Sequence = m.Sequence
 	r.ContactsDigest = m.ContactsDigest
+	r.CarriedTime = m.CarriedTime.CloneVT()
 	if rhs := m.ChangedRanges; rhs != nil {
 		tmpContainer := make([]*RangeReport, len(rhs))
 		for k, v := range rhs {
@@ -438,6 +439,15 @@ func (m *ControlRequest_ListWitnesses) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_ConfirmClock) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_ConfirmClock)(nil)
+	}
+	r := new(ControlRequest_ConfirmClock)
+	r.ConfirmClock = m.ConfirmClock.CloneVT()
+	return r
+}
+
 func (m *Initialize) CloneVT() *Initialize {
 	if m == nil {
 		return (*Initialize)(nil)
@@ -687,6 +697,7 @@ func (m *ControlResponse) CloneVT() *ControlResponse {
 	r.Status = m.Status.CloneVT()
 	r.StopSafety = m.StopSafety.CloneVT()
 	r.Witnesses = m.Witnesses.CloneVT()
+	r.ClockConfirmation = m.ClockConfirmation.CloneVT()
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*RangeLocation, len(rhs))
 		for k, v := range rhs {
@@ -1422,6 +1433,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.ContactsDigest != that.ContactsDigest {
 		return false
 	}
+	if !this.CarriedTime.EqualVT(that.CarriedTime) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1900,6 +1914,31 @@ func (this *ControlRequest_CheckSafeToStop) EqualVT(thatIface isControlRequest_O
 	}
 	if this.CheckSafeToStop != that.CheckSafeToStop {
 		return false
+	}
+	return true
+}
+
+func (this *ControlRequest_ConfirmClock) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_ConfirmClock)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ConfirmClock, that.ConfirmClock; p != q {
+		if p == nil {
+			p = &ConfirmClock{}
+		}
+		if q == nil {
+			q = &ConfirmClock{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -2421,6 +2460,9 @@ func (this *ControlResponse) EqualVT(that *ControlResponse) bool {
 		return false
 	}
 	if !this.StopSafety.EqualVT(that.StopSafety) {
+		return false
+	}
+	if !this.ClockConfirmation.EqualVT(that.ClockConfirmation) {
 		return false
 	}
 	if !this.Witnesses.EqualVT(that.Witnesses) {
@@ -3664,6 +3706,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CarriedTime != nil {
+		size, err := m.CarriedTime.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.ContactsDigest != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ContactsDigest))
@@ -4240,6 +4294,27 @@ func (m *ControlRequest_CheckSafeToStop) MarshalToSizedBufferVT(dAtA []byte) (in
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CheckSafeToStop)))
 	i--
 	dAtA[i] = 0x6a
+	return len(dAtA) - i, nil
+}
+func (m *ControlRequest_ConfirmClock) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_ConfirmClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ConfirmClock != nil {
+		size, err := m.ConfirmClock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	return len(dAtA) - i, nil
 }
 func (m *ControlRequest_ListWitnesses) MarshalToVT(dAtA []byte) (int, error) {
@@ -4926,6 +5001,18 @@ func (m *ControlResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.ClockConfirmation != nil {
+		size, err := m.ClockConfirmation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.StopSafety != nil {
 		size, err := m.StopSafety.MarshalToSizedBufferVT(dAtA[:i])
@@ -6278,6 +6365,10 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.ContactsDigest != 0 {
 		n += 6
 	}
+	if m.CarriedTime != nil {
+		l = m.CarriedTime.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6541,6 +6632,18 @@ func (m *ControlRequest_CheckSafeToStop) SizeVT() (n int) {
 	_ = l
 	l = len(m.CheckSafeToStop)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *ControlRequest_ConfirmClock) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ConfirmClock != nil {
+		l = m.ConfirmClock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *ControlRequest_ListWitnesses) SizeVT() (n int) {
@@ -6877,6 +6980,10 @@ func (m *ControlResponse) SizeVT() (n int) {
 	if m.StopSafety != nil {
 		l = m.StopSafety.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClockConfirmation != nil {
+		l = m.ClockConfirmation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Witnesses != nil {
 		l = m.Witnesses.SizeVT()
@@ -8760,6 +8867,42 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContactsDigest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CarriedTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CarriedTime == nil {
+				m.CarriedTime = &CarriedTime{}
+			}
+			if err := m.CarriedTime.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9915,6 +10058,47 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 			m.RequestId = append(m.RequestId[:0], dAtA[iNdEx:postIndex]...)
 			if m.RequestId == nil {
 				m.RequestId = []byte{}
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmClock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_ConfirmClock); ok {
+				if err := oneof.ConfirmClock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ConfirmClock{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_ConfirmClock{ConfirmClock: v}
 			}
 			iNdEx = postIndex
 		case 50:
@@ -11877,6 +12061,42 @@ func (m *ControlResponse) UnmarshalVT(dAtA []byte) error {
 				m.StopSafety = &StopSafety{}
 			}
 			if err := m.StopSafety.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockConfirmation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ClockConfirmation == nil {
+				m.ClockConfirmation = &ClockConfirmation{}
+			}
+			if err := m.ClockConfirmation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -15705,6 +15925,42 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ContactsDigest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CarriedTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CarriedTime == nil {
+				m.CarriedTime = &CarriedTime{}
+			}
+			if err := m.CarriedTime.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16856,6 +17112,47 @@ func (m *ControlRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RequestId = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmClock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_ConfirmClock); ok {
+				if err := oneof.ConfirmClock.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ConfirmClock{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_ConfirmClock{ConfirmClock: v}
+			}
 			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
@@ -18847,6 +19144,42 @@ func (m *ControlResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.StopSafety = &StopSafety{}
 			}
 			if err := m.StopSafety.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockConfirmation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ClockConfirmation == nil {
+				m.ClockConfirmation = &ClockConfirmation{}
+			}
+			if err := m.ClockConfirmation.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

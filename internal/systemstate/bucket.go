@@ -3,6 +3,7 @@ package systemstate
 import (
 	"bytes"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -187,10 +188,7 @@ func setLifecycle(config *pb.BucketConfig, lifecycle *pb.Lifecycle, now *pb.Comm
 	for _, rule := range config.Lifecycle.GetRules() {
 		previousRules[rule.Id] = rule
 	}
-	wall := now.GetWallUs()
-	if signedAt := now.GetSignedAtUs(); signedAt != 0 {
-		wall = min(wall, signedAt)
-	}
+	wall := clock.GetEarliestWall(now)
 	config.Lifecycle = nil
 	for _, rule := range lifecycle.GetRules() {
 		config.Lifecycle, rule.ExpirationUptimeUs = lifecycle, 0

@@ -161,6 +161,7 @@ func TestLifecycleDateSurvivesAClockJump(t *testing.T) {
 	require.EqualValues(t, 4105, getDeadline("a", &pb.CommandTime{WallUs: 9000, UptimeUs: 200, SignedAtUs: 9000}))
 	require.EqualValues(t, 4100, getDeadline("b", &pb.CommandTime{WallUs: 9000, UptimeUs: 300, SignedAtUs: 1200}))
 	require.EqualValues(t, 400, getDeadline("c", &pb.CommandTime{WallUs: 9000, UptimeUs: 400, SignedAtUs: 9000}))
+	require.EqualValues(t, 4500, getDeadline("d", &pb.CommandTime{WallUs: 9000, UptimeUs: 500, SignedAtUs: 9000, UnverifiedOffsetUs: 8000}))
 }
 
 func TestBucketsAreListedInPages(t *testing.T) {

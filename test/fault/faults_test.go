@@ -151,6 +151,14 @@ func (s *scenario) setClockOffset(offset time.Duration, nodes ...*cluster.Node) 
 	}
 }
 
+// confirmClock sets the cluster time to the nodes' clocks, which have offset.
+func (s *scenario) confirmClock(offset time.Duration) {
+	require.NoError(s, s.cluster.WaitUntil(func() error {
+		_, err := s.cluster.RunCommand(s.Context(), "clock", "confirm", "--time", time.Now().Add(offset).Format(time.RFC3339))
+		return err
+	}))
+}
+
 // eraseDisks kills nodes at once, calls whileStopped, and restarts them on empty disks.
 func (s *scenario) eraseDisks(whileStopped func(), nodes ...*cluster.Node) {
 	cluster.Kill(nodes...)

@@ -147,10 +147,28 @@ func TestLocks(t *testing.T) {
 			s.setClockOffset(0, s.cluster.ListNodes()...)
 			s.setClockOffset(offset, nodes...)
 			s.tryLockedRemovals(locks, *isLongRun || index == len(groups)-1)
+			require.Less(s, time.Until(locks.GetClient().GetServerTime()).Abs(), time.Minute, "a clock step reached the client")
+		}
+		if offset != 0 {
+			s.moveClusterTime(locks, offset)
 		}
 	}
-	s.setClockOffset(0, s.cluster.ListNodes()...)
 	s.verifyAfterRestart()
+}
+
+// moveClusterTime makes the cluster time follow clocks that are all wrong by offset, in the two ways that
+// can do so, and then corrects it.
+func (s *scenario) moveClusterTime(locks *workload.Locks, offset time.Duration) {
+	s.logEvent("restart all nodes with clock offset %v", offset)
+	s.restartAllNodes()
+	s.tryLockedRemovals(locks, false)
+	s.logEvent("confirm clock offset %v", offset)
+	s.confirmClock(offset)
+	s.tryLockedRemovals(locks, true)
+	s.setClockOffset(0, s.cluster.ListNodes()...)
+	s.confirmClock(0)
+	// The client adopts the corrected time with its next request.
+	require.NoError(s, locks.CreateLockedVersions())
 }
 
 // tryLockedRemovals tries the S3 calls and, if isThorough is set, also a crash,
@@ -185,7 +203,7 @@ func (s *scenario) runAdminCommands(bucket, key string) {
 	leader, storageNode := s.findLeader(bucket, key).Name, s.selectNodes(cluster.Storage, 1)[0].Name
 	for _, arguments := range [][]string{
 		{"init"},
-		{"settings", "--lifecycle-day=" + (lifecycleDay / 2).String()},
+		{"settings", "--scrub-interval=1h"},
 		{"key", "grant", credentials.AccessKey, "--bucket", bucket, "--actions", "delete"},
 		{"key", "revoke", credentials.AccessKey, "--bucket", bucket},
 		{"key", "delete", credentials.AccessKey},

@@ -96,6 +96,21 @@ func (s *simulation) jumpClocks() {
 	for _, m := range machines {
 		m.clock.SetWallOffset(offset)
 	}
+	if len(machines) == len(s.listMachines()) {
+		s.confirmClocks(offset)
+	}
+}
+
+// confirmClocks sets the cluster time to the clocks, which have offset, in the runs that do so.
+func (s *simulation) confirmClocks(offset time.Duration) {
+	if !s.confirmsClocks {
+		return
+	}
+	s.logEvent("confirm the clock offset %v", offset)
+	s.waitUntil(func() error {
+		_, err := s.admin.ConfirmClock(s.Context(), time.Now().Add(offset))
+		return err
+	})
 }
 
 func (s *simulation) resetClocks() {

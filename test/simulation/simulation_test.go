@@ -53,6 +53,8 @@ type simulation struct {
 	workloads        []workload.Workload
 	stopLoad         func()
 	rangeChangeCount atomic.Int64
+	// confirmsClocks makes the operator confirm wrong clocks, which alone moves the time of a running cluster.
+	confirmsClocks bool
 }
 
 // All workloads run while ranges split and move, and messages, power, disks and clocks fail. After
@@ -76,7 +78,7 @@ func startSimulation(t *testing.T, seed uint64) *simulation {
 	require.NoError(t, err)
 	logFile, err := os.Create(filepath.Join(directory, logName))
 	require.NoError(t, err)
-	s := &simulation{stopLoad: func() {}}
+	s := &simulation{stopLoad: func() {}, confirmsClocks: seed%2 == 1}
 	t.Cleanup(func() { s.checkHistories(t, directory); _ = logFile.Close() })
 	s.cluster = startCluster(t, seed, slog.New(slog.NewTextHandler(logFile, nil)))
 	s.faultProbability = selectOne(s.random, 0.002, 0.01, 0.03)
@@ -165,6 +167,7 @@ func (s *simulation) injectFaults() {
 	}
 	s.network.setFaultProbability(0)
 	s.resetClocks()
+	s.confirmClocks(0)
 	s.waitForWrites()
 }
 

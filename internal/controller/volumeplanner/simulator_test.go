@@ -231,8 +231,9 @@ func getAddresses(record *pb.Volume) map[string]bool {
 	return addresses
 }
 
-func (s *simulator) GetWall() time.Time             { return time.Now() }
-func (s *simulator) GetRawMonotonic() time.Duration { return s.GetMonotonic() }
+func (*simulator) GetSuspendedDuration() time.Duration { return 0 }
+func (s *simulator) GetWall() time.Time                { return time.Now() }
+func (s *simulator) GetRawMonotonic() time.Duration    { return s.GetMonotonic() }
 
 func (s *simulator) GetMonotonic() time.Duration { return time.Since(s.startTime) }
 

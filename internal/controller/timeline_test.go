@@ -1,0 +1,270 @@
+package controller
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// settleDuration lets a new controller commit its first sample, and every node receive it.
+const settleDuration = longReportTimeout + 3*time.Second
+
+func (c *testCluster) setMetadataClocks(offset time.Duration) {
+	for _, node := range c.nodes {
+		node.clock.SetWallOffset(offset)
+	}
+}
+
+// restartNodes stops the metadata nodes and gateways for duration. They lose what they knew of the time.
+func (c *testCluster) restartNodes(duration time.Duration, gateways ...*testNode) {
+	c.setLeader(-1)
+	nodes := slices.Concat(c.nodes, gateways)
+	for _, node := range nodes {
+		node.stop()
+	}
+	time.Sleep(max(duration, 2*leadershipPollInterval))
+	for _, node := range nodes {
+		node.report.BootId = object.NewRandomID()
+		node.startMember(nil)
+	}
+	c.setLeader(0)
+	time.Sleep(settleDuration)
+}
+
+func (c *testCluster) confirmClock(offset time.Duration) error {
+	request := &pb.ControlRequest_ConfirmClock{ConfirmClock: &pb.ConfirmClock{WallUs: time.Now().Add(offset).UnixMicro()}}
+	_, err := c.sendControlRequest(c.ctx, &pb.ControlRequest{Operation: request})
+	return err
+}
+
+func requireLockExtension(t *testing.T, node *testNode, expected time.Duration) {
+	t.Helper()
+	require.InDelta(t, expected.Seconds(), toDuration(node.GetTime().UnverifiedOffsetUs).Seconds(), 5)
+}
+
+func TestOneGatewayCarriesTheTimeAcrossARestartOfTheMetadataNodes(t *testing.T) {
+	for _, offset := range []time.Duration{tenYears, -tenYears, 10 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			gateway := c.startGateway("gateway", "gateway:1")
+			time.Sleep(time.Second)
+			c.setMetadataClocks(offset)
+			gateway.clock.SetWallOffset(offset)
+			c.restartNodes(20 * time.Minute)
+			requireWallOffset(t, c.nodes[1], 0)
+			requireLockExtension(t, c.nodes[1], 0)
+		})
+	}
+}
+
+func TestRestartWithClocksAheadIsUnverifiedUntilConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.setMetadataClocks(tenYears)
+		c.restartNodes(time.Second)
+		requireWallOffset(t, c.nodes[1], tenYears)
+		requireLockExtension(t, c.nodes[1], tenYears)
+		require.Equal(t, []string{checkClockUnverified}, listCodes(c.getStatus().Checks))
+		require.ErrorIs(t, c.confirmClock(0), object.InvalidRequest)
+
+		c.setMetadataClocks(0)
+		time.Sleep(3 * time.Second)
+		require.Equal(t, []string{checkClockSkew, checkClockUnverified}, listCodes(c.getStatus().Checks))
+		toldDate, uptime := c.nodes[1].GetTime().WallUs, c.nodes[1].GetTime().UptimeUs
+		require.NoError(t, c.confirmClock(0))
+		requireWallOffset(t, c.nodes[1], 0)
+		requireLockExtension(t, c.nodes[1], 0)
+		require.Empty(t, c.getStatus().Checks)
+		require.InDelta(t, uptime, c.nodes[1].GetTime().UptimeUs, 4e6)
+		require.True(t, clock.IsRetractedDate(c.nodes[1].GetTime(), toldDate))
+		c.stopAll()
+		require.Regexp(t, `msg="clock confirmed" log=audit`, c.log.String())
+	})
+}
+
+func TestRestartsWithWrongAndCorrectedClocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		for _, step := range []struct{ offset, expectedOffset, expectedExtension time.Duration }{
+			{0, 0, 0},
+			{tenYears, tenYears, tenYears},
+			{0, 0, 0},
+			{10 * time.Minute, 10 * time.Minute, 0},
+			{20 * time.Minute, 20 * time.Minute, 20 * time.Minute},
+			{0, 0, 0},
+			// The time continues from the last sample.
+			{-tenYears, -time.Second, 0},
+			{0, 0, 0},
+		} {
+			c.setMetadataClocks(step.offset)
+			c.restartNodes(0)
+			now := c.nodes[1].GetTime()
+			require.WithinDuration(t, time.Now().Add(step.expectedOffset), time.UnixMicro(now.WallUs+now.ElapsedUs), time.Second, "%+v", step)
+			require.InDelta(t, step.expectedExtension.Seconds(), toDuration(now.UnverifiedOffsetUs).Seconds(), 10, "%+v", step)
+		}
+	})
+}
+
+func TestConfirmationCorrectsAClockThatWasWrongAtInit(t *testing.T) {
+	for _, offset := range []time.Duration{tenYears, -tenYears} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			// Relative to the clocks at init, the true time is offset.
+			c.setMetadataClocks(offset)
+			time.Sleep(time.Second)
+			require.NoError(t, c.confirmClock(offset))
+			requireWallOffset(t, c.nodes[1], offset)
+			requireLockExtension(t, c.nodes[1], 0)
+		})
+	}
+}
+
+func TestSystemSuspendCountsAsAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		// In a suspend of all machines, only their wall clocks advance.
+		for _, node := range c.nodes {
+			node.clock.suspended.Add(int64(8 * time.Hour))
+		}
+		c.setMetadataClocks(8 * time.Hour)
+		time.Sleep(settleDuration)
+		requireWallOffset(t, c.nodes[1], 8*time.Hour)
+		requireLockExtension(t, c.nodes[1], 8*time.Hour)
+	})
+}
+
+func TestTimeCatchesUpAfterAFrozenNodeHasCarriedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		gateway := c.startGateway("gateway", "gateway:1")
+		time.Sleep(time.Second)
+		c.setLeader(-1)
+		gateway.isCutOff.Store(true)
+		time.Sleep(20 * time.Minute)
+		for _, node := range c.nodes {
+			node.clock.missed.Add(int64(20 * time.Minute))
+		}
+		c.setLeader(1)
+		time.Sleep(settleDuration)
+		requireWallOffset(t, c.nodes[0], -20*time.Minute)
+		gateway.isCutOff.Store(false)
+		time.Sleep(settleDuration)
+		requireWallOffset(t, c.nodes[0], 0)
+		requireLockExtension(t, c.nodes[0], 0)
+	})
+}
+
+// A time server that stays 10 minutes ahead of the cluster time causes the fastest slew.
+func TestSlewIsBoundedAndUnverified(t *testing.T) {
+	sample := &pb.TimeSample{Epoch: 1}
+	for range 30 * 24 * 60 {
+		sample = extrapolateSample(sample, sample.UptimeUs+time.Minute.Microseconds())
+		slewSample(sample, sample.WallUs+(10*time.Minute).Microseconds(), time.Minute.Microseconds())
+	}
+	const expectedSlew = 30 * 43200 * time.Millisecond
+	require.Equal(t, expectedSlew, toDuration(sample.WallUs-sample.UptimeUs))
+	require.Equal(t, sample.UptimeUs, clock.GetEarliestWall(clock.MakeCommandTime(sample, 0)))
+}
+
+func TestSampleOfFormat1IsNotTrustedOverTheClocks(t *testing.T) {
+	ahead := &pb.TimeSample{WallUs: tenYears.Microseconds()}
+	resumeAfterStop(ahead, 100)
+	require.EqualValues(t, 100, ahead.WallUs)
+	require.EqualValues(t, 100, getVerifiedWall(ahead))
+	correct := &pb.TimeSample{WallUs: 100}
+	resumeAfterStop(correct, tenYears.Microseconds())
+	require.EqualValues(t, 100, getVerifiedWall(correct))
+}
+
+// timeSimulation injects one random fault per step. Simulated time is the true time.
+type timeSimulation struct {
+	*testCluster
+	random  *rand.Rand
+	gateway *testNode
+}
+
+func (s *timeSimulation) chooseOffset() time.Duration {
+	offsets := []time.Duration{0, 0, time.Second, 10 * time.Minute, -10 * time.Minute, 20 * time.Minute, 3 * time.Hour, tenYears, -tenYears}
+	return offsets[s.random.IntN(len(offsets))]
+}
+
+// injectFault reports whether the cluster time may have stepped.
+func (s *timeSimulation) injectFault() (mayStep bool) {
+	downtime := time.Duration(s.random.IntN(30_000)) * time.Millisecond
+	switch s.random.IntN(9) {
+	case 0:
+		s.nodes[s.random.IntN(3)].clock.SetWallOffset(s.chooseOffset())
+	case 1, 2:
+		s.setMetadataClocks(s.chooseOffset())
+		s.gateway.clock.SetWallOffset(s.chooseOffset())
+	case 3:
+		s.setLeader(-1)
+		time.Sleep(downtime)
+		s.setLeader(s.random.IntN(3))
+	case 4:
+		s.gateway.isCutOff.Store(true)
+		s.setLeader(s.random.IntN(3))
+		time.Sleep(downtime)
+		s.gateway.isCutOff.Store(false)
+	case 5:
+		// The gateway's time synchronization runs its monotonic clock 10% fast while it alone carries the time.
+		s.tasks.Go(func() {
+			time.Sleep(downtime / 2)
+			s.gateway.clock.slew.Add(int64(downtime / 10))
+		})
+		s.restartNodes(downtime)
+	case 6, 7:
+		s.restartNodes(downtime, s.gateway)
+		return true
+	default:
+		time.Sleep(time.Second)
+		// The operator states the true time, which is refused unless the clocks are correct.
+		return s.confirmClock(0) == nil
+	}
+	return false
+}
+
+// Whatever the wall clocks do: the time steps only across a stop of all nodes or by a confirmation, uptime
+// never outruns the true time, and a lock starts at most clock.MaxIgnoredOffset after the true time.
+func TestClusterTimeUnderRandomFaults(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runTimeSimulation(t, seed) })
+		})
+	}
+}
+
+func runTimeSimulation(t *testing.T, seed uint64) {
+	// A confirmation accepts clocks that are a second ahead.
+	const confirmedError = 1100 * time.Millisecond
+	s := &timeSimulation{testCluster: newTestCluster(t), random: rand.New(rand.NewPCG(seed, 1))}
+	s.gateway = s.startGateway("gateway", "gateway:1")
+	time.Sleep(time.Second)
+	previous, previousAt := s.gateway.GetTime(), time.Now()
+	for stepIndex := range 80 {
+		mayStep := s.injectFault()
+		time.Sleep(4 * time.Second)
+		now, elapsed, sample := s.gateway.GetTime(), time.Since(previousAt), s.getStatus().Time
+		trueWall := time.Now().Add(confirmedError).UnixMicro()
+		require.LessOrEqual(t, getVerifiedWall(sample), trueWall, "step %d", stepIndex)
+		require.LessOrEqual(t, clock.GetEarliestWall(now), trueWall+clock.MaxIgnoredOffset.Microseconds(), "step %d", stepIndex)
+		require.GreaterOrEqual(t, now.UptimeUs, previous.UptimeUs, "step %d", stepIndex)
+		require.LessOrEqual(t, now.UptimeUs, previous.UptimeUs+previous.ElapsedUs+elapsed.Microseconds(), "step %d", stepIndex)
+		require.Equal(t, now.UnverifiedOffsetUs > 0, slices.Contains(listCodes(s.getStatus().Checks), checkClockUnverified), "step %d", stepIndex)
+		if !mayStep {
+			advance := toDuration(now.WallUs + now.ElapsedUs - previous.WallUs - previous.ElapsedUs)
+			require.LessOrEqual(t, (advance - elapsed).Abs(), elapsed/slewDivisor+50*time.Millisecond, "step %d", stepIndex)
+		}
+		previous, previousAt = s.gateway.GetTime(), time.Now()
+	}
+}
