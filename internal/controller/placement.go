@@ -62,7 +62,8 @@ func (l *checkList) checkRangePlacement(topology *rangeplanner.Topology) {
 
 func (l *checkList) checkVolumePlacement(volumes *pb.VolumeStatus) {
 	if count := volumes.GetMisplacedCount(); count > 0 {
-		l.addFinding(checkDataMisplaced, count, "%d of %d volumes, with %d repairs running", count, volumes.VolumeCount, volumes.RunningRepairCount)
+		l.addFinding(checkDataMisplaced, count, "%d of %d volumes, with %d repairs running",
+			count, volumes.VolumeCount, volumes.RunningRepairCount)
 		if volumes.BlockingCause != "" {
 			l.addFinding(checkDataMisplaced, 0, "%s", volumes.BlockingCause)
 		}
@@ -74,7 +75,8 @@ func (l *checkList) checkVolumePlacement(volumes *pb.VolumeStatus) {
 
 func (l *checkList) checkErasureCodes(volumes *pb.VolumeStatus) {
 	if count := volumes.GetWeakCount(); count > 0 {
-		l.addFinding(checkErasureCodeUnsafe, count, "%d of %d volumes were written with a code that survives only 1 disk loss", count, volumes.VolumeCount)
+		l.addFinding(checkErasureCodeUnsafe, count, "%d of %d volumes were written with a code that survives only 1 disk loss",
+			count, volumes.VolumeCount)
 	}
 	if problem := volumes.GetErasureCodeProblem(); problem != "" {
 		l.addFinding(checkErasureCodeUnsafe, 1, "%s", problem)

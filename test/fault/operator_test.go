@@ -304,7 +304,9 @@ func (h *operatorHistory) failRack() {
 		require.Less(h, attempt, 8, "more nodes do not end the check: %s", h.getStatus().Checks)
 		for _, role := range []cluster.Role{cluster.Metadata, cluster.Storage} {
 			racks := []string{formatRack(0), formatRack(1), formatRack(2)}
-			rack := slices.MinFunc(racks, func(left, right string) int { return len(h.listRack(left, role)) - len(h.listRack(right, role)) })
+			rack := slices.MinFunc(racks, func(left, right string) int {
+				return len(h.listRack(left, role)) - len(h.listRack(right, role))
+			})
 			if len(h.listRack(rack, role)) < map[cluster.Role]int{cluster.Metadata: 2, cluster.Storage: 4}[role] {
 				h.addNode(role, rack)
 			}

@@ -226,8 +226,8 @@ func (p *pass) chooseTarget(placed *placement, kept []*store, domainLimit int, i
 		}
 		hasNoLearner := findReplica(placed.report.Location.Range.Replicas, node.Report.StoreId) == nil
 		rank := [7]int{
-			convertBool(candidate.isFull), convertBool(domainCount >= domainLimit), convertBool(isDraining), domainCount, convertBool(hasNoLearner),
-			convertBool(candidate.receivedWeight+weight > repairWeightLimit), candidate.replicas.count,
+			convertBool(candidate.isFull), convertBool(domainCount >= domainLimit), convertBool(isDraining), domainCount,
+			convertBool(hasNoLearner), convertBool(candidate.receivedWeight+weight > repairWeightLimit), candidate.replicas.count,
 		}
 		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 			best, bestRank = candidate, rank

@@ -59,7 +59,8 @@ func (p *Planner) checkCode(code *pb.RedundancyCode, counts failuredomain.Counts
 	dataCount, parityCount := int(code.GetDataCount()), int(code.GetParityCount())
 	shardCount := dataCount + parityCount
 	if nodeCount := counts.CountPlaceable(shardCount, shardCount); nodeCount < shardCount {
-		return object.NewError(object.InvalidArgument, "erasure code %d+%d needs %d live storage nodes with free space, and the cluster has %d",
+		return object.NewError(object.InvalidArgument,
+			"erasure code %d+%d needs %d live storage nodes with free space, and the cluster has %d",
 			dataCount, parityCount, shardCount, nodeCount)
 	}
 	if p.areDomainsProtected() && !counts.CanPlace(shardCount, parityCount) {

@@ -202,7 +202,8 @@ func (p *Planner) chooseRepairTarget(v *volume, slot int, isMove bool) *disk {
 		return nil
 	}
 	if d := v.partialTarget; d != nil && d != v.disks[slot] && d.canTakeMember(p.now) {
-		if domainCount, hasMember := countConflicts(d.node, others); !hasMember && getPlacementRank(d.node, domainCount, domainLimit) <= rank {
+		domainCount, hasMember := countConflicts(d.node, others)
+		if !hasMember && getPlacementRank(d.node, domainCount, domainLimit) <= rank {
 			return d
 		}
 	}

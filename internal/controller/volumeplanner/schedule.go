@@ -215,7 +215,8 @@ func (p *Planner) dispatchVolume(v *volume) {
 		next.target = v.disks[online[v.id%uint64(len(online))]]
 	case actionReplace:
 		if next.target == nil {
-			next.target = p.chooseRepairTarget(v, next.slot, next.priority == priorityMove && v.disks[next.slot].condition == conditionOnline)
+			isMove := next.priority == priorityMove && v.disks[next.slot].condition == conditionOnline
+			next.target = p.chooseRepairTarget(v, next.slot, isMove)
 		}
 		if next.target == nil {
 			p.recordFailure(v, describeMissingTarget(v, next))

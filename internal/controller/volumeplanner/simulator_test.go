@@ -261,7 +261,8 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 				n.report.Disks = append(n.report.Disks, report)
 			}
 		}
-		statuses = append(statuses, &pb.NodeStatus{Report: n.report, State: n.state, IsLive: n.isLive, HasReported: n.isLive || !n.isSilentInTerm})
+		hasReported := n.isLive || !n.isSilentInTerm
+		statuses = append(statuses, &pb.NodeStatus{Report: n.report, State: n.state, IsLive: n.isLive, HasReported: hasReported})
 	}
 	return statuses
 }

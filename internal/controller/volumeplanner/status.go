@@ -116,7 +116,8 @@ func (p *Planner) CheckDecommission(address string) error {
 			}
 		}
 		if availableBytes < requiredBytes {
-			return object.NewError(object.Conflict, "%d bytes would have to move, and the live storage nodes other than %s have space for %d",
+			return object.NewError(object.Conflict,
+				"%d bytes would have to move, and the live storage nodes other than %s have space for %d",
 				requiredBytes, address, availableBytes)
 		}
 		return p.checkRemainingPlacement(n, remaining)
@@ -131,9 +132,12 @@ func (p *Planner) checkRemainingPlacement(leaving *node, remaining []*node) erro
 	isProtected := leaving.condition == conditionOnline && len(declaredCounts) >= failuredomain.MinProtectedCount
 	for _, d := range leaving.disks {
 		for _, v := range d.volumes {
-			counts := addHolders(spaciousCounts, v, func(held *disk) bool { return held != d && held.isReachable() && !held.node.hasSpace() })
+			counts := addHolders(spaciousCounts, v, func(held *disk) bool {
+				return held != d && held.isReachable() && !held.node.hasSpace()
+			})
 			if !counts.CanPlace(len(v.disks), noDomainLimit) {
-				return object.NewError(object.Conflict, "no live storage node with free space can take over volume %d from %s", v.id, leaving.address)
+				return object.NewError(object.Conflict,
+					"no live storage node with free space can take over volume %d from %s", v.id, leaving.address)
 			}
 			if isProtected && p.canSpread(v) && !counts.CanPlace(len(v.disks), v.getDomainLimit()) {
 				return object.NewError(object.Conflict,
