@@ -1,46 +1,96 @@
 package gateway
 
 import (
-	"sync"
-	"time"
+	"context"
+	"errors"
+
+	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
-const (
-	// admittedPartsPerCore is enough for large batches at every hop.
-	admittedPartsPerCore = 44
-	// maxAdmissionWait keeps parts that wait for one unavailable range from blocking all others.
-	maxAdmissionWait = 250 * time.Millisecond
-)
-
-// admission limits the small parts that are being stored and committed. Thousands of clients can
-// saturate the CPU; the excess then waits here, and not in the run queues and send queues that
-// listings, restores and manifest updates pass through several times.
-type admission struct {
-	slots  chan struct{}
-	timers sync.Pool
+// admittedCalls passes every call to the cluster through the limiter. A request is thus charged for
+// each key and chunk that it touches, and holds nothing while it waits for its client.
+type admittedCalls struct {
+	limiter *admission.Limiter
+	metrics *admission.Metrics
 }
 
-// acquireSlot waits for a slot, and returns false if the caller has to proceed without one.
-func (a *admission) acquireSlot() bool {
-	select {
-	case a.slots <- struct{}{}:
-		return true
-	default:
+func runAdmitted[Result any](
+	ctx context.Context, calls admittedCalls, operation admission.Operation, size int, call func() (Result, error),
+) (result Result, err error) {
+	permit, err := calls.limiter.AdmitCall(ctx, operation, size)
+	if err != nil {
+		return result, err
 	}
-	timer, ok := a.timers.Get().(*time.Timer)
-	if ok {
-		timer.Reset(maxAdmissionWait)
-	} else {
-		timer = time.NewTimer(maxAdmissionWait)
+	result, err = call()
+	permit.FinishCall(err == nil || ctx.Err() == nil)
+	if errors.Is(err, object.SlowDown) {
+		cause := admission.CauseMetadata
+		if operation == admission.OperationChunkRead || operation == admission.OperationChunkWrite {
+			cause = admission.CauseStorage
+		}
+		calls.metrics.RecordRefusal(cause)
 	}
-	defer a.timers.Put(timer)
-	select {
-	case a.slots <- struct{}{}:
-		timer.Stop()
-		return true
-	case <-timer.C:
-		return false
-	}
+	return result, err
 }
 
-func (a *admission) releaseSlot() { <-a.slots }
+type admittedMetadata struct {
+	Metadata
+	calls admittedCalls
+}
+
+func (m *admittedMetadata) Propose(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	partCount := 0
+	for _, run := range command.GetCompleteUpload().GetParts() {
+		partCount += int(run.Count)
+	}
+	return runAdmitted(ctx, m.calls, admission.OperationCommand, partCount, func() (*pb.Outcome, error) {
+		return m.Metadata.Propose(ctx, key, command)
+	})
+}
+
+func (m *admittedMetadata) CheckPrecondition(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	return runAdmitted(ctx, m.calls, admission.OperationUntimed, 0, func() (*pb.Outcome, error) {
+		return m.Metadata.CheckPrecondition(ctx, key, command)
+	})
+}
+
+func (m *admittedMetadata) Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error) {
+	entryCount := int(query.GetList().GetLimit() + query.GetGetParts().GetMaxParts())
+	return runAdmitted(ctx, m.calls, admission.OperationQuery, entryCount, func() (*pb.QueryResult, error) {
+		return m.Metadata.Query(ctx, key, query)
+	})
+}
+
+func (m *admittedMetadata) QuerySystem(ctx context.Context, key keys.RangeKey, query *pb.SystemQuery) (*pb.SystemResult, error) {
+	return runAdmitted(ctx, m.calls, admission.OperationQuery, 0, func() (*pb.SystemResult, error) {
+		return m.Metadata.QuerySystem(ctx, key, query)
+	})
+}
+
+func (m *admittedMetadata) Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+	return runAdmitted(ctx, m.calls, admission.OperationUntimed, 0, func() (*pb.ControlResponse, error) {
+		return m.Metadata.Control(ctx, request)
+	})
+}
+
+type admittedVolumes struct {
+	Volumes
+	calls admittedCalls
+}
+
+func (v *admittedVolumes) WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data *buffer.Buffer) (uint64, error) {
+	return runAdmitted(ctx, v.calls, admission.OperationChunkWrite, len(data.Bytes), func() (uint64, error) {
+		return v.Volumes.WriteChunk(ctx, chunk, data)
+	})
+}
+
+func (v *admittedVolumes) ReadChunk(ctx context.Context, address volume.ChunkAddress, offset, length int) ([]buffer.Slice, error) {
+	return runAdmitted(ctx, v.calls, admission.OperationChunkRead, length, func() ([]buffer.Slice, error) {
+		return v.Volumes.ReadChunk(ctx, address, offset, length)
+	})
+}

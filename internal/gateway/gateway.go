@@ -22,8 +22,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -64,11 +64,13 @@ type Options struct {
 	// DefaultBufferSize.
 	BufferSize int64
 	Logger     *slog.Logger
+	// Limiter and Admission may be nil.
+	Limiter   *admission.Limiter
+	Admission *admission.Metrics
 }
 
 // Gateway serves object and bucket operations. It is safe for concurrent use.
 type Gateway struct {
-	parts     admission
 	metadata  Metadata
 	volumes   Volumes
 	cluster   Cluster
@@ -80,10 +82,10 @@ type Gateway struct {
 
 // New returns a Gateway. It starts no goroutine.
 func New(options Options) *Gateway {
+	calls := admittedCalls{limiter: options.Limiter, metrics: options.Admission}
 	return &Gateway{
-		parts:    admission{slots: make(chan struct{}, admittedPartsPerCore*runtime.GOMAXPROCS(0))},
-		metadata: options.Metadata,
-		volumes:  options.Volumes,
+		metadata: &admittedMetadata{options.Metadata, calls},
+		volumes:  &admittedVolumes{options.Volumes, calls},
 		cluster:  options.Cluster,
 		logger:   options.Logger,
 		budget:   newBudget(options.BufferSize),

@@ -63,9 +63,6 @@ func (w *partWrite) writeSingleChunk(ctx context.Context) (outcome *pb.Outcome, 
 		return nil, err
 	}
 	defer data.Release()
-	if w.contentID != nil && len(data.Bytes) <= maxSmallSize && g.parts.acquireSlot() {
-		defer g.parts.releaseSlot()
-	}
 
 	digests := newDigester(w.body.ChecksumAlgorithm)
 	var hashing *hashTask

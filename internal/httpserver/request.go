@@ -99,8 +99,8 @@ func AppendQuery(parameters Fields, rawQuery string) (Fields, error) {
 
 // Request is valid until the handler returns; its strings stay valid afterwards.
 type Request struct {
-	// Context is canceled when Shutdown gives up. A client that disconnects is noticed only by a
-	// read or write, so its request runs to its end.
+	// Context is canceled when Shutdown gives up, and admission.DisconnectDelay after the client has
+	// closed the connection.
 	Context context.Context
 	Method  string
 	// Path and RawQuery are still percent-encoded.

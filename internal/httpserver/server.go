@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/admission"
 )
 
 const (
@@ -17,13 +19,12 @@ const (
 	// MaxFieldCount limits the header fields, and the query parameters.
 	MaxFieldCount = 256
 	// DefaultTimeout is the default of Options.Timeout.
-	DefaultTimeout = 20 * time.Second
+	DefaultTimeout = admission.ClientProgressTimeout
 	// DefaultMaxConnectionCount bounds the memory of connections, about 30 KiB each.
 	DefaultMaxConnectionCount = 16384
 	// progressSize is the number of body bytes that must be transferred within each timeout.
-	progressSize = 32 << 10
-	// idleTimeout exceeds that of the common clients, so that they are the ones to close a connection.
-	idleTimeout      = 2 * time.Minute
+	progressSize     = 32 << 10
+	idleTimeout      = admission.ClientIdleTimeout
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
@@ -67,6 +68,11 @@ func New(options Options) *Server {
 // Serve accepts connections until Shutdown, and then returns nil. It closes listener.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
+	disconnects, err := startDisconnectWatcher()
+	if err != nil {
+		return err
+	}
+	defer disconnects.stopWatcher()
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
@@ -74,7 +80,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.startConnection(socket)
+			s.startConnection(socket, disconnects)
 		case s.isStopping.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -87,7 +93,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
-func (s *Server) startConnection(socket net.Conn) {
+func (s *Server) startConnection(socket net.Conn, disconnects *disconnectWatcher) {
 	c := newConnection(s, socket)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -97,7 +103,9 @@ func (s *Server) startConnection(socket net.Conn) {
 	}
 	s.connections[c] = struct{}{}
 	s.running.Go(func() {
+		id := disconnects.addSocket(socket, c.cancel)
 		c.serveRequests()
+		disconnects.removeSocket(id)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.connections, c)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -16,14 +17,11 @@ import (
 )
 
 const (
-	requestTimeout = 30 * time.Second
-	// overloadTimeout is how long a request is retried after a node has refused it as overloaded.
-	overloadTimeout = 2 * time.Second
-	// hedgeDelay is the wait for an answer before another replica is tried as well: a paused node
-	// resets no connection.
-	hedgeDelay = 250 * time.Millisecond
-	minBackoff = 2 * time.Millisecond
-	maxBackoff = 80 * time.Millisecond
+	requestTimeout  = admission.MetadataTimeout
+	overloadTimeout = admission.MetadataRefusalTimeout
+	hedgeDelay      = admission.MetadataHedgeDelay
+	minBackoff      = 2 * time.Millisecond
+	maxBackoff      = 80 * time.Millisecond
 	// maxAttemptCount bounds the attempts in flight, each to a different node.
 	maxAttemptCount = 5
 	// Every refreshPeriod failures, the request assumes that its cached route is useless.
@@ -49,6 +47,7 @@ type routedRequest struct {
 	results  chan attemptResult
 	timer    *time.Timer
 	attempts []attempt
+	label    admission.Label
 	// failureCount includes hedges.
 	failureCount int
 	// cursor selects the next replica when the presumed leader is of no use.
@@ -132,7 +131,8 @@ func (c *Client) startAttempt(ctx context.Context, r *routedRequest, request *pb
 		r.cancelObsoleteAttempt(c.cache.findRoute(key))
 	}
 	if address := c.chooseAddress(r, key); address != "" && len(r.attempts) < maxAttemptCount {
-		pending := rpc.ExecuteRange.Start(c.transport, address, request, buffer.Slice{}, func(response *pb.RangeResponse, _ buffer.Slice, err error) {
+		method := rpc.ExecuteRange.WithLabel(r.label)
+		pending := method.Start(c.transport, address, request, buffer.Slice{}, func(response *pb.RangeResponse, _ buffer.Slice, err error) {
 			r.results <- attemptResult{address, response, err}
 		})
 		r.attempts = append(r.attempts, attempt{address, pending})
@@ -162,6 +162,7 @@ func (c *Client) sendRequest(ctx context.Context, request *pb.RangeRequest) ([]b
 	r := requestPool.Get().(*routedRequest)
 	defer r.releaseRequest()
 	key, start, lastErr := keys.RangeKey(request.Key), time.Now(), context.DeadlineExceeded
+	r.label = admission.GetLabel(ctx).WithDeadline(start.Add(requestTimeout))
 	c.startAttempt(ctx, r, request)
 	for isBackingOff := false; ; {
 		select {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -37,10 +38,12 @@ func (n *Node) startVolumeClient(localAddress string, cacheSize int64) *volume.C
 }
 
 func (n *Node) startS3Server(options GatewayOptions, volumes *volume.Client) error {
-	logger := n.options.Logger
-	objects := gateway.New(gateway.Options{Metadata: n.metadata, Volumes: volumes, Cluster: n.member, BufferSize: options.BufferSize, Logger: logger})
+	logger, limiter := n.options.Logger, admission.NewLimiter(n.admission)
+	objects := gateway.New(gateway.Options{Metadata: n.metadata, Volumes: volumes, Cluster: n.member, BufferSize: options.BufferSize,
+		Logger: logger, Limiter: limiter, Admission: n.admission})
 	server, err := s3api.NewServer(s3api.Options{Gateway: objects, Cluster: n.member, Domains: options.Domains,
-		CertificateFile: options.CertificateFile, KeyFile: options.KeyFile, Logger: logger, AuditLogger: logger.With("log", "audit"), Metrics: n.metrics})
+		CertificateFile: options.CertificateFile, KeyFile: options.KeyFile, Logger: logger, AuditLogger: logger.With("log", "audit"), Metrics: n.metrics,
+		Limiter: limiter, Admission: n.admission})
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/membership"
@@ -60,6 +61,7 @@ type Node struct {
 	metadata    *metadataclient.Client
 	member      *membership.Member
 	metrics     *prometheus.Registry
+	admission   *admission.Metrics
 	// S3Address is the address of the S3 listener, if the node has one.
 	S3Address string
 
@@ -77,6 +79,8 @@ type Node struct {
 func startNode(options Options, role pb.NodeRole, startRole func(*Node) error) (*Node, error) {
 	n := &Node{options: options, role: role, bootID: object.NewRandomID(), metrics: prometheus.NewRegistry(), failures: make(chan error, 1),
 		stopping: make(chan struct{}), isController: func() bool { return false }}
+	n.admission = admission.NewMetrics()
+	n.metrics.MustRegister(n.admission)
 	err := n.startTransport()
 	if err == nil {
 		err = startRole(n)

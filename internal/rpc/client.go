@@ -8,10 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 )
 
-const bulkConnectionCount = 4
+const (
+	bulkConnectionCount = 4
+	slotsPerClass       = int(LaneBulk) + bulkConnectionCount
+)
 
 // ClientOptions configure a Client.
 type ClientOptions struct {
@@ -33,9 +37,10 @@ type Client struct {
 	local   localResponder
 }
 
-// peer has one connection per lane, and bulkConnectionCount for LaneBulk.
+// peer has, for each class, one connection per lane and bulkConnectionCount for LaneBulk. A class thus
+// waits behind no other in a send queue, a socket or the peer's reader.
 type peer struct {
-	connections [int(LaneBulk) + bulkConnectionCount]atomic.Pointer[clientConnection]
+	connections [int(admission.ClassCount) * slotsPerClass]atomic.Pointer[clientConnection]
 }
 
 // NewClient returns a client without connections.
@@ -63,20 +68,21 @@ func (c *Client) isLocal(address string) bool {
 	return c.local.server != nil && address == c.local.server.address
 }
 
-func (c *Client) getSlots(address string, lane Lane) []atomic.Pointer[clientConnection] {
+func (c *Client) getSlots(address string, lane Lane, class admission.Class) []atomic.Pointer[clientConnection] {
 	target, ok := c.peers.Load(address)
 	if !ok {
 		target, _ = c.peers.LoadOrStore(address, new(peer))
 	}
+	slots := target.(*peer).connections[int(class)*slotsPerClass:][:slotsPerClass]
 	if lane == LaneBulk {
-		return target.(*peer).connections[lane:]
+		return slots[lane:]
 	}
-	return target.(*peer).connections[lane : lane+1]
+	return slots[lane : lane+1]
 }
 
 // getConnection returns the lane's first idle connection, opening it if needed, or its least busy one.
-func (c *Client) getConnection(address string, lane Lane) (best *clientConnection) {
-	slots := c.getSlots(address, lane)
+func (c *Client) getConnection(address string, lane Lane, class admission.Class) (best *clientConnection) {
+	slots := c.getSlots(address, lane, class)
 	for index := range slots {
 		connection := slots[index].Load()
 		for connection == nil {
@@ -120,8 +126,10 @@ func (c *Client) monitorConnections() {
 	}
 }
 
-func (c *Client) startCall(address string, method MethodID, lane Lane, request Message, payload buffer.Slice, done callback) Pending {
-	pending := c.sendRequest(address, method, lane, request, payload, done)
+func (c *Client) startCall(
+	address string, method MethodID, lane Lane, label admission.Label, request Message, payload buffer.Slice, done callback,
+) Pending {
+	pending := c.sendRequest(address, method, lane, label, request, payload, done)
 	if pending.err != nil && pending.Cancel() {
 		done(nil, buffer.Slice{}, pending.err)
 	}
@@ -129,8 +137,10 @@ func (c *Client) startCall(address string, method MethodID, lane Lane, request M
 }
 
 // sendRequest registers done, unless it is nil, and queues or dispatches the request.
-func (c *Client) sendRequest(address string, method MethodID, lane Lane, request Message, payload buffer.Slice, done callback) Pending {
-	header := frameHeader{kind: frameRequest, method: method, clusterID: c.options.Credentials.GetClusterID()}
+func (c *Client) sendRequest(
+	address string, method MethodID, lane Lane, label admission.Label, request Message, payload buffer.Slice, done callback,
+) Pending {
+	header := makeRequestHeader(method, label, c.options.Credentials.GetClusterID())
 	if c.isLocal(address) {
 		pending := c.local.calls.addCall(done)
 		if header.callID = pending.callID; c.local.server.ctx.Err() != nil {
@@ -141,7 +151,7 @@ func (c *Client) sendRequest(address string, method MethodID, lane Lane, request
 		c.local.server.dispatchRequest(header, appendMessage(nil, request, request.SizeVT()), payload, &c.local)
 		return pending
 	}
-	connection := c.getConnection(address, lane)
+	connection := c.getConnection(address, lane, label.Class)
 	if c.options.ChooseFault != nil {
 		if fault := c.options.ChooseFault(address, method); fault != (Fault{}) {
 			return connection.sendWithFault(fault, header, request, payload, done)

@@ -4,13 +4,16 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
+	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 )
 
 const (
-	headerSize = 26
+	headerSize = 35
 	// MaxMessageSize limits the message and the payload of one frame, each.
 	MaxMessageSize = 64 << 20
 	// maxRetainedSize is the largest scratch buffer that a connection keeps.
@@ -28,12 +31,33 @@ const (
 	framePong
 )
 
-// frameHeader precedes the message size and the payload size, 4 bytes each. callID is 0 for a
+// frameHeader is sent with the message size and the payload size, 4 bytes each. callID is 0 for a
 // one-way message.
 type frameHeader struct {
 	kind              frameKind
 	method            MethodID
 	callID, clusterID uint64
+	// The label of a request. timeoutMs replaces its deadline, because clocks differ; 0 means none.
+	tenant    admission.Tenant
+	class     admission.Class
+	timeoutMs uint32
+}
+
+func makeRequestHeader(method MethodID, label admission.Label, clusterID uint64) frameHeader {
+	header := frameHeader{kind: frameRequest, method: method, clusterID: clusterID, tenant: label.Tenant, class: label.Class}
+	if !label.Deadline.IsZero() {
+		header.timeoutMs = uint32(min(max(time.Until(label.Deadline).Milliseconds()+1, 1), math.MaxUint32))
+	}
+	return header
+}
+
+// getLabel counts the timeout from now, so the deadline is never earlier than the caller's.
+func (h frameHeader) getLabel() admission.Label {
+	label := admission.Label{Tenant: h.tenant, Class: min(h.class, admission.ClassBulk)}
+	if h.timeoutMs != 0 {
+		label.Deadline = time.Now().Add(time.Duration(h.timeoutMs) * time.Millisecond)
+	}
+	return label
 }
 
 // appendFrame appends the header and the message, which may be nil, but not the payload.
@@ -43,6 +67,8 @@ func appendFrame(destination []byte, header frameHeader, message Message, messag
 	destination = binary.LittleEndian.AppendUint64(destination, header.clusterID)
 	destination = binary.LittleEndian.AppendUint32(destination, uint32(messageSize))
 	destination = binary.LittleEndian.AppendUint32(destination, uint32(payloadSize))
+	destination = binary.LittleEndian.AppendUint32(destination, uint32(header.tenant))
+	destination = append(binary.LittleEndian.AppendUint32(destination, header.timeoutMs), byte(header.class))
 	return appendMessage(destination, message, messageSize)
 }
 
@@ -77,7 +103,9 @@ func (r *frameReader) readFrame() (header frameHeader, message []byte, payload b
 		return header, nil, payload, err
 	}
 	header = frameHeader{kind: frameKind(r.header[0]), method: MethodID(r.header[1]),
-		callID: binary.LittleEndian.Uint64(r.header[2:]), clusterID: binary.LittleEndian.Uint64(r.header[10:])}
+		callID: binary.LittleEndian.Uint64(r.header[2:]), clusterID: binary.LittleEndian.Uint64(r.header[10:]),
+		tenant:    admission.Tenant(binary.LittleEndian.Uint32(r.header[26:])),
+		timeoutMs: binary.LittleEndian.Uint32(r.header[30:]), class: admission.Class(r.header[34])}
 	messageSize, payloadSize := int(binary.LittleEndian.Uint32(r.header[18:])), int(binary.LittleEndian.Uint32(r.header[22:]))
 	if max(messageSize, payloadSize) > MaxMessageSize {
 		return header, nil, payload, fmt.Errorf("frame has a %d-byte message and a %d-byte payload, limit %d", messageSize, payloadSize, MaxMessageSize)

@@ -9,7 +9,7 @@
 //
 //  1. The callback of a call runs exactly once, unless Cancel returns true. A peer that is dead,
 //     paused or partitioned fails its calls within about 5 seconds.
-//  2. Frames on one lane, except LaneBulk, arrive in order, but any of them may be lost.
+//  2. Frames of one class on one lane, except LaneBulk, arrive in order, but any of them may be lost.
 //  3. A frame from another cluster is never dispatched.
 //  4. Senders keep their payload reference, and rpc takes its own. Receivers own the payload that
 //     they are given, and release it.
@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 )
 
@@ -58,6 +59,7 @@ const (
 type Method[Request, Response Message] struct {
 	ID          MethodID
 	lane        Lane
+	label       admission.Label
 	newRequest  func() Request
 	newResponse func() Response
 }
@@ -84,13 +86,19 @@ func (m Method[Request, Response]) WithLane(lane Lane) Method[Request, Response]
 	return m
 }
 
+// WithLabel returns the same method for work with label. Each class has its own connections.
+func (m Method[Request, Response]) WithLabel(label admission.Label) Method[Request, Response] {
+	m.label = label
+	return m
+}
+
 // Start begins a call without blocking. request is encoded before Start returns. A full send queue
 // gives object.SlowDown, and a handler's error arrives as an *object.Error.
 func (m Method[Request, Response]) Start(client *Client, address string, request Request, payload buffer.Slice,
 	done func(Response, buffer.Slice, error),
 ) Pending {
 	newResponse := m.newResponse
-	return client.startCall(address, m.ID, m.lane, request, payload, func(encoded []byte, payload buffer.Slice, err error) {
+	return client.startCall(address, m.ID, m.lane, m.label, request, payload, func(encoded []byte, payload buffer.Slice, err error) {
 		var response Response
 		if err == nil {
 			response = newResponse()
@@ -103,7 +111,7 @@ func (m Method[Request, Response]) Start(client *Client, address string, request
 // Send sends a message that has no response. Delivery is not guaranteed; an error means that it was
 // not queued.
 func (m Method[Request, Response]) Send(client *Client, address string, request Request) error {
-	return client.sendRequest(address, m.ID, m.lane, request, buffer.Slice{}, nil).err
+	return client.sendRequest(address, m.ID, m.lane, m.label, request, buffer.Slice{}, nil).err
 }
 
 // Call performs a call and waits for its response.
@@ -160,6 +168,9 @@ func (m Method[Request, Response]) Handle(server *Server, handle func(ctx contex
 
 // Reply answers one call.
 type Reply[Response Message] struct{ target replyTarget }
+
+// GetLabel returns the label that the caller gave to WithLabel.
+func (r Reply[Response]) GetLabel() admission.Label { return r.target.label }
 
 // Send answers with response or, if it is not nil, with err. It does not block.
 func (r Reply[Response]) Send(response Response, err error) {

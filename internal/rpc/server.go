@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 )
@@ -31,6 +32,7 @@ type responder interface {
 type replyTarget struct {
 	responder responder
 	callID    uint64
+	label     admission.Label
 }
 
 func (t replyTarget) sendResponse(response Message, payload buffer.Slice, err error) {
@@ -119,7 +121,7 @@ func (s *Server) startTask(task func()) error {
 }
 
 func (s *Server) dispatchRequest(header frameHeader, message []byte, payload buffer.Slice, source responder) {
-	target, handler := replyTarget{source, header.callID}, s.handlers[header.method].Load()
+	target, handler := replyTarget{source, header.callID, header.getLabel()}, s.handlers[header.method].Load()
 	err := s.credentials.checkClusterID(header.clusterID)
 	if err == nil && handler == nil {
 		err = object.NewError(object.ServiceUnavailable, "node %s does not serve method %d", s.address, header.method)

@@ -5,7 +5,6 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"io"
-	"time"
 
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/checksum"
@@ -19,7 +18,6 @@ const (
 	// At most maxLargeDocumentCount requests with a body above smallDocumentSize run at a time.
 	smallDocumentSize     = 64 << 10
 	maxLargeDocumentCount = 64
-	largeDocumentTimeout  = 20 * time.Second
 )
 
 // parseBody describes the request body and the digests that it must have.
@@ -101,12 +99,10 @@ func (c *call) readVerifiedBody(body gateway.Body) ([]byte, error) {
 		return nil, newDocumentSizeError()
 	}
 	if body.Size > smallDocumentSize || body.Size == gateway.UnknownSize {
-		select {
-		case c.server.largeDocumentSlots <- struct{}{}:
-			c.holdsLargeDocumentSlot = true
-		case <-time.After(largeDocumentTimeout):
-			return nil, object.NewError(object.SlowDown, "The gateway is receiving too many large XML documents.")
+		if err := c.server.largeDocumentSlots.Acquire(c.Context, 1); err != nil {
+			return nil, err
 		}
+		c.holdsLargeDocumentSlot = true
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, max(body.Size, 0)+bytes.MinRead))
 	if _, err := buffer.ReadFrom(io.LimitReader(body.Reader, maxDocumentSize+1)); err != nil {

@@ -49,7 +49,7 @@ func (c *call) startCall(server *Server, response httpserver.ResponseWriter, req
 
 func (c *call) resetCall() {
 	if c.holdsLargeDocumentSlot {
-		<-c.server.largeDocumentSlots
+		c.server.largeDocumentSlots.Release(1)
 	}
 	c.document.releaseBuffer()
 	*c = call{}

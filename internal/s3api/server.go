@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/httpserver"
@@ -49,13 +50,16 @@ type Options struct {
 	Timeout time.Duration
 	// AuditLogger receives lock changes and refused deletions. It defaults to Logger.
 	Logger, AuditLogger *slog.Logger
-	// Metrics may be nil.
-	Metrics prometheus.Registerer
+	// Limiter is that of Gateway. It, Metrics and Admission may be nil.
+	Limiter   *admission.Limiter
+	Metrics   prometheus.Registerer
+	Admission *admission.Metrics
 }
 
 // Server serves the S3 API.
 type Server struct {
 	gateway       *gateway.Gateway
+	limiter       *admission.Limiter
 	cluster       Cluster
 	authenticator *auth.Authenticator
 	router        *router
@@ -66,7 +70,7 @@ type Server struct {
 	domains             []string
 	logger, auditLogger *slog.Logger
 	// largeDocumentSlots bounds the memory of all XML bodies above smallDocumentSize.
-	largeDocumentSlots chan struct{}
+	largeDocumentSlots *admission.Semaphore
 	calls              sync.Pool
 	lastDate           atomic.Pointer[formattedDate]
 }
@@ -74,8 +78,10 @@ type Server struct {
 // NewServer returns a server that is ready for Serve.
 func NewServer(options Options) (*Server, error) {
 	s := &Server{
-		gateway: options.Gateway, cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster), scheme: "http",
-		logger: options.Logger, auditLogger: options.AuditLogger, largeDocumentSlots: make(chan struct{}, maxLargeDocumentCount),
+		gateway: options.Gateway, limiter: options.Limiter,
+		cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster), scheme: "http",
+		logger: options.Logger, auditLogger: options.AuditLogger,
+		largeDocumentSlots: admission.NewSemaphore(admission.CauseDocumentMemory, maxLargeDocumentCount, 1, options.Admission),
 	}
 	if s.auditLogger == nil {
 		s.auditLogger = s.logger
@@ -144,6 +150,9 @@ func (c *call) executeOperation() error {
 		return err
 	}
 	if err := c.authorizeOperation(); err != nil {
+		return err
+	}
+	if err := c.admitRequest(); err != nil {
 		return err
 	}
 	return c.operation.handle(c)

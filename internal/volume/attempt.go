@@ -109,7 +109,8 @@ func (w *chunkWrite) sendShards(attempt *writeAttempt, slots uint64) error {
 		}
 		w.member.DiskId = disk.diskID
 		disk.writes.started.Add(1)
-		rpc.WriteShard.WithLane(selectLane(int(w.header.ChunkSize))).Start(w.client.options.Client, disk.address, &w.request, shard,
+		method := rpc.WriteShard.WithLane(selectLane(int(w.header.ChunkSize))).WithLabel(w.label)
+		method.Start(w.client.options.Client, disk.address, &w.request, shard,
 			func(_ *pb.Empty, _ buffer.Slice, err error) { w.finishShard(attempt, slot, err) })
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -19,8 +20,7 @@ const (
 	codedHedgeDelay      = 150 * time.Millisecond
 	repairHedgeDelay     = 2 * time.Second
 	hedgeDelayPerMiB     = 25 * time.Millisecond
-	// fetchTimeout allows for the recovery of a large member after a restart.
-	fetchTimeout = 30 * time.Second
+	fetchTimeout         = admission.ChunkReadTimeout
 )
 
 type shardRange struct{ slot, start, end int }
@@ -41,6 +41,7 @@ type shardFetch struct {
 	record   *volumeRecord
 	chunk    *pb.ChunkID
 	isRepair bool
+	label    admission.Label
 	// prefersLocal is false if the fetch should use the copy that other gateways use too.
 	prefersLocal bool
 
@@ -129,7 +130,8 @@ func (f *shardFetch) startCall(target shardRange) {
 		request.Slot = new(uint32(target.slot))
 	}
 	disk.reads.started.Add(1)
-	rpc.ReadShard.WithLane(lane).Start(f.client.options.Client, disk.address, request, buffer.Slice{}, func(_ *pb.Empty, content buffer.Slice, err error) {
+	method := rpc.ReadShard.WithLane(lane).WithLabel(f.label)
+	method.Start(f.client.options.Client, disk.address, request, buffer.Slice{}, func(_ *pb.Empty, content buffer.Slice, err error) {
 		disk.reads.finished.Add(1)
 		if isNodeFailure(err) {
 			health.markStalled(disk, err)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
@@ -14,8 +15,7 @@ import (
 )
 
 const (
-	// readRetryTimeout is how long a read retries while too few members are reachable.
-	readRetryTimeout = 10 * time.Second
+	readRetryTimeout = admission.ChunkReadRetryTimeout
 	// After hotReadCount whole reads of a chunk, a gateway uses its local copy.
 	hotReadCount = 2
 )
@@ -76,6 +76,7 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 	for startedAt := time.Now(); ; {
 		fetch := c.newFetch(record, chunk, false)
 		fetch.prefersLocal = prefersLocal
+		fetch.label = admission.GetLabel(ctx).ForRead(key.length).WithDeadline(time.Now().Add(fetchTimeout))
 		fetch.addChunkRange(key.address.Size, key.offset, key.length)
 		pieces, readErr := fetch.runFetch(ctx)
 		if fetch.isDegraded && readErr == nil {

@@ -5,20 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
-	writeTimeout = 30 * time.Second
-	// slowWriteTimeout applies instead while an attempt waits for a node that makes progress. It stays
-	// under the 60-second socket timeout of the AWS clients.
-	slowWriteTimeout = 50 * time.Second
-	// attemptTimeout moves a write whose nodes answer probes but not the write itself.
-	attemptTimeout = 10 * time.Second
-	// refusalTimeout is how long a write retries while disks are full.
-	refusalTimeout     = 3 * time.Second
+	writeTimeout       = admission.ChunkWriteTimeout
+	slowWriteTimeout   = admission.SlowChunkWriteTimeout
+	attemptTimeout     = admission.ChunkAttemptTimeout
+	refusalTimeout     = admission.StorageFullTimeout
 	retryInterval      = 100 * time.Millisecond
 	maxResendInterval  = 800 * time.Millisecond
 	maxRunningAttempts = 6
@@ -34,6 +31,7 @@ type chunkWrite struct {
 	data      *buffer.Buffer
 	turn      int64
 	startedAt time.Time
+	label     admission.Label
 	// finished is signaled when an attempt has ended, or waits only for stalled nodes.
 	finished chan struct{}
 	running  []*writeAttempt
@@ -58,6 +56,7 @@ func (c *Client) WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data 
 		client: c, header: pb.ShardHeader{Chunk: chunk, ChunkSize: uint32(size)}, data: data,
 		turn: c.writtenBytes.Add(max(size, 1024)) / rotationSize, startedAt: time.Now(), finished: make(chan struct{}, 1),
 	}
+	w.label = admission.GetLabel(ctx).WithDeadline(w.startedAt.Add(slowWriteTimeout))
 	c.writeCount.Add(1)
 	volumeID, err = w.runAttempts(ctx)
 	c.writeCount.Add(-1)

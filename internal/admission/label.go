@@ -1,0 +1,118 @@
+// Package admission decides which client work runs, which waits, and which is refused. A gateway's
+// Limiter keeps the backlog in one place, so that the queues below it stay short. Those only order
+// work by its Label, and bound their memory.
+//
+// Invariants:
+//
+//  1. Backlogged flows, each one class of one tenant, share a queue by cost in the ratio of their
+//     classes' weights. So no flow starves, and one that is within its share waits for no backlog.
+//  2. A permit covers only time in which the cluster works, never a wait for a client.
+//  3. Overload refuses only requests that have not yet moved a chunk or proposed a command.
+//  4. Admission affects when work runs, never its result.
+package admission
+
+import (
+	"context"
+	"hash/fnv"
+	"sync/atomic"
+	"time"
+)
+
+// Class is the kind of work. Its values are part of the RPC header.
+type Class uint8
+
+// The classes, by descending priority.
+const (
+	// ClassSystem is the cluster's own work, which is never limited or refused here.
+	ClassSystem Class = iota
+	// ClassInteractive is listings, lookups, small reads and conditional writes.
+	ClassInteractive
+	// ClassRestore is the large chunk reads of a download.
+	ClassRestore
+	// ClassBulk is uploads, copies and deletions.
+	ClassBulk
+	ClassCount
+)
+
+func (c Class) String() string {
+	return [ClassCount]string{"system", "interactive", "restore", "bulk"}[c]
+}
+
+// Tenant is the hash of a bucket name. Buckets whose hashes collide share one tenant's capacity.
+type Tenant uint32
+
+// GetTenant returns the tenant of a bucket.
+func GetTenant(bucket string) Tenant {
+	hash := fnv.New32a()
+	hash.Write([]byte(bucket))
+	return Tenant(hash.Sum32())
+}
+
+// Label travels with work to every queue. The zero value is system work without a deadline.
+type Label struct {
+	Tenant Tenant
+	Class  Class
+	// Deadline, unless it is zero, is the time after which no caller waits for the result.
+	Deadline time.Time
+}
+
+// IsExpired reports whether the deadline has passed.
+func (l Label) IsExpired() bool { return !l.Deadline.IsZero() && time.Until(l.Deadline) <= 0 }
+
+// WithDeadline returns the label with the earlier of its own deadline and deadline.
+func (l Label) WithDeadline(deadline time.Time) Label {
+	if l.Deadline.IsZero() || deadline.Before(l.Deadline) {
+		l.Deadline = deadline
+	}
+	return l
+}
+
+// request is the context of one client request.
+type request struct {
+	context.Context
+	tenant Tenant
+	class  Class
+	// isStarted is set once refusing the request would waste work, and hasWritten once it has stored a chunk.
+	isStarted, hasWritten atomic.Bool
+}
+
+type requestKey struct{}
+
+func (r *request) Value(key any) any {
+	if key == (requestKey{}) {
+		return r
+	}
+	return r.Context.Value(key)
+}
+
+// WithRequest returns the context of a new client request.
+func WithRequest(ctx context.Context, tenant Tenant, class Class) context.Context {
+	return &request{Context: ctx, tenant: tenant, class: class}
+}
+
+// findRequest returns nil for system work.
+func findRequest(ctx context.Context) *request {
+	found, _ := ctx.Value(requestKey{}).(*request)
+	return found
+}
+
+// GetLabel returns the label of the work that runs under ctx.
+func GetLabel(ctx context.Context) (label Label) {
+	if r := findRequest(ctx); r != nil {
+		label.Tenant, label.Class = r.tenant, r.class
+	}
+	label.Deadline, _ = ctx.Deadline()
+	return label
+}
+
+// maxInteractiveReadSize is the largest chunk read that stays in ClassInteractive.
+const maxInteractiveReadSize = 128 << 10
+
+// ForRead returns the label of a chunk read of size bytes. Large reads have a class of their own, so
+// that a tenant's downloads do not delay its listings.
+func (l Label) ForRead(size int) Label {
+	if l.Class == ClassInteractive && size > maxInteractiveReadSize {
+		l.Class = ClassRestore
+	}
+	return l
+}

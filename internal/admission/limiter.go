@@ -1,0 +1,176 @@
+package admission
+
+import (
+	"context"
+	"time"
+)
+
+// Operation is a kind of call from a gateway to the cluster.
+type Operation uint8
+
+// The operations. Size means the records that a query or a command reads, and otherwise bytes.
+const (
+	OperationQuery Operation = iota
+	OperationCommand
+	OperationChunkRead
+	OperationChunkWrite
+	// OperationTransfer precedes a long upload, a copy or a batch, so that it is refused before it begins, or
+	// not at all. It waits for the turn of a chunk write, but holds no capacity.
+	OperationTransfer
+	// OperationUntimed is a call that may wait by design, so that its duration says nothing about load.
+	// It waits for its turn, but holds no capacity.
+	OperationUntimed
+	operationCount
+)
+
+// getCost estimates the work that a call causes on all nodes, in units of one metadata command.
+func (o Operation) getCost(size int) int64 {
+	switch o {
+	case OperationQuery, OperationCommand:
+		return 1 + int64(size)/32
+	case OperationChunkRead:
+		return 1 + int64(size)/(64<<10)
+	case OperationChunkWrite, OperationTransfer:
+		return 1 + int64(size)/(32<<10)
+	default:
+		return 1
+	}
+}
+
+// reserveSize is the cost that each class may have in flight beyond the limit, for small calls of
+// flows without a backlog. They would otherwise wait for the end of a large transfer.
+const reserveSize = 32
+
+// Limiter bounds the cost of the calls that one gateway has in flight. It is safe for concurrent
+// use. A nil Limiter admits every call.
+type Limiter struct {
+	queue waitQueue
+	// The queue's mutex guards the other fields.
+	controller delayController
+	epoch      uint64
+	epochStart time.Time
+	// inFlight has the costs of the current and the previous epoch, at the index epoch%2.
+	inFlight [2]inFlightCost
+}
+
+// inFlightCost is indexed by pool: sharedPool, or a class for its reserve.
+type inFlightCost [ClassCount]int64
+
+const sharedPool = ClassSystem
+
+// Permit is the admission of one call.
+type Permit struct {
+	limiter   *Limiter
+	operation Operation
+	pool      Class
+	// isUnloaded means that so little was in flight that the call's duration shows the baseline.
+	isUnloaded bool
+	cost       int64
+	epoch      uint64
+	grantedAt  time.Time
+}
+
+// NewLimiter returns a limiter. It starts no goroutine. metrics may be nil.
+func NewLimiter(metrics *Metrics) *Limiter {
+	l := &Limiter{controller: newDelayController()}
+	l.queue = waitQueue{resource: l, cause: CauseOverload, costUnit: 1, metrics: metrics}
+	metrics.setLimit(l.controller.limit)
+	return l
+}
+
+// AdmitCall waits until the request of ctx may make a call. Unless it fails, with object.SlowDown or,
+// if ctx has ended, with object.ServiceUnavailable, the caller must call FinishCall.
+func (l *Limiter) AdmitCall(ctx context.Context, operation Operation, size int) (Permit, error) {
+	r := findRequest(ctx)
+	if l == nil || r == nil {
+		return Permit{}, nil
+	}
+	if ctx.Err() != nil {
+		return Permit{}, l.queue.metrics.dropWork(ctx)
+	}
+	label := Label{Tenant: r.tenant, Class: r.class}
+	if operation == OperationChunkRead {
+		label = label.ForRead(size)
+	}
+	// The commit of stored chunks does not wait: it frees their memory, and they have paid for it.
+	isCommit := operation == OperationCommand && r.hasWritten.Load()
+	permit, err := l.acquirePermit(ctx, label, operation.getCost(size), r.isStarted.Load(), isCommit)
+	if err != nil {
+		return Permit{}, err
+	}
+	switch permit.operation = operation; operation {
+	case OperationTransfer:
+		r.isStarted.Store(true)
+		fallthrough
+	case OperationUntimed:
+		permit.FinishCall(false)
+		return Permit{}, nil
+	case OperationChunkWrite:
+		r.hasWritten.Store(true)
+		r.isStarted.Store(true)
+	case OperationCommand, OperationChunkRead:
+		r.isStarted.Store(true)
+	}
+	return permit, nil
+}
+
+func (l *Limiter) acquirePermit(ctx context.Context, label Label, cost int64, isStarted, isCommit bool) (Permit, error) {
+	now := time.Now()
+	l.queue.mutex.Lock()
+	l.advanceEpoch(now)
+	pool := sharedPool
+	if !isCommit && (!l.queue.isEmpty() || l.getInFlightCost(sharedPool) >= l.controller.limit) {
+		l.controller.wasLimiting = true
+		if pool = label.Class; cost > reserveSize || l.getInFlightCost(pool) >= reserveSize || l.queue.scheduler.getFlow(label).isBacklogged() {
+			return l.queue.waitForGrant(ctx, label, cost, isStarted, now)
+		}
+	}
+	permit := l.makePermit(pool, cost, now)
+	l.queue.mutex.Unlock()
+	if !isCommit {
+		l.queue.metrics.recordDelay(CauseOverload, label.Class, 0)
+	}
+	return permit, nil
+}
+
+// tryAcquire lets the last call exceed the limit, so that a call of any cost can run.
+func (l *Limiter) tryAcquire(cost int64, now time.Time) (Permit, bool) {
+	if l.advanceEpoch(now); l.getInFlightCost(sharedPool) >= l.controller.limit {
+		l.controller.wasLimiting = true
+		return Permit{}, false
+	}
+	return l.makePermit(sharedPool, cost, now), true
+}
+
+func (l *Limiter) makePermit(pool Class, cost int64, now time.Time) Permit {
+	isUnloaded := l.getInFlightCost(sharedPool) < minLimit
+	l.inFlight[l.epoch%2][pool] += cost
+	return Permit{limiter: l, pool: pool, isUnloaded: isUnloaded, cost: cost, epoch: l.epoch, grantedAt: now}
+}
+
+func (l *Limiter) getInFlightCost(pool Class) int64 { return l.inFlight[0][pool] + l.inFlight[1][pool] }
+
+func (l *Limiter) advanceEpoch(now time.Time) {
+	if now.Sub(l.epochStart) >= permitEpoch {
+		l.epoch++
+		l.epochStart, l.inFlight[l.epoch%2] = now, inFlightCost{}
+	}
+}
+
+// FinishCall ends the call. isAnswered is false if it failed in a way that says nothing about delay.
+func (p Permit) FinishCall(isAnswered bool) {
+	l := p.limiter
+	if l == nil {
+		return
+	}
+	now := time.Now()
+	l.queue.mutex.Lock()
+	defer l.queue.mutex.Unlock()
+	if p.epoch+1 >= l.epoch {
+		l.inFlight[p.epoch%2][p.pool] -= p.cost
+	}
+	if isAnswered && l.controller.recordCall(p, now) {
+		l.queue.metrics.setLimit(l.controller.limit)
+	}
+	l.queue.grantWaiters(now)
+}

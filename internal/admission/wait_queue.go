@@ -1,0 +1,233 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+const (
+	// tickInterval is the precision of a queue's timeouts. One timer serves all of its waiters.
+	tickInterval = 50 * time.Millisecond
+	// An overload ends with an interval in which fewer than 1 of minRefusalDivisor new requests were refused.
+	minRefusalDivisor = 16
+)
+
+// waiter is work that waits for capacity. It is in two lists, each in order of arrival.
+type waiter struct {
+	links      [listCount]struct{ previous, next *waiter }
+	flow       *flow[waiterBacklog]
+	cost       int64
+	enqueuedAt time.Time
+	isStarted  bool
+	// permit is set by the resource before result receives nil.
+	permit Permit
+	result chan error
+}
+
+var waiterPool = sync.Pool{New: func() any { return &waiter{result: make(chan error, 1)} }}
+
+// listIndex selects the links of a waiter.
+type listIndex int
+
+const (
+	flowList listIndex = iota
+	queueList
+	listCount
+)
+
+type waiterList struct{ first, last *waiter }
+
+func (l *waiterList) appendWaiter(index listIndex, w *waiter) {
+	w.links[index].previous, w.links[index].next = l.last, nil
+	if l.last == nil {
+		l.first = w
+	} else {
+		l.last.links[index].next = w
+	}
+	l.last = w
+}
+
+func (l *waiterList) removeWaiter(index listIndex, w *waiter) {
+	previous, next := w.links[index].previous, w.links[index].next
+	if previous == nil {
+		l.first = next
+	} else {
+		previous.links[index].next = next
+	}
+	if next == nil {
+		l.last = previous
+	} else {
+		next.links[index].previous = previous
+	}
+}
+
+// waiterBacklog separates new requests, which can be refused, from started ones.
+type waiterBacklog struct{ fresh, started waiterList }
+
+func (b *waiterBacklog) getList(w *waiter) *waiterList {
+	if w.isStarted {
+		return &b.started
+	}
+	return &b.fresh
+}
+
+// getNextWaiter prefers started requests, so that few requests finish soon instead of many late.
+func (b *waiterBacklog) getNextWaiter() *waiter {
+	fresh, started := b.fresh.first, b.started.first
+	if started == nil || fresh != nil && started.enqueuedAt.Sub(fresh.enqueuedAt) > startedPrecedence {
+		return fresh
+	}
+	return started
+}
+
+// resource is the capacity that a waitQueue hands out. Its methods run under the queue's mutex.
+type resource interface {
+	// tryAcquire takes cost from the capacity, if that is available.
+	tryAcquire(cost int64, now time.Time) (Permit, bool)
+}
+
+// waitQueue grants a resource in fair order, and refuses the excess of a lasting overload.
+type waitQueue struct {
+	resource resource
+	// cause names the queue in errors and metrics.
+	cause Cause
+	// costUnit is the amount of the resource that has the cost 1 in the fair order.
+	costUnit int64
+	metrics  *Metrics
+
+	mutex     sync.Mutex
+	scheduler flowScheduler[waiterBacklog]
+	all       waiterBacklog
+	// overdueCredit is the cost that overdue requests may still be granted outside the fair order.
+	overdueCredit int64
+	timer         *time.Timer
+	isTicking     bool
+
+	isOverloaded bool
+	// intervalStart is the time since which waits have been long, or from which an overload's refusals are counted.
+	intervalStart              time.Time
+	grantedCount, refusedCount int
+}
+
+func (q *waitQueue) isEmpty() bool { return len(q.scheduler.backlogged) == 0 }
+
+// waitForGrant is called with the mutex, and releases it. A grant may precede the end of ctx.
+func (q *waitQueue) waitForGrant(ctx context.Context, label Label, cost int64, isStarted bool, now time.Time) (Permit, error) {
+	w := waiterPool.Get().(*waiter)
+	defer waiterPool.Put(w)
+	w.flow, w.cost, w.enqueuedAt, w.isStarted, w.permit = q.scheduler.getFlow(label), cost, now, isStarted, Permit{}
+	w.flow.backlog.getList(w).appendWaiter(flowList, w)
+	q.all.getList(w).appendWaiter(queueList, w)
+	q.scheduler.activateFlow(w.flow)
+	q.grantWaiters(now)
+	q.startTimer()
+	q.mutex.Unlock()
+
+	var err error
+	select {
+	case err = <-w.result:
+	case <-ctx.Done():
+		q.mutex.Lock()
+		if w.flow != nil {
+			q.finishWaiter(w, q.metrics.dropWork(ctx))
+			q.grantWaiters(time.Now())
+		}
+		q.mutex.Unlock()
+		err = <-w.result
+	}
+	q.metrics.recordDelay(q.cause, label.Class, time.Since(now))
+	return w.permit, err
+}
+
+func (q *waitQueue) finishWaiter(w *waiter, err error) {
+	backlog := &w.flow.backlog
+	backlog.getList(w).removeWaiter(flowList, w)
+	q.all.getList(w).removeWaiter(queueList, w)
+	if backlog.fresh.first == nil && backlog.started.first == nil {
+		q.scheduler.deactivateFlow(w.flow)
+	}
+	w.flow = nil
+	w.result <- err
+}
+
+// grantWaiters grants while the resource has capacity. Up to half of it goes to overdue requests,
+// so that a tenant with many more clients than the others is not refused before the queue as a whole is overloaded.
+func (q *waitQueue) grantWaiters(now time.Time) {
+	for !q.isEmpty() {
+		w := q.all.fresh.first
+		hasOverdue := w != nil && !q.isOverloaded && now.Sub(w.enqueuedAt) > overdueDelay
+		isFairTurn := !hasOverdue || q.overdueCredit <= 0
+		if isFairTurn {
+			w = q.scheduler.getNextFlow().backlog.getNextWaiter()
+		}
+		var isGranted bool
+		if w.permit, isGranted = q.resource.tryAcquire(w.cost, now); !isGranted {
+			return
+		}
+		if isFairTurn {
+			q.scheduler.chargeNextFlow(1 + (w.cost-1)/q.costUnit)
+			q.overdueCredit = min(q.overdueCredit, 0) + w.cost
+		} else {
+			q.overdueCredit -= w.cost
+		}
+		if !w.isStarted {
+			q.grantedCount++
+		}
+		q.finishWaiter(w, nil)
+	}
+}
+
+func (q *waitQueue) startTimer() {
+	switch {
+	case q.isTicking:
+	case q.timer == nil:
+		q.timer = time.AfterFunc(tickInterval, q.handleTick)
+	default:
+		q.timer.Reset(tickInterval)
+	}
+	q.isTicking = true
+}
+
+func (q *waitQueue) handleTick() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	q.updateOverload(now)
+	if q.isOverloaded {
+		q.refuseWaiters(&q.all.fresh, now, OverloadQueueTimeout)
+	}
+	q.refuseWaiters(&q.all.fresh, now, QueueTimeout)
+	q.refuseWaiters(&q.all.started, now, QueueTimeout)
+	q.grantWaiters(now)
+	if q.isTicking = false; !q.isEmpty() || !q.intervalStart.IsZero() {
+		q.startTimer()
+	}
+}
+
+func (q *waitQueue) updateOverload(now time.Time) {
+	oldest := q.all.fresh.first
+	switch {
+	case !q.isOverloaded && (oldest == nil || now.Sub(oldest.enqueuedAt) <= OverloadQueueTimeout):
+		q.intervalStart = time.Time{}
+	case q.intervalStart.IsZero():
+		q.intervalStart = now
+	case now.Sub(q.intervalStart) >= overloadInterval:
+		q.isOverloaded = !q.isOverloaded || q.refusedCount*minRefusalDivisor > q.grantedCount
+		q.intervalStart, q.grantedCount, q.refusedCount = now, 0, 0
+	}
+}
+
+func (q *waitQueue) refuseWaiters(list *waiterList, now time.Time, timeout time.Duration) {
+	var err error
+	for list.first != nil && now.Sub(list.first.enqueuedAt) > timeout {
+		if err == nil {
+			err = object.NewError(object.SlowDown, "the request waited more than %v in the queue %q", timeout, q.cause)
+		}
+		q.metrics.RecordRefusal(q.cause)
+		q.refusedCount++
+		q.finishWaiter(list.first, err)
+	}
+}

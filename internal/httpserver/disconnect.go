@@ -1,0 +1,87 @@
+package httpserver
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/rangestore/rangestore/internal/admission"
+)
+
+// disconnectWatcher reports the connections that their clients have closed, also while no goroutine
+// reads them. It has one epoll instance that waits only for that event, so a request costs it nothing.
+type disconnectWatcher struct {
+	epoll *os.File
+	raw   syscall.RawConn
+
+	mutex sync.Mutex
+	// Descriptors are reused at once, so events carry an ID instead.
+	lastID  int32
+	cancels map[int32]func()
+}
+
+func startDisconnectWatcher() (*disconnectWatcher, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create an epoll instance for disconnects: %w", err)
+	}
+	// The runtime polls a descriptor that is not blocking. Neither call can fail for an open one.
+	_ = unix.SetNonblock(descriptor, true)
+	w := &disconnectWatcher{epoll: os.NewFile(uintptr(descriptor), "epoll"), cancels: map[int32]func(){}}
+	w.raw, _ = w.epoll.SyscallConn()
+	go func() { _ = w.raw.Read(w.handleEvents) }()
+	return w, nil
+}
+
+func (w *disconnectWatcher) stopWatcher() { _ = w.epoll.Close() }
+
+// handleEvents returns false, which makes the runtime call it again at the next event.
+func (w *disconnectWatcher) handleEvents(descriptor uintptr) (isDone bool) {
+	var events [128]unix.EpollEvent
+	for {
+		count, err := unix.EpollWait(int(descriptor), events[:], 0)
+		if count <= 0 && err != unix.EINTR {
+			return false
+		}
+		for _, event := range events[:max(count, 0)] {
+			if cancel := w.removeSocket(event.Fd); cancel != nil {
+				time.AfterFunc(admission.DisconnectDelay, cancel)
+			}
+		}
+	}
+}
+
+// addSocket arranges for cancel to be called after the client has closed socket. If the kernel has
+// no room for that, the socket's requests run to their end.
+func (w *disconnectWatcher) addSocket(socket net.Conn, cancel func()) (id int32) {
+	w.mutex.Lock()
+	for id = w.lastID + 1; w.cancels[id] != nil; {
+		id++
+	}
+	w.lastID, w.cancels[id] = id, cancel
+	w.mutex.Unlock()
+	raw, err := socket.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return id
+	}
+	_ = raw.Control(func(descriptor uintptr) {
+		_ = w.raw.Control(func(epoll uintptr) {
+			_ = unix.EpollCtl(int(epoll), unix.EPOLL_CTL_ADD, int(descriptor), &unix.EpollEvent{Events: unix.EPOLLRDHUP | unix.EPOLLONESHOT, Fd: id})
+		})
+	})
+	return id
+}
+
+// removeSocket returns the socket's cancel function, or nil. The kernel removes a closed socket by itself.
+func (w *disconnectWatcher) removeSocket(id int32) (cancel func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	cancel = w.cancels[id]
+	delete(w.cancels, id)
+	return cancel
+}
