@@ -2,12 +2,15 @@ package controller
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -26,20 +29,24 @@ func TestOutdatedReportIsAnsweredWithTheCurrentDescriptor(t *testing.T) {
 }
 
 func TestRangeChangeCarriesItsTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, requests := newUninitializedCluster(t), make(chan *pb.ChangeRangeRequest, 1)
-		c.nodes[0].controller.changeRange = func(ctx context.Context, _ string, request *pb.ChangeRangeRequest) error {
-			deadline, _ := ctx.Deadline()
-			if request.TimeoutUs == time.Until(deadline).Microseconds() && len(requests) == 0 {
-				requests <- request
-			}
-			return context.DeadlineExceeded
-		}
-		c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: &pb.Initialize{}}})
-		time.Sleep(time.Second)
-		c.requireControlResponse(&pb.ControlRequest{RequestId: []byte("drain"), Operation: &pb.ControlRequest_SetNodeState{
-			SetNodeState: &pb.SetNodeState{Name: "metadata-0", State: pb.NodeState_NODE_STATE_DRAINING}}})
-		time.Sleep(10 * time.Second)
-		require.Len(t, requests, 1)
-	})
+	descriptor := &pb.RangeDescriptor{RangeId: 1}
+	var nodes []*pb.NodeStatus
+	for _, storeID := range []uint64{1, 2, 3} {
+		address := fmt.Sprint("metadata-", storeID)
+		descriptor.Replicas = append(descriptor.Replicas, &pb.ReplicaDescriptor{ReplicaId: storeID, StoreId: storeID, Address: address})
+		nodes = append(nodes, &pb.NodeStatus{IsLive: true, HasReported: true, Report: &pb.NodeReport{StoreId: storeID, Address: address}})
+	}
+	nodes[0].State = pb.NodeState_NODE_STATE_DRAINING
+	topology := rangeplanner.NewTopology(nodes, []*pb.RangeReport{{Location: &pb.RangeLocation{Range: descriptor, LeaderStoreId: 1}}}, &pb.Settings{})
+	current := &term{Controller: &Controller{clock: &clock.Local{}, logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(), ranges: rangeplanner.New()}
+	var sentTimeout time.Duration
+	current.changeRange = func(_ context.Context, _ string, request *pb.ChangeRangeRequest) error {
+		sentTimeout = time.Duration(request.TimeoutUs) * time.Microsecond
+		return nil
+	}
+	changes := current.ranges.PlanChanges(topology, time.Minute, false)
+	require.Len(t, changes, 1)
+	current.runRangeChange(changes[0])
+	require.Positive(t, sentTimeout)
+	require.Equal(t, changes[0].Timeout, sentTimeout)
 }
