@@ -43,6 +43,9 @@ func (c *initCommand) Run(ctx context.Context) error {
 	if err := client.WaitForNodes(ctx, max(1, len(c.Join)), nodeStartTimeout); err != nil {
 		return err
 	}
+	if err := client.WaitForContacts(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
 	stored, rootKey, err := client.InitializeCluster(ctx, settings)

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/admin"
@@ -17,7 +19,7 @@ type nodeCommands struct {
 	Drain        nodeDrainCommand        `cmd:"" help:"Move leadership and new writes away from a node."`
 	Decommission nodeDecommissionCommand `cmd:"" help:"Move all data away from a node."`
 	Activate     nodeActivateCommand     `cmd:"" help:"Cancel a drain or a decommission."`
-	ConfirmDisk  nodeConfirmDiskCommand  `cmd:"" help:"State that a metadata node's disk was not restored from an image."`
+	ConfirmDisk  nodeConfirmDiskCommand  `cmd:"" help:"State that the disk of one or all metadata nodes was not restored from an image."`
 }
 
 type nodeListCommand struct {
@@ -107,7 +109,16 @@ func (c *nodeActivateCommand) Run(ctx context.Context) error {
 }
 
 type nodeConfirmDiskCommand struct {
-	nodeArgument `embed:""`
+	Name       string `arg:"" optional:"" help:"Name of the node."`
+	All        bool   `help:"Confirm every metadata node that answers."`
+	adminFlags `embed:""`
+}
+
+func (c *nodeConfirmDiskCommand) Validate() error {
+	if c.All == (c.Name != "") {
+		return errors.New("expected either the name of a node or --all")
+	}
+	return nil
 }
 
 func (c *nodeConfirmDiskCommand) Run(ctx context.Context) error {
@@ -115,8 +126,19 @@ func (c *nodeConfirmDiskCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := client.ConfirmDisk(ctx, c.Name); err != nil {
+	confirmation, err := client.ConfirmDisks(ctx, c.Name)
+	if err != nil && len(confirmation.Nodes) == 0 {
 		return err
 	}
-	return c.printResult(map[string]string{"confirmed": c.Name}, func() { fmt.Printf("Confirmed the disk of %s.\n", c.Name) })
+	output := struct {
+		Confirmed string `json:"confirmed"`
+		admin.Confirmation
+	}{strings.Join(confirmation.Nodes, ", "), confirmation}
+	return errors.Join(err, c.printResult(output, func() {
+		if output.Confirmed == "" {
+			fmt.Printf("%s is empty, so it has no disk to confirm.\n", c.Name)
+		} else {
+			fmt.Printf("Confirmed the disk of %s. %d replicas were in restart recovery.\n", output.Confirmed, output.RecoveringCount)
+		}
+	}))
 }

@@ -19,7 +19,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No metadata node leads the system range. Start a majority of the metadata nodes.
+          summary: No metadata node leads the system range. `rangestore status` names the cause.
       - alert: RangestoreNodeNotReady
         expr: up{job="rangestore"} == 0 or rangestore_ready == 0
         for: 5m

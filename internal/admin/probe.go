@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -23,6 +25,9 @@ const (
 	reconnectInterval = 100 * time.Millisecond
 )
 
+// MaxForeignContactAge is how long a member of a cluster reports its contact with another cluster.
+const MaxForeignContactAge = time.Minute
+
 var getLocalStatus = rpc.NewMethod[pb.Empty, pb.LocalStatus](160, rpc.LaneBackground)
 
 // Store is the part of a metadata node's replica store that its local status describes.
@@ -31,12 +36,26 @@ type Store interface {
 	ListReplicas() []*pb.RangeReport
 }
 
+// ServiceOptions are the parts of a metadata node that its local status describes.
+type ServiceOptions struct {
+	Server      *rpc.Server
+	Credentials *rpc.Credentials
+	Metadata    *metadataclient.Client
+	NodeName    string
+	Store       Store
+}
+
 // RegisterService makes a metadata node describe itself, which it can do without a quorum.
-func RegisterService(server *rpc.Server, nodeName string, store Store) {
-	getLocalStatus.Handle(server, func(context.Context, *pb.Empty) (*pb.LocalStatus, error) {
-		identity, peers := store.GetIdentity(), map[string]bool{}
-		status := &pb.LocalStatus{Name: nodeName, Address: identity.Address, IsInitialized: identity.ClusterId != 0}
-		for _, report := range store.ListReplicas() {
+func RegisterService(options ServiceOptions) {
+	startedAt := time.Now()
+	getLocalStatus.Handle(options.Server, func(context.Context, *pb.Empty) (*pb.LocalStatus, error) {
+		identity, peers := options.Store.GetIdentity(), metadataclient.ListAddresses(options.Metadata.GetContacts())
+		status := &pb.LocalStatus{Name: options.NodeName, Address: identity.Address, IsInitialized: identity.ClusterId != 0,
+			StoreId: identity.StoreId, UptimeUs: time.Since(startedAt).Microseconds()}
+		status.ForeignClusters = options.listForeignClusters(status.IsInitialized)
+		reports := options.Store.ListReplicas()
+		for _, report := range reports {
+			descriptor := report.Location.Range
 			status.ReplicaCount++
 			if report.Location.LeaderStoreId == identity.StoreId {
 				status.LeaderCount++
@@ -44,14 +63,28 @@ func RegisterService(server *rpc.Server, nodeName string, store Store) {
 			if report.IsRecovering {
 				status.RecoveringCount++
 			}
-			for _, replica := range report.Location.Range.Replicas {
-				peers[replica.Address] = true
+			for _, replica := range descriptor.Replicas {
+				peers = append(peers, replica.Address)
 			}
+			status.Replicas = append(status.Replicas, &pb.RangeReport{IsRecovering: report.IsRecovering, Location: &pb.RangeLocation{
+				Range: &pb.RangeDescriptor{RangeId: descriptor.RangeId, Generation: descriptor.Generation, Replicas: descriptor.Replicas}}})
 		}
-		status.SuspendedCounts = countSuspensions(store.ListReplicas())
-		status.PeerAddresses = slices.Sorted(maps.Keys(peers))
+		status.SuspendedCounts = countSuspensions(reports)
+		status.PeerAddresses = slices.Compact(slices.Sorted(slices.Values(peers)))
 		return status, nil
 	})
+}
+
+func (o *ServiceOptions) listForeignClusters(isInitialized bool) []*pb.ForeignCluster {
+	if isInitialized {
+		return o.Credentials.ListForeignClusters(MaxForeignContactAge)
+	}
+	clusters := o.Credentials.ListForeignClusters(math.MaxInt64)
+	// The contacts file outlives a store that was set aside or deleted.
+	if contacts := o.Metadata.GetContacts(); len(clusters) == 0 && contacts.GetClusterId() != 0 {
+		clusters = append(clusters, &pb.ForeignCluster{ClusterId: contacts.ClusterId, Peers: metadataclient.ListAddresses(contacts)})
+	}
+	return clusters
 }
 
 // WaitForNodes returns once requiredCount of the join addresses have answered. After timeout, the
@@ -104,10 +137,7 @@ func (c *Client) CheckController(ctx context.Context) error {
 	if !errors.Is(err, object.ServiceUnavailable) {
 		return err
 	}
-	if slices.ContainsFunc(c.probeNodes(ctx, c.joinAddresses), func(result probe) bool { return result.status.GetIsInitialized() }) {
-		return fmt.Errorf("no controller answered within %s: the system range has no quorum; `rangestore status` names the nodes that it lacks", controllerTimeout)
-	}
-	return errors.New("the metadata nodes that answer belong to no cluster; a new cluster needs `rangestore init`")
+	return describeMissingController(c.probeCluster(ctx))
 }
 
 // probe is one node's answer to getLocalStatus.
@@ -136,9 +166,18 @@ func (c *Client) probeNodes(ctx context.Context, addresses []string) []probe {
 }
 
 // probeCluster asks the join addresses, and then every peer that an answer names.
-func (c *Client) probeCluster(ctx context.Context) []probe {
+func (c *Client) probeCluster(ctx context.Context) []probe { return c.probeFrom(ctx, c.joinAddresses) }
+
+func listAddresses(probes []probe) (addresses []string) {
+	for _, result := range probes {
+		addresses = append(addresses, result.address)
+	}
+	return addresses
+}
+
+func (c *Client) probeFrom(ctx context.Context, addresses []string) []probe {
 	results := map[string]probe{}
-	for pending := c.joinAddresses; len(pending) > 0; {
+	for pending := addresses; len(pending) > 0; {
 		peers := map[string]bool{}
 		for _, result := range c.probeNodes(ctx, pending) {
 			results[result.address] = result
@@ -152,70 +191,4 @@ func (c *Client) probeCluster(ctx context.Context) []probe {
 		pending = slices.Collect(maps.Keys(peers))
 	}
 	return slices.SortedFunc(maps.Values(results), func(left, right probe) int { return cmp.Compare(left.address, right.address) })
-}
-
-// GetPartialStatus describes the metadata nodes from their own answers, for when the controller
-// does not answer. A node that does not answer has no name.
-func (c *Client) GetPartialStatus(ctx context.Context) *Status {
-	status := &Status{Severity: formatEnum(pb.Severity_SEVERITY_CRITICAL), Description: "Critical: no controller answers", Progress: []NodeProgress{}}
-	unavailable := Check{Code: "controller_unavailable", Severity: status.Severity, Count: 1, Summary: "The system range has no leader that this command can reach",
-		Remedy: "Check --join and --secret-file. Restart or reconnect the named metadata nodes with their data directories. A new cluster needs `rangestore init`."}
-	recovering := Check{Code: "replicas_recovering", Severity: formatEnum(pb.Severity_SEVERITY_WARNING), Summary: "Replicas in restart recovery",
-		Remedy: "Restart the nodes that do not answer. If one cannot return and the recovering node's disk was not restored from an image, run `rangestore node confirm-disk NAME`."}
-	probes := c.probeCluster(ctx)
-	for _, result := range probes {
-		local := result.status
-		status.Nodes = append(status.Nodes, NodeStatus{Name: local.GetName(), Role: formatEnum(pb.NodeRole_NODE_ROLE_METADATA), State: "unknown",
-			Address: result.address, Live: result.err == nil, ReplicaCount: local.GetReplicaCount(), LeaderCount: local.GetLeaderCount(),
-			RecoveringCount: local.GetRecoveringCount()})
-		switch {
-		case result.err != nil:
-			unavailable.Details = append(unavailable.Details, result.err.Error())
-		case !local.IsInitialized:
-			unavailable.Details = append(unavailable.Details, local.Name+" is empty and belongs to no cluster")
-		case local.RecoveringCount > 0:
-			recovering.Count += uint64(local.RecoveringCount)
-			recovering.Details = append(recovering.Details, fmt.Sprintf("%s: %d of %d replicas", local.Name, local.RecoveringCount, local.ReplicaCount))
-		}
-	}
-	if status.Checks = append(diagnoseSuspensions(probes), unavailable); recovering.Count > 0 {
-		status.Checks = append(status.Checks, recovering)
-	}
-	return status
-}
-
-// ConfirmDisk tells a metadata node, given by name or address, that its disk was not restored from
-// an image. It needs no controller, because the system range may be among the blocked ones.
-func (c *Client) ConfirmDisk(ctx context.Context, node string) error {
-	if err := c.WaitForNodes(ctx, 1, connectTimeout); err != nil {
-		return err
-	}
-	address, err := c.findMetadataNode(ctx, node)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
-	defer cancel()
-	_, err = rpc.ManageStore.Call(ctx, c.Transport, address, &pb.StoreRequest{ConfirmDisk: true})
-	return err
-}
-
-// findMetadataNode asks the controller only about a node that the other nodes do not lead to.
-func (c *Client) findMetadataNode(ctx context.Context, node string) (address string, err error) {
-	for _, result := range c.probeCluster(ctx) {
-		if result.address == node || result.err == nil && result.status.Name == node {
-			return result.address, nil
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
-	defer cancel()
-	status, err := GetStatus(ctx, c.Metadata)
-	if err != nil {
-		return "", fmt.Errorf("neither the controller nor a metadata node named %q answers", node)
-	}
-	found, err := status.GetNode(node)
-	if err == nil && found.Role != formatEnum(pb.NodeRole_NODE_ROLE_METADATA) {
-		err = fmt.Errorf("node %q is a %s node, expected a metadata node", node, found.Role)
-	}
-	return found.Address, err
 }

@@ -44,6 +44,7 @@ const (
 	checkDataMisplaced              = "data_misplaced"
 	checkFailureDomainsInsufficient = "failure_domains_insufficient"
 	checkErasureCodeUnsafe          = "erasure_code_unsafe"
+	checkForeignCluster             = "foreign_cluster"
 )
 
 type checkDefinition struct {
@@ -57,23 +58,24 @@ func getCheckDefinition(code string) checkDefinition {
 	const warning, critical = pb.Severity_SEVERITY_WARNING, pb.Severity_SEVERITY_CRITICAL
 	return map[string]checkDefinition{
 		checkRangesUnavailable: {critical, true, "Ranges without a leader or a quorum",
-			"Restart or reconnect the named metadata nodes with their data directories."},
+			"Start or reconnect the silent metadata nodes with their original data directories. Do not erase or restart the others."},
 		checkRangesElecting: {warning, true, "Ranges that are electing a leader",
 			"This ends within seconds."},
 		checkRangesUnreported: {warning, true, "Key spans that no metadata node has reported",
-			"This ends within seconds after a split or a controller failover. Otherwise restart the dead metadata nodes."},
+			"This ends within seconds after a split or a controller failover. Otherwise start the dead metadata nodes."},
 		checkRangesUnderReplicated: {warning, true, "Ranges with too few current replicas",
-			"Restart the named nodes, or add metadata nodes. Replicas are replaced automatically when a node is available."},
+			"Start the silent nodes, or add metadata nodes, and leave the others running. Replicas are replaced automatically when a node is available."},
 		checkReplicasRecovering: {warning, true, "Replicas in restart recovery",
-			"Restart the nodes that they wait for. If one cannot return and the recovering node's disk was not restored from an image, run `rangestore node confirm-disk NAME`."},
+			"Start the nodes that they wait for, with their original data directories. Only if one cannot return, and no metadata disk " +
+				"was restored from an image or a copy, run `rangestore node confirm-disk --all`."},
 		checkDataUnavailable: {critical, true, "Volumes with too few members to be read",
-			"Restart or reconnect the dead storage nodes with their disks."},
+			"Start or reconnect the dead storage nodes with their disks. Erase and discard no disk, failed or not."},
 		checkDataUnderReplicated: {warning, true, "Volumes with too few usable members",
-			"Restart the dead storage nodes, or add storage nodes, and wait for the automatic repair."},
+			"Start the dead storage nodes, or add storage nodes, and wait for the automatic repair."},
 		checkRangesMisplaced: {warning, true, "Ranges that would lose their quorum with one failure domain",
-			"Restart any dead metadata nodes, and wait: replicas move automatically."},
+			"Start any dead metadata nodes, and wait: replicas move automatically."},
 		checkDataMisplaced: {warning, true, "Volumes that would be unreadable without one failure domain",
-			"Restart any dead storage nodes, and wait: members move automatically."},
+			"Start any dead storage nodes, and wait: members move automatically."},
 		checkFailureDomainsInsufficient: {warning, false, "Volumes and ranges that the nodes cannot protect from the loss of a failure domain",
 			"Add nodes or free space outside the largest failure domain. At least 3 domains are needed."},
 		checkErasureCodeUnsafe: {warning, false, "Erasure codes that are too weak or do not fit the storage nodes",
@@ -81,9 +83,9 @@ func getCheckDefinition(code string) checkDefinition {
 		checkControllerStarting: {warning, true, "Reports that a new controller is waiting for",
 			"This ends within seconds."},
 		checkNodesDead: {warning, false, "Nodes that send no heartbeats",
-			"Restart the node, or run `rangestore node decommission NAME` if it will not return."},
+			"Start or reconnect the node. If it will not return, run `rangestore node decommission NAME`, and keep its disks until the cluster is healthy."},
 		checkDisksFailed: {warning, false, "Failed disks",
-			"Replace the disk and restart the node with an empty directory in its place."},
+			"Once the node is safe to stop, restart it with an empty disk instead. Keep the failed disk until the cluster is healthy."},
 		checkDisksFull: {critical, false, "Disks that are full",
 			"Add disks, or nodes of the same role. These disks refuse new objects and parts; a metadata node also exits when it has no space left."},
 		checkDisksFilling: {warning, false, "Disks that are nearly full",
@@ -93,7 +95,10 @@ func getCheckDefinition(code string) checkDefinition {
 		checkClockUnverified: {warning, false, "Cluster time that has advanced by more than monotonic clocks have measured",
 			"Check that the clocks of the metadata nodes are correct, and then run `rangestore clock confirm`."},
 		checkReclaimBacklog: {warning, false, "Garbage records that await reclaiming",
-			"Reclaiming needs every member of a volume: restart or decommission dead storage nodes."},
+			"Reclaiming needs every member of a volume: start the dead storage nodes, or decommission those that will not return."},
+		checkForeignCluster: {warning, true, "Nodes that are in contact with nodes of another cluster",
+			"Two clusters share addresses and a secret, and the other one may hold your data. Erase nothing. If `init` ran on erased nodes, stop " +
+				"them and start the former metadata nodes with their data directories. Otherwise correct `join`, or stop the other cluster's nodes."},
 		checkNodeRemovalBlocked: {warning, false, "Drains or decommissions that make no progress",
 			"Remove the cause, or cancel with `rangestore node activate NAME`."},
 	}[code]
@@ -194,6 +199,9 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 			cause = "waiting for " + strings.Join(names, ", ")
 		}
 		l.addFinding(checkReplicasRecovering, uint64(report.RecoveringCount), "%s: %d replicas, %s", report.Name, report.RecoveringCount, cause)
+	}
+	for _, cluster := range report.ForeignClusters {
+		l.addFinding(checkForeignCluster, 1, "%s: cluster %s at %s", report.Name, formatID(cluster.ClusterId), strings.Join(cluster.Peers, ", "))
 	}
 	if report.ReclaimBacklog > maxReclaimBacklog {
 		l.addFinding(checkReclaimBacklog, report.ReclaimBacklog, "%s: %d records", report.Name, report.ReclaimBacklog)

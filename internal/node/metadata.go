@@ -88,7 +88,8 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger,
 		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
 		AuditLogger: logger.With("log", "audit"), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
-	admin.RegisterService(n.server, n.options.Name, store)
+	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
+		NodeName: n.options.Name, Store: store})
 	n.startWorker(witnessed.Run)
 	n.startWorker(control.Run)
 	n.startWorker(n.member.Run)

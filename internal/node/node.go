@@ -149,6 +149,7 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
 			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: admin.SummarizeTraffic(n.metrics),
 			MaxClusterVersion: clusterversion.Latest}
+		report.ForeignClusters = n.credentials.ListForeignClusters(admin.MaxForeignContactAge)
 		addToReport(report)
 		return report
 	}

@@ -34,8 +34,14 @@ type LocalStatus struct {
 	RecoveringCount uint32 `protobuf:"varint,5,opt,name=recovering_count,json=recoveringCount,proto3" json:"recovering_count,omitempty"`
 	// The advertised address of the node.
 	Address string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
-	// The addresses of all replicas of the node's ranges, sorted.
+	// The addresses of all replicas of the node's ranges and of the other metadata nodes that it knows, sorted.
 	PeerAddresses []string `protobuf:"bytes,7,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
+	StoreId       uint64   `protobuf:"fixed64,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// Every local replica, without its keys.
+	Replicas []*RangeReport `protobuf:"bytes,9,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// An empty node lists every cluster that it has heard from since its start.
+	ForeignClusters []*ForeignCluster `protobuf:"bytes,10,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
+	UptimeUs        int64             `protobuf:"varint,11,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
 	// The local replicas by Suspension.
 	SuspendedCounts map[int32]uint32 `protobuf:"bytes,50,rep,name=suspended_counts,json=suspendedCounts,proto3" json:"suspended_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields   protoimpl.UnknownFields
@@ -121,6 +127,34 @@ func (x *LocalStatus) GetPeerAddresses() []string {
 	return nil
 }
 
+func (x *LocalStatus) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *LocalStatus) GetReplicas() []*RangeReport {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *LocalStatus) GetForeignClusters() []*ForeignCluster {
+	if x != nil {
+		return x.ForeignClusters
+	}
+	return nil
+}
+
+func (x *LocalStatus) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
+	}
+	return 0
+}
+
 func (x *LocalStatus) GetSuspendedCounts() map[int32]uint32 {
 	if x != nil {
 		return x.SuspendedCounts
@@ -133,7 +167,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"rangestore\"\x99\x03\n" +
+	"rangestore\x1a\vrange.proto\x1a\fsystem.proto\"\xcd\x04\n" +
 	"\vLocalStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eis_initialized\x18\x02 \x01(\bR\risInitialized\x12#\n" +
@@ -141,7 +175,12 @@ const file_admin_proto_rawDesc = "" +
 	"\fleader_count\x18\x04 \x01(\rR\vleaderCount\x12)\n" +
 	"\x10recovering_count\x18\x05 \x01(\rR\x0frecoveringCount\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12%\n" +
-	"\x0epeer_addresses\x18\a \x03(\tR\rpeerAddresses\x12W\n" +
+	"\x0epeer_addresses\x18\a \x03(\tR\rpeerAddresses\x12\x19\n" +
+	"\bstore_id\x18\b \x01(\x06R\astoreId\x123\n" +
+	"\breplicas\x18\t \x03(\v2\x17.rangestore.RangeReportR\breplicas\x12E\n" +
+	"\x10foreign_clusters\x18\n" +
+	" \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x12\x1b\n" +
+	"\tuptime_us\x18\v \x01(\x03R\buptimeUs\x12W\n" +
 	"\x10suspended_counts\x182 \x03(\v2,.rangestore.LocalStatus.SuspendedCountsEntryR\x0fsuspendedCounts\x1aB\n" +
 	"\x14SuspendedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
@@ -161,16 +200,20 @@ func file_admin_proto_rawDescGZIP() []byte {
 
 var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_admin_proto_goTypes = []any{
-	(*LocalStatus)(nil), // 0: rangestore.LocalStatus
-	nil,                 // 1: rangestore.LocalStatus.SuspendedCountsEntry
+	(*LocalStatus)(nil),    // 0: rangestore.LocalStatus
+	nil,                    // 1: rangestore.LocalStatus.SuspendedCountsEntry
+	(*RangeReport)(nil),    // 2: rangestore.RangeReport
+	(*ForeignCluster)(nil), // 3: rangestore.ForeignCluster
 }
 var file_admin_proto_depIdxs = []int32{
-	1, // 0: rangestore.LocalStatus.suspended_counts:type_name -> rangestore.LocalStatus.SuspendedCountsEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: rangestore.LocalStatus.replicas:type_name -> rangestore.RangeReport
+	3, // 1: rangestore.LocalStatus.foreign_clusters:type_name -> rangestore.ForeignCluster
+	1, // 2: rangestore.LocalStatus.suspended_counts:type_name -> rangestore.LocalStatus.SuspendedCountsEntry
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -178,6 +221,8 @@ func file_admin_proto_init() {
 	if File_admin_proto != nil {
 		return
 	}
+	file_range_proto_init()
+	file_system_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

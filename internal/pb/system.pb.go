@@ -354,11 +354,12 @@ type NodeReport struct {
 	RecoveringCount   uint32 `protobuf:"varint,13,opt,name=recovering_count,json=recoveringCount,proto3" json:"recovering_count,omitempty"`
 	StoreBytes        int64  `protobuf:"varint,14,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
 	// Garbage records that await reclaiming in the ranges that the node leads.
-	ReclaimBacklog uint64         `protobuf:"varint,15,opt,name=reclaim_backlog,json=reclaimBacklog,proto3" json:"reclaim_backlog,omitempty"`
-	Disks          []*DiskReport  `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
-	Traffic        *TrafficReport `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ReclaimBacklog  uint64            `protobuf:"varint,15,opt,name=reclaim_backlog,json=reclaimBacklog,proto3" json:"reclaim_backlog,omitempty"`
+	Disks           []*DiskReport     `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
+	Traffic         *TrafficReport    `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	ForeignClusters []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -510,6 +511,67 @@ func (x *NodeReport) GetTraffic() *TrafficReport {
 	return nil
 }
 
+func (x *NodeReport) GetForeignClusters() []*ForeignCluster {
+	if x != nil {
+		return x.ForeignClusters
+	}
+	return nil
+}
+
+// ForeignCluster is a cluster that a node is in contact with, but does not belong to.
+type ForeignCluster struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The hosts or addresses of some of its nodes.
+	Peers         []string `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForeignCluster) Reset() {
+	*x = ForeignCluster{}
+	mi := &file_system_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForeignCluster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForeignCluster) ProtoMessage() {}
+
+func (x *ForeignCluster) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForeignCluster.ProtoReflect.Descriptor instead.
+func (*ForeignCluster) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ForeignCluster) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ForeignCluster) GetPeers() []string {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
 // TrafficReport holds a gateway's S3 counters since its start.
 type TrafficReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -523,7 +585,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_system_proto_msgTypes[3]
+	mi := &file_system_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +597,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[3]
+	mi := &file_system_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +610,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{3}
+	return file_system_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TrafficReport) GetReceivedBytes() uint64 {
@@ -593,7 +655,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_system_proto_msgTypes[4]
+	mi := &file_system_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +667,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[4]
+	mi := &file_system_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +680,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{4}
+	return file_system_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetReport() *NodeReport {
@@ -700,7 +762,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_system_proto_msgTypes[5]
+	mi := &file_system_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +774,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[5]
+	mi := &file_system_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +787,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{5}
+	return file_system_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Heartbeat) GetNode() *NodeReport {
@@ -797,7 +859,7 @@ type ClusterConfig struct {
 
 func (x *ClusterConfig) Reset() {
 	*x = ClusterConfig{}
-	mi := &file_system_proto_msgTypes[6]
+	mi := &file_system_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +871,7 @@ func (x *ClusterConfig) String() string {
 func (*ClusterConfig) ProtoMessage() {}
 
 func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[6]
+	mi := &file_system_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +884,7 @@ func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterConfig.ProtoReflect.Descriptor instead.
 func (*ClusterConfig) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{6}
+	return file_system_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterConfig) GetVersion() uint64 {
@@ -881,7 +943,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_system_proto_msgTypes[7]
+	mi := &file_system_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +955,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[7]
+	mi := &file_system_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +968,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{7}
+	return file_system_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -975,7 +1037,7 @@ type LookupRanges struct {
 
 func (x *LookupRanges) Reset() {
 	*x = LookupRanges{}
-	mi := &file_system_proto_msgTypes[8]
+	mi := &file_system_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1049,7 @@ func (x *LookupRanges) String() string {
 func (*LookupRanges) ProtoMessage() {}
 
 func (x *LookupRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[8]
+	mi := &file_system_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1062,7 @@ func (x *LookupRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRanges.ProtoReflect.Descriptor instead.
 func (*LookupRanges) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{8}
+	return file_system_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LookupRanges) GetKey() []byte {
@@ -1049,7 +1111,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1123,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1136,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{9}
+	return file_system_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControlRequest) GetOperation() isControlRequest_Operation {
@@ -1368,7 +1430,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1442,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1455,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{10}
+	return file_system_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Initialize) GetSettings() *Settings {
@@ -1427,7 +1489,7 @@ type AccessKeyChange struct {
 
 func (x *AccessKeyChange) Reset() {
 	*x = AccessKeyChange{}
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1501,7 @@ func (x *AccessKeyChange) String() string {
 func (*AccessKeyChange) ProtoMessage() {}
 
 func (x *AccessKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1514,7 @@ func (x *AccessKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyChange.ProtoReflect.Descriptor instead.
 func (*AccessKeyChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{11}
+	return file_system_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccessKeyChange) GetId() string {
@@ -1548,7 +1610,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1622,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1635,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{12}
+	return file_system_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRanges) GetKey() []byte {
@@ -1601,7 +1663,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_system_proto_msgTypes[13]
+	mi := &file_system_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1675,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[13]
+	mi := &file_system_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1688,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{13}
+	return file_system_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -1661,7 +1723,7 @@ type HealthCheck struct {
 
 func (x *HealthCheck) Reset() {
 	*x = HealthCheck{}
-	mi := &file_system_proto_msgTypes[14]
+	mi := &file_system_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1735,7 @@ func (x *HealthCheck) String() string {
 func (*HealthCheck) ProtoMessage() {}
 
 func (x *HealthCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[14]
+	mi := &file_system_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1748,7 @@ func (x *HealthCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
 func (*HealthCheck) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{14}
+	return file_system_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HealthCheck) GetCode() string {
@@ -1749,7 +1811,7 @@ type NodeProgress struct {
 
 func (x *NodeProgress) Reset() {
 	*x = NodeProgress{}
-	mi := &file_system_proto_msgTypes[15]
+	mi := &file_system_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1823,7 @@ func (x *NodeProgress) String() string {
 func (*NodeProgress) ProtoMessage() {}
 
 func (x *NodeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[15]
+	mi := &file_system_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1836,7 @@ func (x *NodeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgress.ProtoReflect.Descriptor instead.
 func (*NodeProgress) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{15}
+	return file_system_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeProgress) GetName() string {
@@ -1850,7 +1912,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_system_proto_msgTypes[16]
+	mi := &file_system_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1924,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[16]
+	mi := &file_system_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1937,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{16}
+	return file_system_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterStatus) GetIsHealthy() bool {
@@ -1973,7 +2035,7 @@ type StopSafety struct {
 
 func (x *StopSafety) Reset() {
 	*x = StopSafety{}
-	mi := &file_system_proto_msgTypes[17]
+	mi := &file_system_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2047,7 @@ func (x *StopSafety) String() string {
 func (*StopSafety) ProtoMessage() {}
 
 func (x *StopSafety) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[17]
+	mi := &file_system_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2060,7 @@ func (x *StopSafety) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSafety.ProtoReflect.Descriptor instead.
 func (*StopSafety) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{17}
+	return file_system_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StopSafety) GetIsSafe() bool {
@@ -2038,7 +2100,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2112,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2125,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{18}
+	return file_system_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ControlResponse) GetError() *Error {
@@ -2185,7 +2247,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2259,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2272,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{19}
+	return file_system_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SystemState) GetSample() *TimeSample {
@@ -2280,7 +2342,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2354,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2367,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{20}
+	return file_system_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeRecord) GetReport() *NodeReport {
@@ -2337,7 +2399,7 @@ type PendingBucketChange struct {
 
 func (x *PendingBucketChange) Reset() {
 	*x = PendingBucketChange{}
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2411,7 @@ func (x *PendingBucketChange) String() string {
 func (*PendingBucketChange) ProtoMessage() {}
 
 func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2424,7 @@ func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingBucketChange.ProtoReflect.Descriptor instead.
 func (*PendingBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{21}
+	return file_system_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PendingBucketChange) GetRequestId() []byte {
@@ -2405,7 +2467,7 @@ type BeginBucketChange struct {
 
 func (x *BeginBucketChange) Reset() {
 	*x = BeginBucketChange{}
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2479,7 @@ func (x *BeginBucketChange) String() string {
 func (*BeginBucketChange) ProtoMessage() {}
 
 func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2492,7 @@ func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBucketChange.ProtoReflect.Descriptor instead.
 func (*BeginBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{22}
+	return file_system_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BeginBucketChange) GetChange() *BucketChange {
@@ -2468,7 +2530,7 @@ type AdvanceBucketChange struct {
 
 func (x *AdvanceBucketChange) Reset() {
 	*x = AdvanceBucketChange{}
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2542,7 @@ func (x *AdvanceBucketChange) String() string {
 func (*AdvanceBucketChange) ProtoMessage() {}
 
 func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2555,7 @@ func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketChange.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{23}
+	return file_system_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdvanceBucketChange) GetName() string {
@@ -2534,7 +2596,7 @@ type SealAccessSecrets struct {
 
 func (x *SealAccessSecrets) Reset() {
 	*x = SealAccessSecrets{}
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2608,7 @@ func (x *SealAccessSecrets) String() string {
 func (*SealAccessSecrets) ProtoMessage() {}
 
 func (x *SealAccessSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2621,7 @@ func (x *SealAccessSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealAccessSecrets.ProtoReflect.Descriptor instead.
 func (*SealAccessSecrets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{24}
+	return file_system_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SealAccessSecrets) GetKeys() []*AccessKey {
@@ -2600,7 +2662,7 @@ type SystemCommand struct {
 
 func (x *SystemCommand) Reset() {
 	*x = SystemCommand{}
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2674,7 @@ func (x *SystemCommand) String() string {
 func (*SystemCommand) ProtoMessage() {}
 
 func (x *SystemCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2687,7 @@ func (x *SystemCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemCommand.ProtoReflect.Descriptor instead.
 func (*SystemCommand) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{25}
+	return file_system_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SystemCommand) GetOperation() isSystemCommand_Operation {
@@ -2896,7 +2958,7 @@ type SystemQuery struct {
 
 func (x *SystemQuery) Reset() {
 	*x = SystemQuery{}
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +2970,7 @@ func (x *SystemQuery) String() string {
 func (*SystemQuery) ProtoMessage() {}
 
 func (x *SystemQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +2983,7 @@ func (x *SystemQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemQuery.ProtoReflect.Descriptor instead.
 func (*SystemQuery) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{26}
+	return file_system_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SystemQuery) GetOperation() isSystemQuery_Operation {
@@ -3027,7 +3089,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3101,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3114,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{27}
+	return file_system_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListBuckets) GetAfterName() string {
@@ -3103,7 +3165,7 @@ type SystemResult struct {
 
 func (x *SystemResult) Reset() {
 	*x = SystemResult{}
-	mi := &file_system_proto_msgTypes[28]
+	mi := &file_system_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3177,7 @@ func (x *SystemResult) String() string {
 func (*SystemResult) ProtoMessage() {}
 
 func (x *SystemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[28]
+	mi := &file_system_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3190,7 @@ func (x *SystemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemResult.ProtoReflect.Descriptor instead.
 func (*SystemResult) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{28}
+	return file_system_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SystemResult) GetError() *Error {
@@ -3218,7 +3280,7 @@ const file_system_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x11.rangestore.GrantR\x06grants\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
 	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\x12%\n" +
-	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\xdf\x04\n" +
+	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\xa6\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3239,7 +3301,12 @@ const file_system_proto_rawDesc = "" +
 	"storeBytes\x12'\n" +
 	"\x0freclaim_backlog\x18\x0f \x01(\x04R\x0ereclaimBacklog\x12,\n" +
 	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\x123\n" +
-	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\"|\n" +
+	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12E\n" +
+	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\"E\n" +
+	"\x0eForeignCluster\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
+	"\x05peers\x18\x02 \x03(\tR\x05peers\"|\n" +
 	"\rTrafficReport\x12%\n" +
 	"\x0ereceived_bytes\x18\x01 \x01(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
@@ -3499,7 +3566,7 @@ func file_system_proto_rawDescGZIP() []byte {
 }
 
 var file_system_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_system_proto_goTypes = []any{
 	(NodeRole)(0),                 // 0: rangestore.NodeRole
 	(NodeState)(0),                // 1: rangestore.NodeState
@@ -3507,144 +3574,146 @@ var file_system_proto_goTypes = []any{
 	(*Grant)(nil),                 // 3: rangestore.Grant
 	(*AccessKey)(nil),             // 4: rangestore.AccessKey
 	(*NodeReport)(nil),            // 5: rangestore.NodeReport
-	(*TrafficReport)(nil),         // 6: rangestore.TrafficReport
-	(*NodeStatus)(nil),            // 7: rangestore.NodeStatus
-	(*Heartbeat)(nil),             // 8: rangestore.Heartbeat
-	(*ClusterConfig)(nil),         // 9: rangestore.ClusterConfig
-	(*HeartbeatResponse)(nil),     // 10: rangestore.HeartbeatResponse
-	(*LookupRanges)(nil),          // 11: rangestore.LookupRanges
-	(*ControlRequest)(nil),        // 12: rangestore.ControlRequest
-	(*Initialize)(nil),            // 13: rangestore.Initialize
-	(*AccessKeyChange)(nil),       // 14: rangestore.AccessKeyChange
-	(*ListRanges)(nil),            // 15: rangestore.ListRanges
-	(*SetNodeState)(nil),          // 16: rangestore.SetNodeState
-	(*HealthCheck)(nil),           // 17: rangestore.HealthCheck
-	(*NodeProgress)(nil),          // 18: rangestore.NodeProgress
-	(*ClusterStatus)(nil),         // 19: rangestore.ClusterStatus
-	(*StopSafety)(nil),            // 20: rangestore.StopSafety
-	(*ControlResponse)(nil),       // 21: rangestore.ControlResponse
-	(*SystemState)(nil),           // 22: rangestore.SystemState
-	(*NodeRecord)(nil),            // 23: rangestore.NodeRecord
-	(*PendingBucketChange)(nil),   // 24: rangestore.PendingBucketChange
-	(*BeginBucketChange)(nil),     // 25: rangestore.BeginBucketChange
-	(*AdvanceBucketChange)(nil),   // 26: rangestore.AdvanceBucketChange
-	(*SealAccessSecrets)(nil),     // 27: rangestore.SealAccessSecrets
-	(*SystemCommand)(nil),         // 28: rangestore.SystemCommand
-	(*SystemQuery)(nil),           // 29: rangestore.SystemQuery
-	(*ListBuckets)(nil),           // 30: rangestore.ListBuckets
-	(*SystemResult)(nil),          // 31: rangestore.SystemResult
-	(*DiskReport)(nil),            // 32: rangestore.DiskReport
-	(*RangeReport)(nil),           // 33: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 34: rangestore.CarriedTime
-	(*Settings)(nil),              // 35: rangestore.Settings
-	(*TimeSample)(nil),            // 36: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 37: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 38: rangestore.Contacts
-	(*BucketChange)(nil),          // 39: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 40: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 41: rangestore.Empty
-	(*ConfirmClock)(nil),          // 42: rangestore.ConfirmClock
-	(*VolumeStatus)(nil),          // 43: rangestore.VolumeStatus
-	(*Error)(nil),                 // 44: rangestore.Error
-	(*RangeLocation)(nil),         // 45: rangestore.RangeLocation
-	(*Bucket)(nil),                // 46: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 47: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 48: rangestore.WitnessList
-	(*ClockConfirmation)(nil),     // 49: rangestore.ClockConfirmation
-	(*CommandTime)(nil),           // 50: rangestore.CommandTime
-	(*Volume)(nil),                // 51: rangestore.Volume
+	(*ForeignCluster)(nil),        // 6: rangestore.ForeignCluster
+	(*TrafficReport)(nil),         // 7: rangestore.TrafficReport
+	(*NodeStatus)(nil),            // 8: rangestore.NodeStatus
+	(*Heartbeat)(nil),             // 9: rangestore.Heartbeat
+	(*ClusterConfig)(nil),         // 10: rangestore.ClusterConfig
+	(*HeartbeatResponse)(nil),     // 11: rangestore.HeartbeatResponse
+	(*LookupRanges)(nil),          // 12: rangestore.LookupRanges
+	(*ControlRequest)(nil),        // 13: rangestore.ControlRequest
+	(*Initialize)(nil),            // 14: rangestore.Initialize
+	(*AccessKeyChange)(nil),       // 15: rangestore.AccessKeyChange
+	(*ListRanges)(nil),            // 16: rangestore.ListRanges
+	(*SetNodeState)(nil),          // 17: rangestore.SetNodeState
+	(*HealthCheck)(nil),           // 18: rangestore.HealthCheck
+	(*NodeProgress)(nil),          // 19: rangestore.NodeProgress
+	(*ClusterStatus)(nil),         // 20: rangestore.ClusterStatus
+	(*StopSafety)(nil),            // 21: rangestore.StopSafety
+	(*ControlResponse)(nil),       // 22: rangestore.ControlResponse
+	(*SystemState)(nil),           // 23: rangestore.SystemState
+	(*NodeRecord)(nil),            // 24: rangestore.NodeRecord
+	(*PendingBucketChange)(nil),   // 25: rangestore.PendingBucketChange
+	(*BeginBucketChange)(nil),     // 26: rangestore.BeginBucketChange
+	(*AdvanceBucketChange)(nil),   // 27: rangestore.AdvanceBucketChange
+	(*SealAccessSecrets)(nil),     // 28: rangestore.SealAccessSecrets
+	(*SystemCommand)(nil),         // 29: rangestore.SystemCommand
+	(*SystemQuery)(nil),           // 30: rangestore.SystemQuery
+	(*ListBuckets)(nil),           // 31: rangestore.ListBuckets
+	(*SystemResult)(nil),          // 32: rangestore.SystemResult
+	(*DiskReport)(nil),            // 33: rangestore.DiskReport
+	(*RangeReport)(nil),           // 34: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 35: rangestore.CarriedTime
+	(*Settings)(nil),              // 36: rangestore.Settings
+	(*TimeSample)(nil),            // 37: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 38: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 39: rangestore.Contacts
+	(*BucketChange)(nil),          // 40: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 41: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 42: rangestore.Empty
+	(*ConfirmClock)(nil),          // 43: rangestore.ConfirmClock
+	(*VolumeStatus)(nil),          // 44: rangestore.VolumeStatus
+	(*Error)(nil),                 // 45: rangestore.Error
+	(*RangeLocation)(nil),         // 46: rangestore.RangeLocation
+	(*Bucket)(nil),                // 47: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 48: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 49: rangestore.WitnessList
+	(*ClockConfirmation)(nil),     // 50: rangestore.ClockConfirmation
+	(*CommandTime)(nil),           // 51: rangestore.CommandTime
+	(*Volume)(nil),                // 52: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
 	0,  // 1: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	32, // 2: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
-	6,  // 3: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
-	5,  // 4: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,  // 5: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	5,  // 6: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	33, // 7: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	34, // 8: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	35, // 9: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,  // 10: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	36, // 11: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	9,  // 12: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,  // 13: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	37, // 14: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	38, // 15: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	8,  // 16: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	11, // 17: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	39, // 18: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	40, // 19: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	13, // 20: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	41, // 21: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	41, // 22: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	35, // 23: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	14, // 24: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	41, // 25: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	41, // 26: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	15, // 27: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	16, // 28: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	42, // 29: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	35, // 30: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 31: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 32: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 33: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 34: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 35: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 36: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 37: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 38: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	17, // 39: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	7,  // 40: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	43, // 41: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	18, // 42: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	36, // 43: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	17, // 44: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	44, // 45: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	10, // 46: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	45, // 47: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	46, // 48: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	47, // 49: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	35, // 50: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 51: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	19, // 52: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	33, // 53: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	20, // 54: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	48, // 55: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	49, // 56: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	36, // 57: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	35, // 58: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 59: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 60: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	46, // 61: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	44, // 62: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	39, // 63: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	50, // 64: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	4,  // 65: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	51, // 66: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	41, // 67: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	36, // 68: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	13, // 69: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	35, // 70: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	14, // 71: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	27, // 72: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	5,  // 73: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	16, // 74: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	25, // 75: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	26, // 76: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	30, // 77: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	44, // 78: rangestore.SystemResult.error:type_name -> rangestore.Error
-	46, // 79: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	51, // 80: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	22, // 81: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 82: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	23, // 83: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	24, // 84: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	33, // 2: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	7,  // 3: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
+	6,  // 4: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
+	5,  // 5: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,  // 6: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	5,  // 7: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	34, // 8: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	35, // 9: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	36, // 10: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,  // 11: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	37, // 12: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	10, // 13: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,  // 14: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	38, // 15: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	39, // 16: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	9,  // 17: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	12, // 18: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	40, // 19: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	41, // 20: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	14, // 21: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	42, // 22: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	42, // 23: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	36, // 24: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	15, // 25: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	42, // 26: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	42, // 27: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	16, // 28: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	17, // 29: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	43, // 30: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	36, // 31: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 32: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 33: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 34: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 35: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 36: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 37: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 38: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 39: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	18, // 40: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	8,  // 41: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	44, // 42: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	19, // 43: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	37, // 44: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	18, // 45: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	45, // 46: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	11, // 47: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	46, // 48: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	47, // 49: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	48, // 50: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	36, // 51: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 52: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	20, // 53: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	34, // 54: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	21, // 55: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	49, // 56: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	50, // 57: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	37, // 58: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	36, // 59: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 60: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 61: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	47, // 62: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	45, // 63: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	40, // 64: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	51, // 65: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	4,  // 66: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	52, // 67: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	42, // 68: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	37, // 69: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	14, // 70: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	36, // 71: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	15, // 72: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	28, // 73: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	5,  // 74: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	17, // 75: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	26, // 76: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	27, // 77: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	31, // 78: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	45, // 79: rangestore.SystemResult.error:type_name -> rangestore.Error
+	47, // 80: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	52, // 81: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	23, // 82: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 83: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	24, // 84: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	25, // 85: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3660,7 +3729,7 @@ func file_system_proto_init() {
 	file_storage_proto_init()
 	file_volume_control_proto_init()
 	file_witness_proto_init()
-	file_system_proto_msgTypes[9].OneofWrappers = []any{
+	file_system_proto_msgTypes[10].OneofWrappers = []any{
 		(*ControlRequest_Heartbeat)(nil),
 		(*ControlRequest_LookupRanges)(nil),
 		(*ControlRequest_ChangeBucket)(nil),
@@ -3678,13 +3747,13 @@ func file_system_proto_init() {
 		(*ControlRequest_ListWitnesses)(nil),
 		(*ControlRequest_ConfirmClock)(nil),
 	}
-	file_system_proto_msgTypes[11].OneofWrappers = []any{
+	file_system_proto_msgTypes[12].OneofWrappers = []any{
 		(*AccessKeyChange_Create)(nil),
 		(*AccessKeyChange_Grant)(nil),
 		(*AccessKeyChange_Revoke)(nil),
 		(*AccessKeyChange_Delete)(nil),
 	}
-	file_system_proto_msgTypes[25].OneofWrappers = []any{
+	file_system_proto_msgTypes[26].OneofWrappers = []any{
 		(*SystemCommand_PutVolume)(nil),
 		(*SystemCommand_BeginTerm)(nil),
 		(*SystemCommand_PutSample)(nil),
@@ -3700,7 +3769,7 @@ func file_system_proto_init() {
 		(*SystemCommand_BeginBucketChange)(nil),
 		(*SystemCommand_AdvanceBucketChange)(nil),
 	}
-	file_system_proto_msgTypes[26].OneofWrappers = []any{
+	file_system_proto_msgTypes[27].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),
 		(*SystemQuery_ListBuckets)(nil),
 		(*SystemQuery_ScanVolumes)(nil),
@@ -3712,7 +3781,7 @@ func file_system_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_system_proto_rawDesc), len(file_system_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,6 +96,7 @@ func (c *clientConnection) exchangeFrames(ctx context.Context) error {
 	for {
 		header, message, payload, err := reader.readFrame()
 		if err == nil {
+			credentials.recordPeer(header.clusterID, c.address)
 			err = credentials.checkClusterID(header.clusterID)
 		}
 		if err != nil {

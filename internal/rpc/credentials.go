@@ -27,6 +27,7 @@ type Credentials struct {
 	config    *tls.Config
 	secret    clusterkey.Secret
 	clusterID atomic.Uint64
+	foreign   foreignClusters
 }
 
 // NewCredentials derives a key pair from the content of the secret file. Each side of a connection proves

@@ -173,6 +173,7 @@ func (s *Server) serveConnection(accepted net.Conn) {
 		_ = connection.queue.runWriter(secured, raw)
 		cancel()
 	}()
+	host, _, _ := net.SplitHostPort(accepted.RemoteAddr().String())
 	reader := frameReader{source: secured}
 	for {
 		header, message, payload, err := reader.readFrame()
@@ -185,6 +186,7 @@ func (s *Server) serveConnection(accepted net.Conn) {
 			if header.callID != 0 {
 				connection.callCount.Add(1)
 			}
+			s.credentials.recordPeer(header.clusterID, host)
 			s.dispatchRequest(header, message, payload, connection)
 		}
 	}

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,8 +13,8 @@ import (
 )
 
 // All metadata nodes restart with their usual options and without their disks. A cluster that they
-// formed would reference no chunk, so they must form none, and the one that a mistaken `init`
-// creates must get no storage node. With the disks back, every version is intact.
+// formed would reference no chunk, so they must form none and refuse `init`, and the one that an undetectably
+// mistaken `init` creates must get no storage node. With the disks back, every version is intact.
 func TestEmptyMetadataNodesReclaimNothing(t *testing.T) {
 	t.Parallel()
 	s := startSimulation(t, 1)
@@ -30,16 +32,28 @@ func TestEmptyMetadataNodesReclaimNothing(t *testing.T) {
 	_, err := admin.GetStatus(ctx, s.admin.Metadata)
 	require.Error(t, err, "a cluster exists without init")
 
+	require.NoError(t, s.admin.WaitForContacts(t.Context()))
+	_, _, err = s.admin.InitializeCluster(t.Context(), nil)
+	require.ErrorContains(t, err, "a cluster exists")
+
+	// Only an `init` that can see no node of the first cluster creates a second one.
 	originalAdmin := s.admin
+	s.stopMachines(s.listMachines()...)
+	s.startMachines(s.metadataMachines...)
 	s.initializeCluster()
-	s.stopMachines(s.storageMachines[0])
-	s.startMachines(s.storageMachines[0])
+	s.startMachines(s.storageMachines...)
 	time.Sleep(2 * commitFloor)
 	var status *admin.Status
 	s.waitUntil(func() (err error) {
-		status, err = s.getStatus()
-		return err
+		if status, err = s.getStatus(); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(status.Checks, func(check admin.Check) bool { return check.Code == "foreign_cluster" }) {
+			return fmt.Errorf("the checks do not name the first cluster: %+v", status.Checks)
+		}
+		return nil
 	})
+	require.False(t, status.Healthy)
 	for _, node := range status.Nodes {
 		require.Equal(t, "metadata", node.Role, "node %s has joined the new cluster", node.Name)
 	}

@@ -114,9 +114,14 @@ func (c *cluster) listMachines() []*machine {
 func (c *cluster) startMachines(machines ...*machine) {
 	for _, m := range machines {
 		require.NoError(c, m.startNode(c.joinAddresses, c.network, c.logger), "start %s", m)
+	}
+	for _, m := range machines {
 		if m.isMetadata && c.hasLostReplicas {
 			// Restart recovery would wait for the lost replicas, so the operator states that the disk is not an old one.
-			c.waitUntil(func() error { return c.admin.ConfirmDisk(c.Context(), m.address) })
+			c.waitUntil(func() error {
+				_, err := c.admin.ConfirmDisks(c.Context(), m.address)
+				return err
+			})
 		}
 	}
 }

@@ -1,0 +1,105 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+// Confirmation is the result of ConfirmDisks.
+type Confirmation struct {
+	// Nodes are the names of the confirmed nodes.
+	Nodes []string `json:"nodes"`
+	// RecoveringCount is the number of their replicas that were in restart recovery.
+	RecoveringCount uint32 `json:"recovering_count"`
+}
+
+// ConfirmDisks tells a metadata node, given by name or address, that its disk was not restored from an image. If node is "",
+// it tells every one that answers. It needs no controller, because the system range may be among the blocked ones.
+//
+// It fails if one of their ranges lacks a majority regardless, and then confirms only if that lets another range resume.
+// The result lists the confirmed nodes also after an error.
+func (c *Client) ConfirmDisks(ctx context.Context, node string) (result Confirmation, err error) {
+	if err := c.WaitForNodes(ctx, 1, connectTimeout); err != nil {
+		return result, err
+	}
+	probes := c.probeCluster(ctx)
+	targets := slices.DeleteFunc(slices.Clone(probes), func(target probe) bool { return target.err != nil })
+	if node != "" {
+		target, err := c.findMetadataNode(ctx, probes, node)
+		if err != nil {
+			return result, err
+		}
+		if targets = []probe{target}; !slices.Contains(probes, target) {
+			probes = c.probeFrom(ctx, append(listAddresses(probes), target.address))
+		}
+	}
+	if !hasInitializedNode(probes) {
+		return result, errors.New("no disk was confirmed, because the metadata nodes that answer are empty")
+	}
+	if node == "" && slices.ContainsFunc(probes, probe.leadsRolledBackRange) {
+		return result, errors.New("no disk was confirmed, because the storage nodes show that some were restored; see `rangestore status`")
+	}
+	addresses := listAddresses(targets)
+	ranges := selectRanges(assessRanges(probes), func(assessed *probedRange) bool {
+		return slices.ContainsFunc(assessed.descriptor.Replicas, func(replica *pb.ReplicaDescriptor) bool {
+			return slices.Contains(addresses, replica.Address)
+		})
+	})
+	blocked := selectRanges(ranges, (*probedRange).lacksMajority)
+	if len(blocked) > 0 && !slices.ContainsFunc(ranges, (*probedRange).canResumeByConfirmation) {
+		return result, fmt.Errorf("no disk was confirmed, because that cannot help: %s\n%s", describeMissingMajority(blocked), remedyStartNodes)
+	}
+	for _, target := range targets {
+		err = errors.Join(err, c.confirmNode(ctx, target, &result))
+	}
+	if len(blocked) > 0 {
+		err = errors.Join(err, fmt.Errorf("%s\n%s", describeMissingMajority(blocked), remedyStartNodes))
+	}
+	return result, err
+}
+
+func (p probe) leadsRolledBackRange() bool {
+	return p.status.GetSuspendedCounts()[int32(pb.Suspension_SUSPENSION_ROLLED_BACK)] > 0
+}
+
+func (c *Client) confirmNode(ctx context.Context, target probe, result *Confirmation) error {
+	if !target.status.IsInitialized {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+	defer cancel()
+	if _, err := rpc.ManageStore.Call(ctx, c.Transport, target.address, &pb.StoreRequest{ConfirmDisk: true}); err != nil {
+		return fmt.Errorf("confirm the disk of %s: %w", target.status.Name, err)
+	}
+	result.Nodes, result.RecoveringCount = append(result.Nodes, target.status.Name), result.RecoveringCount+target.status.RecoveringCount
+	return nil
+}
+
+// findMetadataNode asks the controller only about a node that is not among probes.
+func (c *Client) findMetadataNode(ctx context.Context, probes []probe, node string) (probe, error) {
+	for _, result := range probes {
+		if result.address == node || result.err == nil && result.status.Name == node {
+			return result, result.err
+		}
+	}
+	statusContext, cancel := context.WithTimeout(ctx, controllerTimeout)
+	defer cancel()
+	status, err := GetStatus(statusContext, c.Metadata)
+	if err != nil {
+		return probe{}, fmt.Errorf("neither the controller nor a metadata node named %q answers", node)
+	}
+	found, err := status.GetNode(node)
+	if err != nil {
+		return probe{}, err
+	}
+	if found.Role != formatEnum(pb.NodeRole_NODE_ROLE_METADATA) {
+		return probe{}, fmt.Errorf("node %q is a %s node, expected a metadata node", node, found.Role)
+	}
+	result := c.probeNodes(ctx, []string{found.Address})[0]
+	return result, result.err
+}

@@ -1,0 +1,142 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// contactWindow is the time in which the nodes of an existing cluster contact a metadata node that has started.
+const contactWindow = 3 * time.Second
+
+const (
+	remedyStartNodes = "Start or reconnect the named metadata nodes with their original data directories. Do not erase or restart the others."
+	remedyNewCluster = "A new cluster needs `rangestore init`. If these nodes have held a cluster, start them with their original data directories instead."
+	remedyConfirm    = "Start the nodes that they wait for, with their original data directories. Only if one cannot return, and no metadata disk " +
+		"was restored from an image or a copy, run `rangestore node confirm-disk --all`."
+)
+
+// listForeignContacts describes the contacts of the probed nodes with clusters that they do not belong to.
+func listForeignContacts(probes []probe) (contacts []string) {
+	for _, result := range probes {
+		for _, cluster := range result.status.GetForeignClusters() {
+			contacts = append(contacts, fmt.Sprintf("%s has heard from cluster %016x at %s",
+				result.status.Name, cluster.ClusterId, strings.Join(cluster.Peers, ", ")))
+		}
+	}
+	return contacts
+}
+
+func hasInitializedNode(probes []probe) bool {
+	return slices.ContainsFunc(probes, func(result probe) bool { return result.status.GetIsInitialized() })
+}
+
+// isNewCluster reports whether every node answers, is empty, and has heard from no cluster.
+func isNewCluster(probes []probe) bool {
+	hasSilentNode := slices.ContainsFunc(probes, func(result probe) bool { return result.err != nil })
+	return !hasSilentNode && !hasInitializedNode(probes) && len(listForeignContacts(probes)) == 0
+}
+
+func describeMissingController(probes []probe) error {
+	switch {
+	case isNewCluster(probes):
+		return errors.New("the metadata nodes belong to no cluster; a new cluster needs `rangestore init`")
+	case hasInitializedNode(probes):
+		return fmt.Errorf("no controller answered within %s: the system range has no quorum; `rangestore status` names the cause", controllerTimeout)
+	default:
+		return errors.New("the metadata nodes that answer are empty, but others may hold a cluster; `rangestore status` names the cause")
+	}
+}
+
+// WaitForContacts returns once each empty join node has run long enough for an existing cluster to contact it.
+func (c *Client) WaitForContacts(ctx context.Context) error {
+	var remaining time.Duration
+	for _, result := range c.probeNodes(ctx, c.joinAddresses) {
+		if !result.status.GetIsInitialized() {
+			remaining = max(remaining, contactWindow-time.Duration(result.status.GetUptimeUs())*time.Microsecond)
+		}
+	}
+	return clock.WaitForDuration(ctx, remaining)
+}
+
+// refuseSecondCluster waits for the join nodes, and fails if all are empty although one has heard from a cluster.
+func (c *Client) refuseSecondCluster(ctx context.Context) error {
+	for {
+		probes := c.probeNodes(ctx, c.joinAddresses)
+		if isNewCluster(probes) || hasInitializedNode(probes) {
+			return nil
+		}
+		if contacts := listForeignContacts(probes); len(contacts) > 0 {
+			return fmt.Errorf("a cluster exists, so no second one was created:\n%s\nStart its metadata nodes with their original data directories. "+
+				"To abandon it with all its data, stop every node of it, and then restart these metadata nodes with empty directories",
+				strings.Join(contacts, "\n"))
+		}
+		if clock.WaitForDuration(ctx, reconnectInterval) != nil {
+			return fmt.Errorf("contact the metadata nodes: %w", probes[slices.IndexFunc(probes, func(result probe) bool { return result.err != nil })].err)
+		}
+	}
+}
+
+// GetPartialStatus describes the metadata nodes from their own answers, for when the controller
+// does not answer. A node that does not answer has no name.
+func (c *Client) GetPartialStatus(ctx context.Context) *Status {
+	return diagnoseProbes(c.probeCluster(ctx))
+}
+
+func diagnoseProbes(probes []probe) *Status {
+	critical := formatEnum(pb.Severity_SEVERITY_CRITICAL)
+	status := &Status{Severity: critical, Description: "Critical: no controller answers", Progress: []NodeProgress{}}
+	unavailable := Check{Code: "controller_unavailable", Severity: critical, Count: 1,
+		Summary: "The system range has no leader that this command can reach", Remedy: "Check --join and --secret-file. " + remedyStartNodes}
+	for _, result := range probes {
+		local := result.status
+		status.Nodes = append(status.Nodes, NodeStatus{Name: local.GetName(), Role: formatEnum(pb.NodeRole_NODE_ROLE_METADATA), State: "unknown",
+			Address: result.address, Live: result.err == nil, ReplicaCount: local.GetReplicaCount(), LeaderCount: local.GetLeaderCount(),
+			RecoveringCount: local.GetRecoveringCount()})
+		if result.err != nil {
+			unavailable.Details = append(unavailable.Details, result.err.Error())
+		} else if !local.IsInitialized {
+			unavailable.Details = append(unavailable.Details, local.Name+" is empty and belongs to no cluster")
+		}
+	}
+	unavailable.Details = append(unavailable.Details, listForeignContacts(probes)...)
+	if isNewCluster(probes) {
+		unavailable.Remedy = remedyNewCluster
+	}
+	status.Checks = append(diagnoseSuspensions(probes), unavailable)
+	ranges := assessRanges(probes)
+	if blocked := selectRanges(ranges, (*probedRange).lacksMajority); len(blocked) > 0 {
+		status.Checks = append(status.Checks, Check{Code: "ranges_unavailable", Severity: critical, Count: uint64(len(blocked)),
+			Summary: "Ranges that lack a majority of their replicas", Details: listAbsences(blocked), Remedy: remedyStartNodes})
+	}
+	if recovering := diagnoseRecovery(probes, ranges); recovering.Count > 0 {
+		status.Checks = append(status.Checks, recovering)
+	}
+	return status
+}
+
+// diagnoseRecovery advises a confirmation only if that would let a range resume without an absent voter.
+func diagnoseRecovery(probes []probe, ranges []*probedRange) Check {
+	check := Check{Code: "replicas_recovering", Severity: formatEnum(pb.Severity_SEVERITY_WARNING), Remedy: "This ends within seconds " +
+		"if the metadata nodes can reach each other.", Summary: "Replicas in restart recovery"}
+	for _, result := range probes {
+		if local := result.status; local.GetRecoveringCount() > 0 {
+			check.Count += uint64(local.RecoveringCount)
+			check.Details = append(check.Details, fmt.Sprintf("%s: %d of %d replicas", local.Name, local.RecoveringCount, local.ReplicaCount))
+		}
+	}
+	absences := listAbsences(selectRanges(ranges, func(assessed *probedRange) bool { return len(assessed.recoveringAddresses) > 0 }))
+	if len(absences) > 0 {
+		check.Details, check.Remedy = append(check.Details, "they wait because "+strings.Join(absences, ", ")), remedyStartNodes
+	}
+	if len(listAbsences(selectRanges(ranges, (*probedRange).canResumeByConfirmation))) > 0 {
+		check.Remedy = remedyConfirm
+	}
+	return check
+}
