@@ -130,7 +130,7 @@ func (x *Era) GetStartProgress() uint64 {
 }
 
 // History is replicated state that both sides of a split inherit. It accompanies a progress: the
-// number of command entries that the range and its ancestors have applied since the first era began.
+// number of command entries, splits and membership changes that the range and its ancestors have applied.
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A higher epoch supersedes every mark of a lower one. It is 0 unless the range has been rebuilt.

@@ -78,9 +78,7 @@ func (r *replica) applyCommands(entry *raftpb.Entry) error {
 	if len(entry.Data) == 0 {
 		return nil
 	}
-	if r.applied.History != nil {
-		r.applied.Progress++
-	}
+	r.raiseProgress()
 	input := packed.Decoder{Data: entry.Data[1:]}
 	proposals := r.takeProposals(entry.GetTerm(), input.ReadVarint())
 	a.proposals = append(a.proposals, proposals...)
@@ -186,8 +184,10 @@ func (r *replica) applyControl(entry *raftpb.Entry) error {
 		outcome = r.makeGenerationError(control.Generation)
 		err = r.commitAppliedState(r.store.db.NewBatch(), pebble.NoSync)
 	case entry.GetType() == raftpb.EntryConfChangeV2:
+		r.raiseProgress()
 		err = r.applyMembershipChange(control.Record)
 	case control.Record != nil:
+		r.raiseProgress()
 		err = r.applySplit(control)
 	default:
 		r.applied.Size = max(0, r.applied.Size+control.SizeCorrection)

@@ -105,6 +105,14 @@ func (s *Store) notifyHistoryChange() {
 	}
 }
 
+// raiseProgress counts an entry that only a serving leader proposes. Entries before the first era
+// do not count, because some replicas have applied them with a release that had no progress.
+func (r *replica) raiseProgress() {
+	if r.applied.History != nil {
+		r.applied.Progress++
+	}
+}
+
 func (r *replica) hasForgotten(mark *pb.Mark) bool {
 	return witness.IsConflict(&pb.Claim{StartKey: r.span.Start, EndKey: r.span.End, History: r.applied.History, Progress: r.applied.Progress}, mark)
 }

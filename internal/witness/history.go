@@ -3,8 +3,8 @@
 //
 // Invariants:
 //
-//  1. Progress rises only with committed commands, which a suspended range does not accept. Elections
-//     and restarts leave it unchanged, so a rolled-back range cannot overtake its marks by waiting.
+//  1. Progress rises only with committed commands, splits and moves, which a suspended range does not
+//     accept. So a rolled-back range cannot overtake its marks through elections and restarts.
 //  2. A mark is committed state, so every history that has not been rolled back contains it.
 //  3. An era without a command has no mark. Starting old disks therefore does not outdate the newer ones.
 package witness

@@ -18,6 +18,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/volumefile"
 	"github.com/rangestore/rangestore/internal/witness"
 	"github.com/rangestore/rangestore/test/fault/client"
 	"github.com/rangestore/rangestore/test/fault/history"
@@ -30,7 +31,7 @@ const (
 	refusalTimeout = 2 * time.Second
 )
 
-// rollback is an idle cluster with one locked bucket, whose disks a test copies and restores.
+// rollback is an idle cluster with one versioned bucket, whose disks a test copies and restores.
 type rollback struct {
 	*cluster
 	client    *client.Client
@@ -151,31 +152,49 @@ func (r *rollback) getObjectKey() keys.RangeKey {
 	return keys.MakeObjectKey(bucket.Id, "image")
 }
 
-// getWitnessedProgress returns the lowest progress of key that the storage machines know.
-func (r *rollback) getWitnessedProgress(key keys.RangeKey, machines []*machine) uint64 {
+// getWitnessedProgress returns the progress of the system range that a majority of the storage machines knows.
+func (r *rollback) getWitnessedProgress() int64 {
 	var progresses []uint64
-	request := &pb.WitnessRequest{IsReadOnly: true, Claims: []*pb.Claim{{StartKey: key, EndKey: append(slices.Clone(key), 0)}}}
-	for _, m := range machines {
+	span := keys.SpaceSystem.GetSpan()
+	request := &pb.WitnessRequest{IsReadOnly: true, Claims: []*pb.Claim{{StartKey: span.Start, EndKey: span.End}}}
+	for _, m := range r.storageMachines {
 		response, err := witness.SubmitClaims.Call(r.Context(), r.admin.Transport, m.address, request)
 		require.NoError(r, err)
 		progresses = append(progresses, append(response.Conflicts, nil)[0].GetProgress())
 	}
-	return slices.Min(progresses)
+	slices.Sort(progresses)
+	return int64(progresses[(len(progresses)-1)/2])
 }
 
-// waitForWitnesses returns once every storage machine has seen the range of key advance by count from start.
-func (r *rollback) waitForWitnesses(key keys.RangeKey, start, count uint64) {
-	r.waitUntil(func() error {
-		if progress := r.getWitnessedProgress(key, r.storageMachines); progress < start+count {
-			return fmt.Errorf("the witnessed progress of %v is %d, expected %d", key, progress, start+count)
-		}
-		return nil
-	})
+// waitForTwoChanges outlasts an operation that was already running, and then one that began during the call.
+func (r *rollback) waitForTwoChanges(description string, getValue func() int64) {
+	for range 2 {
+		start := getValue()
+		r.waitUntil(func() error {
+			if getValue() == start {
+				return fmt.Errorf("%s stays at %d", description, start)
+			}
+			return nil
+		})
+	}
 }
 
-// waitForSamples lets count more time samples be witnessed. The witness files are synced about as often.
-func (r *rollback) waitForSamples(count uint64) {
-	r.waitForWitnesses(keys.MakeSystemKey(), r.getWitnessedProgress(keys.MakeSystemKey(), r.storageMachines), count)
+// waitForWitnesses returns once a time sample that was committed during the call has been witnessed.
+func (r *rollback) waitForWitnesses() {
+	r.waitForTwoChanges("the witnessed progress", r.getWitnessedProgress)
+}
+
+func (r *rollback) waitForSyncedMarks(m *machine) {
+	r.waitForWitnesses()
+	r.waitForTwoChanges("the synced size of the witness file", func() int64 { return getWitnessFileSize(m.disk.storage.CloneAfterCrash(nil)) })
+}
+
+func getWitnessFileSize(fileSystem volumefile.FS) (size int64) {
+	if file, err := fileSystem.OpenFile("/data/witness"); err == nil {
+		size, _, _ = file.GetSize()
+		_ = file.Close()
+	}
+	return size
 }
 
 func TestRestoredMetadataTierRefusesUntilTheNewerDisksReturn(t *testing.T) {
@@ -186,7 +205,7 @@ func TestRestoredMetadataTierRefusesUntilTheNewerDisksReturn(t *testing.T) {
 		images = append(images, r.copyDisks(m)...)
 	}
 	newest := r.putVersion()
-	r.waitForSamples(2)
+	r.waitForWitnesses()
 	newer := r.restartWithDisks(r.metadataMachines, images)
 	r.confirmDisks(r.metadataMachines...)
 	r.waitForCheck(codeRolledBack)
@@ -209,7 +228,7 @@ func TestRestoredMetadataTierWaitsForAMajorityOfItsWitnesses(t *testing.T) {
 	r.putVersion()
 	images, storageImages := r.copyDisks(r.metadataMachines...), r.copyDisks(r.storageMachines[0])
 	newest := r.putVersion()
-	r.waitForSamples(4)
+	r.waitForSyncedMarks(r.storageMachines[3])
 	r.stopMachines(r.listMachines()...)
 	newer := swapDisks(r.metadataMachines, images)
 	swapDisks(r.storageMachines[:2], append(storageImages, newDisk(false)))
@@ -243,7 +262,7 @@ func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
 	r.putVersion()
 	images := r.copyDisks(restored...)
 	newest := r.putVersion()
-	r.waitForSamples(2)
+	r.waitForWitnesses()
 
 	r.stopMachines(absent)
 	newer := r.restartWithDisks(restored, images)
@@ -251,7 +270,12 @@ func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
 	r.waitForCheck(codeRolledBack)
 	r.requireRefusal(newest)
 
-	r.stopMachines(restored...)
+	// The return of the replica with the newer disk changes nothing, and does not harm it.
+	r.startMachines(absent)
+	r.requireRefusal(newest)
+	r.waitForCheck(codeRolledBack)
+
+	r.stopMachines(holders...)
 	swapDisks(restored, newer)
 	r.startMachines(holders...)
 	r.sendRequest(newest)
@@ -271,16 +295,13 @@ func TestCopyFromBeforeTheStorageNodesJoinedIsNoticed(t *testing.T) {
 	images := r.restartWithDisks(r.metadataMachines, r.copyDisks(r.metadataMachines...))
 	r.startMachines(r.storageMachines...)
 	r.waitUntilHealthy()
-	r.waitForSamples(3)
-	witnessed := r.getWitnessedProgress(keys.MakeSystemKey(), r.storageMachines)
+	r.waitForSyncedMarks(r.storageMachines[0])
+	witnessed := r.getWitnessedProgress()
 	r.stopMachines(r.storageMachines...)
 
 	newer := r.restartWithDisks(r.metadataMachines, images)
 	for range witnessed + 10 {
-		r.waitUntil(func() error {
-			_, err := r.admin.UpdateSettings(t.Context(), func(settings *pb.Settings) { settings.MinPartSize++ })
-			return err
-		})
+		r.waitUntil(func() error { return r.admin.SetNodeState(t.Context(), "metadata-0", pb.NodeState_NODE_STATE_ACTIVE) })
 	}
 	r.startMachines(r.storageMachines...)
 	r.waitForCheck(codeRolledBack)
@@ -305,6 +326,19 @@ func TestCopyOfTheWholeClusterAndOfAMinorityRaiseNoAlarm(t *testing.T) {
 	r.startMachines(slices.Concat(r.metadataMachines, r.storageMachines[:3])...)
 	r.sendRequest(first)
 	r.putVersion()
+}
+
+func TestRollingRestartNeedsNoWitness(t *testing.T) {
+	r := startRollback(t, smallTopologySeed)
+	r.putVersion()
+	r.network.blockedMethod.Store(uint32(witness.SubmitClaims.ID))
+	for _, m := range slices.Concat(r.metadataMachines, r.metadataMachines) {
+		r.waitUntilHealthy()
+		r.stopMachines(m)
+		r.putVersion()
+		r.startMachines(m)
+	}
+	r.sendRequest(r.putVersion())
 }
 
 // No mark of the last write reaches a witness, so the restore looks like a power loss.

@@ -18,9 +18,9 @@ const (
 	backgroundInterval = 10 * time.Second
 	// retryInterval follows a failure or a conflict.
 	retryInterval = 250 * time.Millisecond
-	// listInterval is the period of asking the controller for the witnesses, and emptyListInterval while there is none.
-	listInterval      = time.Second
-	emptyListInterval = 100 * time.Millisecond
+	// The controller is asked for the witnesses at minListInterval while they are joining, and then ever more rarely.
+	minListInterval = 100 * time.Millisecond
+	listInterval    = time.Second
 )
 
 // publisher sends each witness the claims that have changed since its last answer.
@@ -55,11 +55,12 @@ type target struct {
 func (w *Worker) refreshWitnesses(ctx context.Context) {
 	for interval := time.Duration(0); clock.WaitForDuration(ctx, interval) == nil; {
 		list, err := w.fetchWitnesses(ctx, witnessCount)
-		if err == nil && !w.witnesses.Swap(list).EqualVT(list) {
+		hasChanged := err == nil && !w.witnesses.Swap(list).EqualVT(list)
+		if hasChanged {
 			w.Changes.NotifyWaiter()
 		}
-		if interval = listInterval; len(list.GetWitnesses()) == 0 {
-			interval = emptyListInterval
+		if interval = min(interval+minListInterval, listInterval); hasChanged || len(list.GetWitnesses()) == 0 {
+			interval = minListInterval
 		}
 	}
 }

@@ -5,7 +5,7 @@
 //  1. A mark is replaced only by a claim whose history contains it, so a rolled-back range erases no evidence.
 //  2. Losing marks, to damage or an old disk, can hide a rollback but never reports one. Leaders send
 //     all marks again after the node restarts.
-//  3. Answers come from memory. A slow, full or failed disk delays neither them nor the node.
+//  3. Answers come from memory. A slow, full or failed disk does not delay them.
 package marks
 
 import (
