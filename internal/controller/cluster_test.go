@@ -280,7 +280,7 @@ func (c *testCluster) sendControlRequest(ctx context.Context, request *pb.Contro
 		for _, node := range c.nodes {
 			response, err := node.controller.HandleRequest(ctx, request.CloneVT())
 			if _, isRedirect := errors.AsType[*replica.RedirectError](err); !isRedirect && !errors.Is(err, object.ServiceUnavailable) {
-				return response, err
+				return response.CloneVT(), err
 			}
 		}
 	}
