@@ -184,8 +184,10 @@ type VolumeTaskResult struct {
 	// Repair: other recorded members that did not answer, and may have chunks that complete_slots lack.
 	// It is 0 if a member that did answer is known to be complete.
 	UnreachableSlots uint64 `protobuf:"varint,7,opt,name=unreachable_slots,json=unreachableSlots,proto3" json:"unreachable_slots,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Repair: if not empty, the target is in the record but lacks chunks that cannot be rebuilt now.
+	SkippedCause  string `protobuf:"bytes,8,opt,name=skipped_cause,json=skippedCause,proto3" json:"skipped_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeTaskResult) Reset() {
@@ -267,6 +269,13 @@ func (x *VolumeTaskResult) GetUnreachableSlots() uint64 {
 	return 0
 }
 
+func (x *VolumeTaskResult) GetSkippedCause() string {
+	if x != nil {
+		return x.SkippedCause
+	}
+	return ""
+}
+
 // ComparedBoot is the boot in which all members of a disk were compared with their peers. The
 // worker keeps it in memory, so that a new controller does not repeat the comparison. A request
 // with boot_id 0 only reads it.
@@ -339,7 +348,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x12SweepVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12#\n" +
 	"\roffline_slots\x18\x02 \x01(\x04R\fofflineSlots\x12%\n" +
-	"\x0echecked_digest\x18\x03 \x01(\x06R\rcheckedDigest\"\xae\x02\n" +
+	"\x0echecked_digest\x18\x03 \x01(\x06R\rcheckedDigest\"\xd3\x02\n" +
 	"\x10VolumeTaskResult\x12*\n" +
 	"\x06volume\x18\x01 \x01(\v2\x12.rangestore.VolumeR\x06volume\x12\x1f\n" +
 	"\vmember_size\x18\x02 \x01(\x03R\n" +
@@ -348,7 +357,8 @@ const file_repair_proto_rawDesc = "" +
 	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\x12-\n" +
 	"\x13next_sweep_delay_us\x18\x05 \x01(\x03R\x10nextSweepDelayUs\x12%\n" +
 	"\x0echecked_digest\x18\x06 \x01(\x06R\rcheckedDigest\x12+\n" +
-	"\x11unreachable_slots\x18\a \x01(\x04R\x10unreachableSlots\"@\n" +
+	"\x11unreachable_slots\x18\a \x01(\x04R\x10unreachableSlots\x12#\n" +
+	"\rskipped_cause\x18\b \x01(\tR\fskippedCause\"@\n" +
 	"\fComparedBoot\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootIdB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"

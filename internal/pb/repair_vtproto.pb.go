@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	unsafe "unsafe"
 )
 
 const (
@@ -76,6 +77,7 @@ func (m *VolumeTaskResult) CloneVT() *VolumeTaskResult {
 	r.NextSweepDelayUs = m.NextSweepDelayUs
 	r.CheckedDigest = m.CheckedDigest
 	r.UnreachableSlots = m.UnreachableSlots
+	r.SkippedCause = m.SkippedCause
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -192,6 +194,9 @@ func (this *VolumeTaskResult) EqualVT(that *VolumeTaskResult) bool {
 		return false
 	}
 	if this.UnreachableSlots != that.UnreachableSlots {
+		return false
+	}
+	if this.SkippedCause != that.SkippedCause {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -372,6 +377,13 @@ func (m *VolumeTaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SkippedCause) > 0 {
+		i -= len(m.SkippedCause)
+		copy(dAtA[i:], m.SkippedCause)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SkippedCause)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.UnreachableSlots != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableSlots))
 		i--
@@ -533,6 +545,10 @@ func (m *VolumeTaskResult) SizeVT() (n int) {
 	}
 	if m.UnreachableSlots != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreachableSlots))
+	}
+	l = len(m.SkippedCause)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1019,6 +1035,38 @@ func (m *VolumeTaskResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedCause = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1577,6 +1625,42 @@ func (m *VolumeTaskResult) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.SkippedCause = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,9 +88,11 @@ type Volume struct {
 	IsSealed   bool            `protobuf:"varint,5,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// The volume is sealed, and the sweeper has checked every chunk since the last repair.
 	IsSwept bool `protobuf:"varint,6,opt,name=is_swept,json=isSwept,proto3" json:"is_swept,omitempty"`
-	// Members that were replaced while unreachable, when no other member was known to be complete. Each
-	// may hold chunks that all recorded members lack, so the volume is degraded until the list is empty.
+	// Members that were replaced when no other member was known to be complete, or a chunk could not be rebuilt.
+	// Each may hold shards that the recorded members need, so the volume is degraded until the list is empty.
 	UncheckedMembers []*VolumeMember `protobuf:"bytes,7,rep,name=unchecked_members,json=uncheckedMembers,proto3" json:"unchecked_members,omitempty"`
+	// A repair has skipped chunks that it could not rebuild, so members may lack chunks that are referenced.
+	HasSkippedChunks bool `protobuf:"varint,8,opt,name=has_skipped_chunks,json=hasSkippedChunks,proto3" json:"has_skipped_chunks,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *Volume) GetUncheckedMembers() []*VolumeMember {
 		return x.UncheckedMembers
 	}
 	return nil
+}
+
+func (x *Volume) GetHasSkippedChunks() bool {
+	if x != nil {
+		return x.HasSkippedChunks
+	}
+	return false
 }
 
 type MemberID struct {
@@ -728,9 +737,11 @@ type ListShardsResponse struct {
 	// acknowledged and not deleted. False after a restart and for the target of a repair.
 	HasFullHistory bool `protobuf:"varint,3,opt,name=has_full_history,json=hasFullHistory,proto3" json:"has_full_history,omitempty"`
 	// The boot of the node that answered.
-	BootId        uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BootId uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The member has lost records since its last repair, and does not know their chunk IDs.
+	HasLostRecords bool `protobuf:"varint,5,opt,name=has_lost_records,json=hasLostRecords,proto3" json:"has_lost_records,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListShardsResponse) Reset() {
@@ -791,6 +802,13 @@ func (x *ListShardsResponse) GetBootId() uint64 {
 	return 0
 }
 
+func (x *ListShardsResponse) GetHasLostRecords() bool {
+	if x != nil {
+		return x.HasLostRecords
+	}
+	return false
+}
+
 type MemberInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId    uint64                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -801,8 +819,10 @@ type MemberInfo struct {
 	// XOR of the hashes of the intact shards' chunk IDs: equal digests mean equal inventories.
 	InventoryDigest uint64 `protobuf:"fixed64,6,opt,name=inventory_digest,json=inventoryDigest,proto3" json:"inventory_digest,omitempty"`
 	IsDamaged       bool   `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How often the member has found, in this boot, that it has lost records.
+	LossCount     uint64 `protobuf:"varint,8,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberInfo) Reset() {
@@ -884,6 +904,66 @@ func (x *MemberInfo) GetIsDamaged() bool {
 	return false
 }
 
+func (x *MemberInfo) GetLossCount() uint64 {
+	if x != nil {
+		return x.LossCount
+	}
+	return 0
+}
+
+type ConfirmRepairRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// MemberInfo.loss_count from before the repair listed the member.
+	LossCount     uint64 `protobuf:"varint,2,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRepairRequest) Reset() {
+	*x = ConfirmRepairRequest{}
+	mi := &file_storage_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRepairRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRepairRequest) ProtoMessage() {}
+
+func (x *ConfirmRepairRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRepairRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmRepairRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ConfirmRepairRequest) GetMember() *MemberID {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *ConfirmRepairRequest) GetLossCount() uint64 {
+	if x != nil {
+		return x.LossCount
+	}
+	return 0
+}
+
 // ListMembersRequest pages through a disk in volume ID order.
 type ListMembersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -896,7 +976,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +988,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1001,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{13}
+	return file_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListMembersRequest) GetDiskId() uint64 {
@@ -955,7 +1035,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1047,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1060,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{14}
+	return file_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListMembersResponse) GetMembers() []*MemberInfo {
@@ -1016,7 +1096,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1108,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1121,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{15}
+	return file_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiskReport) GetDiskId() uint64 {
@@ -1111,7 +1191,7 @@ type DiskProgress struct {
 
 func (x *DiskProgress) Reset() {
 	*x = DiskProgress{}
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1203,7 @@ func (x *DiskProgress) String() string {
 func (*DiskProgress) ProtoMessage() {}
 
 func (x *DiskProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1216,7 @@ func (x *DiskProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskProgress.ProtoReflect.Descriptor instead.
 func (*DiskProgress) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{16}
+	return file_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiskProgress) GetCommitAgeUs() int64 {
@@ -1154,7 +1234,7 @@ const file_storage_proto_rawDesc = "" +
 	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\"A\n" +
 	"\fVolumeMember\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9b\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xc9\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1164,7 +1244,8 @@ const file_storage_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\x18.rangestore.VolumeMemberR\amembers\x12\x1b\n" +
 	"\tis_sealed\x18\x05 \x01(\bR\bisSealed\x12\x19\n" +
 	"\bis_swept\x18\x06 \x01(\bR\aisSwept\x12E\n" +
-	"\x11unchecked_members\x18\a \x03(\v2\x18.rangestore.VolumeMemberR\x10uncheckedMembers\"@\n" +
+	"\x11unchecked_members\x18\a \x03(\v2\x18.rangestore.VolumeMemberR\x10uncheckedMembers\x12,\n" +
+	"\x12has_skipped_chunks\x18\b \x01(\bR\x10hasSkippedChunks\"@\n" +
 	"\bMemberID\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\":\n" +
@@ -1202,12 +1283,13 @@ const file_storage_proto_rawDesc = "" +
 	"\tShardInfo\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x02 \x01(\bR\tisDamaged\"\xa1\x01\n" +
+	"is_damaged\x18\x02 \x01(\bR\tisDamaged\"\xcb\x01\n" +
 	"\x12ListShardsResponse\x12-\n" +
 	"\x06shards\x18\x01 \x03(\v2\x15.rangestore.ShardInfoR\x06shards\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12(\n" +
 	"\x10has_full_history\x18\x03 \x01(\bR\x0ehasFullHistory\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\xe8\x01\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12(\n" +
+	"\x10has_lost_records\x18\x05 \x01(\bR\x0ehasLostRecords\"\x87\x02\n" +
 	"\n" +
 	"MemberInfo\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x12\n" +
@@ -1218,7 +1300,13 @@ const file_storage_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\x12)\n" +
 	"\x10inventory_digest\x18\x06 \x01(\x06R\x0finventoryDigest\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\a \x01(\bR\tisDamaged\"k\n" +
+	"is_damaged\x18\a \x01(\bR\tisDamaged\x12\x1d\n" +
+	"\n" +
+	"loss_count\x18\b \x01(\x04R\tlossCount\"c\n" +
+	"\x14ConfirmRepairRequest\x12,\n" +
+	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12\x1d\n" +
+	"\n" +
+	"loss_count\x18\x02 \x01(\x04R\tlossCount\"k\n" +
 	"\x12ListMembersRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12&\n" +
 	"\x0ffirst_volume_id\x18\x02 \x01(\x04R\rfirstVolumeId\x12\x14\n" +
@@ -1251,33 +1339,34 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_storage_proto_goTypes = []any{
-	(*VolumeMember)(nil),        // 0: rangestore.VolumeMember
-	(*Volume)(nil),              // 1: rangestore.Volume
-	(*MemberID)(nil),            // 2: rangestore.MemberID
-	(*ChunkID)(nil),             // 3: rangestore.ChunkID
-	(*ShardHeader)(nil),         // 4: rangestore.ShardHeader
-	(*OpenMemberRequest)(nil),   // 5: rangestore.OpenMemberRequest
-	(*WriteShardRequest)(nil),   // 6: rangestore.WriteShardRequest
-	(*ReadShardRequest)(nil),    // 7: rangestore.ReadShardRequest
-	(*DeleteShardsRequest)(nil), // 8: rangestore.DeleteShardsRequest
-	(*ListShardsRequest)(nil),   // 9: rangestore.ListShardsRequest
-	(*ShardInfo)(nil),           // 10: rangestore.ShardInfo
-	(*ListShardsResponse)(nil),  // 11: rangestore.ListShardsResponse
-	(*MemberInfo)(nil),          // 12: rangestore.MemberInfo
-	(*ListMembersRequest)(nil),  // 13: rangestore.ListMembersRequest
-	(*ListMembersResponse)(nil), // 14: rangestore.ListMembersResponse
-	(*DiskReport)(nil),          // 15: rangestore.DiskReport
-	(*DiskProgress)(nil),        // 16: rangestore.DiskProgress
-	(*RedundancyCode)(nil),      // 17: rangestore.RedundancyCode
-	(*ChunkReference)(nil),      // 18: rangestore.ChunkReference
+	(*VolumeMember)(nil),         // 0: rangestore.VolumeMember
+	(*Volume)(nil),               // 1: rangestore.Volume
+	(*MemberID)(nil),             // 2: rangestore.MemberID
+	(*ChunkID)(nil),              // 3: rangestore.ChunkID
+	(*ShardHeader)(nil),          // 4: rangestore.ShardHeader
+	(*OpenMemberRequest)(nil),    // 5: rangestore.OpenMemberRequest
+	(*WriteShardRequest)(nil),    // 6: rangestore.WriteShardRequest
+	(*ReadShardRequest)(nil),     // 7: rangestore.ReadShardRequest
+	(*DeleteShardsRequest)(nil),  // 8: rangestore.DeleteShardsRequest
+	(*ListShardsRequest)(nil),    // 9: rangestore.ListShardsRequest
+	(*ShardInfo)(nil),            // 10: rangestore.ShardInfo
+	(*ListShardsResponse)(nil),   // 11: rangestore.ListShardsResponse
+	(*MemberInfo)(nil),           // 12: rangestore.MemberInfo
+	(*ConfirmRepairRequest)(nil), // 13: rangestore.ConfirmRepairRequest
+	(*ListMembersRequest)(nil),   // 14: rangestore.ListMembersRequest
+	(*ListMembersResponse)(nil),  // 15: rangestore.ListMembersResponse
+	(*DiskReport)(nil),           // 16: rangestore.DiskReport
+	(*DiskProgress)(nil),         // 17: rangestore.DiskProgress
+	(*RedundancyCode)(nil),       // 18: rangestore.RedundancyCode
+	(*ChunkReference)(nil),       // 19: rangestore.ChunkReference
 }
 var file_storage_proto_depIdxs = []int32{
-	17, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
+	18, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
 	0,  // 1: rangestore.Volume.members:type_name -> rangestore.VolumeMember
 	0,  // 2: rangestore.Volume.unchecked_members:type_name -> rangestore.VolumeMember
-	18, // 3: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
+	19, // 3: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
 	2,  // 4: rangestore.OpenMemberRequest.member:type_name -> rangestore.MemberID
 	2,  // 5: rangestore.WriteShardRequest.member:type_name -> rangestore.MemberID
 	4,  // 6: rangestore.WriteShardRequest.header:type_name -> rangestore.ShardHeader
@@ -1289,12 +1378,13 @@ var file_storage_proto_depIdxs = []int32{
 	3,  // 12: rangestore.ListShardsRequest.after:type_name -> rangestore.ChunkID
 	4,  // 13: rangestore.ShardInfo.header:type_name -> rangestore.ShardHeader
 	10, // 14: rangestore.ListShardsResponse.shards:type_name -> rangestore.ShardInfo
-	12, // 15: rangestore.ListMembersResponse.members:type_name -> rangestore.MemberInfo
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 15: rangestore.ConfirmRepairRequest.member:type_name -> rangestore.MemberID
+	12, // 16: rangestore.ListMembersResponse.members:type_name -> rangestore.MemberInfo
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1311,7 +1401,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

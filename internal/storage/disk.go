@@ -1,13 +1,12 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"path/filepath"
-	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -19,33 +18,31 @@ import (
 )
 
 const (
-	memberDirectoryPrefix = "members-"
 	// Client writes stop earlier than repair, which needs room to restore redundancy.
 	maxClientFillPercent = object.FullDiskPercent
 	maxRepairFillPercent = 98
 	maxReportedDamage    = 256
 	monitorInterval      = 500 * time.Millisecond
-	// maxStalledChecks fails a disk whose batch has not finished for two minutes of this process's run time.
-	maxStalledChecks = 240
+	// identityCheckRounds makes the monitor read from the device every 10 seconds.
+	identityCheckRounds = 20
+	// defaultStallTimeout counts only the time in which this process runs.
+	defaultStallTimeout = 2 * time.Minute
 )
-
-type diskIdentity struct {
-	DiskID    uint64 `json:"disk_id"`
-	ClusterID uint64 `json:"cluster_id"`
-	Address   string `json:"address"`
-}
 
 // disk is one data directory.
 type disk struct {
 	options   Options
 	directory string
 	id        uint64
-	// identity is guarded by Service.mutex.
-	identity  diskIdentity
 	lock      io.Closer
 	store     *volumefile.Store
 	scheduler *scheduler
 	space     atomic.Pointer[spaceSample]
+
+	monitorRoundCount atomic.Int64
+	// identityFileMutex serializes the writers of the identity files. identityMutex is never held during I/O.
+	identityFileMutex, identityMutex sync.Mutex
+	identity                         diskIdentity
 }
 
 type spaceSample struct {
@@ -54,9 +51,14 @@ type spaceSample struct {
 	writtenBytes int64
 }
 
-func isDeviceError(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ENXIO) || errors.Is(err, syscall.EUCLEAN)
+// isDiskError reports whether a system call has failed because of the disk or its file system.
+func isDiskError(err error) bool {
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && volumefile.IsDamage(err)
 }
+
+// isDeviceError reports whether the failure of a write, or of a call on a directory, fails the disk.
+func isDeviceError(err error) bool { return isDiskError(err) && !volumefile.IsOutOfSpace(err) }
 
 func openDisk(options Options, directory string) (_ *disk, err error) {
 	d := &disk{options: options, directory: directory, scheduler: newScheduler()}
@@ -74,44 +76,19 @@ func openDisk(options Options, directory string) (_ *disk, err error) {
 	if err := d.loadIdentity(); err != nil {
 		return nil, err
 	}
-	d.id = d.identity.DiskID
 	d.store, err = volumefile.Open(volumefile.Options{
 		FS: options.FS, Directory: d.getMemberDirectory(), DiskID: d.id, MaxMemberSize: options.MaxMemberSize, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, err
 	}
+	d.checkIdentity()
 	return d, d.sampleSpace()
 }
 
-func (d *disk) getIdentityPath() string { return filepath.Join(d.directory, "disk-identity") }
-
-// getMemberDirectory contains the disk ID, so that formatting leaves earlier members untouched.
-func (d *disk) getMemberDirectory() string {
-	return filepath.Join(d.directory, fmt.Sprintf("%s%016x", memberDirectoryPrefix, d.id))
-}
-
-func (d *disk) loadIdentity() error {
-	err := readStateFile(d.options.FS, d.getIdentityPath(), &d.identity)
-	if err == nil && d.identity.Address != d.options.Address {
-		return fmt.Errorf("the disk was formatted with the advertised address %q and keeps it for life, but the node advertises %q",
-			d.identity.Address, d.options.Address)
-	}
-	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errStateDamaged) {
-		return err
-	}
-	names, listErr := d.options.FS.ListDirectory(d.directory)
-	if listErr != nil {
-		return listErr
-	}
-	for _, name := range names {
-		if strings.HasPrefix(name, memberDirectoryPrefix) {
-			d.options.Logger.Warn("formatting a disk without a readable identity; remove its former members once the cluster is healthy",
-				"former_members", filepath.Join(d.directory, name), "error", err)
-		}
-	}
-	d.identity = diskIdentity{DiskID: object.NewRandomID(), Address: d.options.Address}
-	return writeStateFile(d.options.FS, d.getIdentityPath(), d.identity)
+func (d *disk) closeDisk() error {
+	d.store.Close()
+	return d.lock.Close()
 }
 
 func (d *disk) sampleSpace() (err error) {
@@ -159,17 +136,32 @@ func (d *disk) runPeriodically(ctx context.Context, interval time.Duration, work
 	}
 }
 
-// runMonitor samples the free space, and fails a disk that has vanished or hangs.
+// runMonitor samples the free space and checks the identity files. It fails a disk that has vanished.
 func (d *disk) runMonitor(ctx context.Context) {
-	stalledChecks := 0
 	d.runPeriodically(ctx, monitorInterval, func() {
-		if stalledChecks++; d.store.GetCommitAge() < monitorInterval*time.Duration(stalledChecks) {
-			stalledChecks = 0
-		}
-		if stalledChecks > maxStalledChecks {
-			_ = d.store.FailDisk(fmt.Errorf("a write has not finished for %v", d.store.GetCommitAge()))
-		} else if err := d.sampleSpace(); isDeviceError(err) || errors.Is(err, fs.ErrNotExist) {
+		if err := d.sampleSpace(); isDeviceError(err) {
 			_ = d.store.FailDisk(err)
+		} else if d.monitorRoundCount.Add(1)%identityCheckRounds == 0 {
+			d.checkIdentity()
+		}
+	})
+}
+
+// runWatchdog fails a disk on which a batch or the monitor hangs. It does no I/O, so it cannot hang itself.
+func (d *disk) runWatchdog(ctx context.Context) {
+	var stalledCommitChecks, stalledMonitorChecks int
+	var lastRoundCount int64
+	maxStalledChecks := int(cmp.Or(d.options.StallTimeout, defaultStallTimeout) / monitorInterval)
+	d.runPeriodically(ctx, monitorInterval, func() {
+		if stalledCommitChecks++; d.store.GetCommitAge() < monitorInterval*time.Duration(stalledCommitChecks) {
+			stalledCommitChecks = 0
+		}
+		stalledMonitorChecks++
+		if roundCount := d.monitorRoundCount.Load(); roundCount != lastRoundCount {
+			stalledMonitorChecks, lastRoundCount = 0, roundCount
+		}
+		if stalledChecks := max(stalledCommitChecks, stalledMonitorChecks); stalledChecks > maxStalledChecks {
+			_ = d.store.FailDisk(fmt.Errorf("an operation has not finished for %v", monitorInterval*time.Duration(stalledChecks)))
 		}
 	})
 }

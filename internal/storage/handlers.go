@@ -18,7 +18,7 @@ const maxPageSize = 10_000
 
 // ConfirmRepair tells a member that its inventory was compared with the other members' and completed.
 // That ends the report of damage whose chunk IDs are unknown. Damaged shards stay reported.
-var ConfirmRepair = rpc.NewMethod[pb.MemberID, pb.Empty](121, rpc.LaneBackground)
+var ConfirmRepair = rpc.NewMethod[pb.ConfirmRepairRequest, pb.Empty](121, rpc.LaneBackground)
 
 func (s *Service) registerHandlers() {
 	server := s.options.Server
@@ -156,12 +156,12 @@ func (s *Service) getMemberInfo(_ context.Context, request *pb.MemberID) (*pb.Me
 	return member.GetInfo()
 }
 
-func (s *Service) confirmRepair(_ context.Context, request *pb.MemberID) (*pb.Empty, error) {
-	_, member, err := s.getMember(request)
+func (s *Service) confirmRepair(_ context.Context, request *pb.ConfirmRepairRequest) (*pb.Empty, error) {
+	_, member, err := s.getMember(request.Member)
 	if err != nil {
 		return nil, err
 	}
-	member.ConfirmRepair()
+	member.ConfirmRepair(request.LossCount)
 	return &pb.Empty{}, nil
 }
 

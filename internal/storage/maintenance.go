@@ -34,11 +34,14 @@ func (d *disk) throttleMaintenance(ctx context.Context, size int64) error {
 	return d.scheduler.waitForTurn(ctx, priorityMaintenance, size)
 }
 
-// reportError fails the disk after a device error, and logs other unexpected errors.
+// reportError fails the disk after a device error, and logs other unexpected errors. A member whose
+// file is missing or unreadable has reported that itself.
 func (d *disk) reportError(ctx context.Context, action string, member *volumefile.Member, err error) {
-	if isDeviceError(err) {
+	switch {
+	case err == nil || errors.Is(err, object.NoSuchMember):
+	case isDeviceError(err) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, object.ShardDamaged):
 		_ = d.store.FailDisk(err)
-	} else if err != nil && ctx.Err() == nil && !errors.Is(err, object.NoSuchMember) {
+	case ctx.Err() == nil:
 		d.options.Logger.Warn("member maintenance failed", "action", action, "directory", d.directory, "volume", member.GetVolumeID(), "error", err)
 	}
 }
@@ -70,7 +73,8 @@ func (d *disk) runScrubber(ctx context.Context) {
 		}
 	}
 	if err := readStateFile(d.options.FS, path, &state); err != nil {
-		state = scrubState{PassStart: d.options.Clock.GetWall(), IsRunning: !errors.Is(err, fs.ErrNotExist)}
+		// Only a disk without members is known to need no pass now.
+		state = scrubState{PassStart: d.options.Clock.GetWall(), IsRunning: len(d.store.ListMembers()) > 0}
 		saveState()
 	}
 	d.runPeriodically(ctx, scrubCheckInterval, func() {
@@ -85,6 +89,7 @@ func (d *disk) runScrubber(ctx context.Context) {
 			}
 			state = scrubState{PassStart: now, IsRunning: true}
 		}
+		d.checkIdentity()
 		// The rate lets a pass finish in half of the interval.
 		rate := max(minScrubRate, 2*float64(d.store.GetSummary().StoredBytes)/interval.Seconds())
 		throttle := func(ctx context.Context, size int64) error {

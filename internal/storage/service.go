@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
@@ -39,7 +40,9 @@ type Options struct {
 	GetSettings func() *pb.Settings
 	// MaxMemberSize is 0 for the default of 8 GiB.
 	MaxMemberSize int64
-	Logger        *slog.Logger
+	// A disk fails if it hangs for OpenTimeout (default 20 s) at startup, or for StallTimeout (2 minutes) later.
+	OpenTimeout, StallTimeout time.Duration
+	Logger                    *slog.Logger
 }
 
 // Service is the storage side of one node. It is safe for concurrent use.
@@ -58,8 +61,8 @@ type Service struct {
 	workers sync.WaitGroup
 }
 
-// Open locks the directories, formats the empty ones and registers the RPC handlers. A directory with
-// I/O errors is reported as a failed disk, unless every directory has them.
+// Open locks the directories, formats the empty ones and registers the RPC handlers. A directory that
+// is unreadable or hangs is reported as a failed disk, unless no directory opens.
 func Open(options Options) (_ *Service, err error) {
 	if options.FS == nil {
 		options.FS = volumefile.OSFS{}
@@ -71,28 +74,12 @@ func Open(options Options) (_ *Service, err error) {
 			err = errors.Join(err, s.Close())
 		}
 	}()
-	openErr := errors.New("no data directory is configured")
-	for _, directory := range options.Directories {
-		opened, err := openDisk(options, directory)
-		if isDeviceError(err) {
-			options.Logger.Error("a disk has failed", "directory", directory, "error", err)
-			s.unusableDisks = append(s.unusableDisks, &pb.DiskReport{DiskId: object.NewRandomID(), Path: directory, IsFailed: true})
-			openErr = err
-			continue
-		} else if err != nil {
-			return nil, fmt.Errorf("open data directory %q: %w", directory, err)
-		}
-		duplicate := s.findDisk(opened.id)
-		if s.disks = append(s.disks, opened); duplicate != nil {
-			return nil, fmt.Errorf("data directories %q and %q have the same disk ID %016x", duplicate.directory, directory, opened.id)
-		}
-	}
-	if len(s.disks) == 0 {
-		return nil, openErr
+	if err := s.openDisks(); err != nil {
+		return nil, err
 	}
 	for _, d := range s.disks {
-		if d.identity.ClusterID != 0 {
-			if err := s.SetClusterID(d.identity.ClusterID); err != nil {
+		if clusterID := d.getClusterID(); clusterID != 0 {
+			if err := s.SetClusterID(clusterID); err != nil {
 				return nil, err
 			}
 			break
@@ -106,22 +93,20 @@ func Open(options Options) (_ *Service, err error) {
 func (s *Service) GetClusterID() uint64 { return s.clusterID.Load() }
 
 // SetClusterID durably assigns the disks to a cluster. It fails if one belongs to another.
+// A disk that cannot store the ID is reported as failed.
 func (s *Service) SetClusterID(clusterID uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, d := range s.disks {
-		if current := d.identity.ClusterID; current != 0 && current != clusterID {
+		if current := d.getClusterID(); current != 0 && current != clusterID {
 			return fmt.Errorf("data directory %q belongs to cluster %016x, not to cluster %016x", d.directory, current, clusterID)
 		}
 	}
 	for _, d := range s.disks {
-		if d.identity.ClusterID == 0 && d.store.GetFailure() == nil {
-			joined := d.identity
-			joined.ClusterID = clusterID
-			if err := writeStateFile(s.options.FS, d.getIdentityPath(), joined); err != nil {
-				return err
+		if d.getClusterID() == 0 && d.store.GetFailure() == nil {
+			if err := d.joinCluster(clusterID); err != nil {
+				_ = d.store.FailDisk(err)
 			}
-			d.identity = joined
 		}
 	}
 	s.clusterID.Store(clusterID)
@@ -148,6 +133,7 @@ func (s *Service) Run(ctx context.Context) {
 	if s.ctx.Err() == nil {
 		for _, d := range s.disks {
 			s.workers.Go(func() { d.runMonitor(ctx) })
+			s.workers.Go(func() { d.runWatchdog(ctx) })
 			s.workers.Go(func() { d.runReclaimer(ctx) })
 			s.workers.Go(func() { d.runScrubber(ctx) })
 		}
@@ -168,10 +154,7 @@ func (s *Service) Close() error {
 	failures := make([]error, len(s.disks))
 	var closing sync.WaitGroup
 	for index, d := range s.disks {
-		closing.Go(func() {
-			d.store.Close()
-			failures[index] = d.lock.Close()
-		})
+		closing.Go(func() { failures[index] = d.closeDisk() })
 	}
 	closing.Wait()
 	return errors.Join(failures...)

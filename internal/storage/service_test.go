@@ -93,12 +93,15 @@ func TestIdentitySurvivesOneDamagedCopy(t *testing.T) {
 	require.NoError(t, readShard(t, node, member, 1, 10))
 	node.Stop(t)
 
-	fileSystem.FlipBit("/disk/disk-identity", volumefile.BlockSize+45, 0)
+	for _, path := range []string{"/disk/disk-identity", fmt.Sprintf("/disk/members-%016x/disk-identity", member.DiskId)} {
+		fileSystem.FlipBit(path, 45, 0)
+		fileSystem.FlipBit(path, volumefile.BlockSize+45, 0)
+	}
 	node = storagetest.Start(t, node.Options)
 	require.ErrorIs(t, readShard(t, node, member, 1, 10), object.NoSuchDisk)
 	names, err := fileSystem.ListDirectory(fmt.Sprintf("/disk/members-%016x", member.DiskId))
 	require.NoError(t, err)
-	require.Len(t, names, 1, "the former disk's members are kept")
+	require.Contains(t, names, "000000000001-0.member", "the former disk's members are kept")
 }
 
 // A restarted node may have an old disk (H6), so it must take no part in later client writes, even
@@ -228,7 +231,7 @@ func TestScrubberReportsDamageUntilRepaired(t *testing.T) {
 	waitUntil(t, func() bool { return len(node.Service.ListDisks()[0].DamagedVolumeIds) == 1 })
 	require.ErrorIs(t, readShard(t, node, member, 1, 5000), object.ShardDamaged)
 
-	_, err := storage.ConfirmRepair.Call(t.Context(), node.Client, node.Address, member)
+	_, err := storage.ConfirmRepair.Call(t.Context(), node.Client, node.Address, &pb.ConfirmRepairRequest{Member: member})
 	require.NoError(t, err)
 	require.Equal(t, []uint64{4}, node.Service.ListDisks()[0].DamagedVolumeIds)
 	require.NoError(t, writeShard(t, node, member, 1, 5000, true))

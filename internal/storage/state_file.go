@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -30,21 +31,51 @@ func formatStateLine(encoded []byte) []byte {
 	return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(encoded), encoded)
 }
 
-// writeStateFile replaces the file at path atomically and durably.
-func writeStateFile(fileSystem volumefile.FS, path string, state any) error {
+// isStateLost reports whether readStateFile found the file missing, damaged or unreadable.
+func isStateLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errStateDamaged)
+}
+
+// encodeStateBlock returns one copy of the content of the state file at path.
+func encodeStateBlock(path string, state any) ([]byte, error) {
 	encoded, err := json.Marshal(state)
 	if err == nil {
 		encoded, err = json.Marshal(stateEnvelope{stateVersion, encoded})
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	block := volumefile.AllocateBlocks(volumefile.BlockSize)
 	copy(block, bytes.Repeat([]byte{' '}, len(block)))
 	if line := formatStateLine(encoded); copy(block[:len(block)-1], line) < len(line) {
-		return fmt.Errorf("write %q: the state has %d bytes, and the limit is %d", path, len(line), len(block)-1)
+		return nil, fmt.Errorf("write %q: the state has %d bytes, and the limit is %d", path, len(line), len(block)-1)
 	}
 	block[len(block)-1] = '\n'
+	return block, nil
+}
+
+// repairStateFile calls writeStateFile unless every copy on the device holds exactly state.
+func repairStateFile(fileSystem volumefile.FS, path string, state any) error {
+	block, err := encodeStateBlock(path, state)
+	if err != nil {
+		return err
+	}
+	if file, err := fileSystem.OpenFile(path); err == nil {
+		content := volumefile.AllocateBlocks(stateCopyCount * volumefile.BlockSize)
+		count, err := file.ReadDirectAt(content, 0)
+		if errors.Join(err, file.Close()) == nil && bytes.Equal(content[:count], bytes.Repeat(block, stateCopyCount)) {
+			return nil
+		}
+	}
+	return writeStateFile(fileSystem, path, state)
+}
+
+// writeStateFile replaces the file at path atomically and durably.
+func writeStateFile(fileSystem volumefile.FS, path string, state any) error {
+	block, err := encodeStateBlock(path, state)
+	if err != nil {
+		return err
+	}
 	file, err := fileSystem.CreateFile(path + ".new")
 	if err != nil {
 		return err
@@ -58,20 +89,25 @@ func writeStateFile(fileSystem volumefile.FS, path string, state any) error {
 	return fileSystem.SyncDirectory(filepath.Dir(path))
 }
 
-// readStateFile decodes the first intact copy into state.
+// readStateFile decodes the first intact copy into state. A failed read is errStateDamaged too, joined
+// with its cause, unless that is harmless.
 func readStateFile(fileSystem volumefile.FS, path string, state any) error {
+	failure := fmt.Errorf("read %q: %w", path, errStateDamaged)
 	file, err := fileSystem.OpenFile(path)
-	if err != nil {
+	if volumefile.IsDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(failure, err)
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
-	failure := fmt.Errorf("read %q: %w", path, errStateDamaged)
 	block := volumefile.AllocateBlocks(volumefile.BlockSize)
 	for index := range int64(stateCopyCount) {
 		count, err := file.ReadDirectAt(block, index*volumefile.BlockSize)
-		if err != nil {
-			failure = err
+		if volumefile.IsDamage(err) {
+			failure = errors.Join(failure, err)
 			continue
+		} else if err != nil {
+			return err
 		}
 		line := bytes.TrimRight(block[:count], " \n")
 		_, encoded, _ := bytes.Cut(line, []byte{' '})

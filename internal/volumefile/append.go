@@ -19,16 +19,25 @@ func (f *memberFile) writeDurably(segments [][]byte, offset int64) error {
 // appendBatch makes records durable with one write and one sync. digest is totals.PresentDigest
 // after they are applied.
 func (f *memberFile) appendBatch(records *batch, digest uint64) error {
-	segments, end := records.encodeSegments(f.seed, f.end, &trailer{f.end, f.footer.offset, f.totals.PresentDigest, digest})
+	savedDigest := f.totals.PresentDigest
+	for _, id := range f.unsavedMarks[kindDeletion] {
+		savedDigest ^= id.getHash()
+	}
+	segments, end := records.encodeSegments(f.seed, f.end, &trailer{f.end, f.footer.offset, savedDigest, digest})
 	err := f.writeDurably(segments, f.end)
 	if err == nil {
-		f.end = end
+		f.setEnd(end)
 	}
 	return err
 }
 
 // appendShards makes a batch of shard records durable, and then indexes them. It is idempotent.
 func (f *memberFile) appendShards(shards *batch) error {
+	if f.unsavedMarks != nil { // They must precede a shard that replaces the marked one.
+		if err := f.appendMarks(nil, nil); err != nil {
+			return err
+		}
+	}
 	records, start, digest := shards.records, f.end, f.totals.PresentDigest
 	if len(records) == 0 {
 		return nil
@@ -61,7 +70,8 @@ func (f *memberFile) appendShards(shards *batch) error {
 }
 
 // appendMarks durably deletes shards, and marks as damaged the entries that are still current. It
-// writes nothing if that changes nothing.
+// writes nothing if that changes nothing. On a full disk it fails but still changes the index, and the
+// next append saves the marks.
 func (f *memberFile) appendMarks(deletedIDs []ChunkID, damagedEntries []entry) (err error) {
 	marks, digest := map[recordKind][]ChunkID{}, f.totals.PresentDigest
 	for _, damaged := range damagedEntries {
@@ -78,17 +88,23 @@ func (f *memberFile) appendMarks(deletedIDs []ChunkID, damagedEntries []entry) (
 			marks[kindDeletion], digest = append(marks[kindDeletion], id), digest^id.getHash()
 		}
 	}
-	if len(marks) == 0 {
+	if len(marks)+len(f.unsavedMarks) == 0 {
 		return nil
 	}
 	var records batch
-	kinds := []recordKind{kindDamage, kindDeletion}
+	kinds, written := []recordKind{kindDamage, kindDeletion}, map[recordKind][]ChunkID{}
 	for _, kind := range kinds {
-		for group := range slices.Chunk(marks[kind], maxIDsPerRecord) {
+		written[kind] = slices.Concat(f.unsavedMarks[kind], marks[kind])
+		for group := range slices.Chunk(written[kind], maxIDsPerRecord) {
 			records.addIDs(kind, nil, group)
 		}
 	}
-	if err := f.appendBatch(&records, digest); err != nil {
+	switch err = f.appendBatch(&records, digest); {
+	case err == nil:
+		f.unsavedMarks = nil
+	case IsOutOfSpace(err):
+		f.unsavedMarks = written
+	default:
 		return err
 	}
 	for _, kind := range kinds {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
@@ -163,6 +162,7 @@ func (m *Member) drainQueue() {
 	for hasMore := true; hasMore; {
 		m.commitMutex.Lock()
 		m.lastUse.Store(m.store.useCount.Add(1))
+		m.reloadIfChanged()
 		group, err := m.commitNextGroup()
 		m.store.queuedBytes.Add(-group.queuedSize)
 		for _, done := range group.callbacks {
@@ -223,6 +223,9 @@ func (m *Member) commitGroup(group *commitGroup) (err error) {
 		err = m.file.appendShards(&group.shards)
 	} else {
 		err = m.file.appendMarks(group.deletedIDs, group.damagedEntries)
+		if IsOutOfSpace(err) && !errors.Is(err, errFooterDamaged) {
+			err = m.freeSpaceForMarks()
+		}
 	}
 	if err != nil {
 		return m.discardTail(err)
@@ -242,9 +245,23 @@ func (m *Member) commitGroup(group *commitGroup) (err error) {
 	return nil
 }
 
+// freeSpaceForMarks deallocates the deleted shards first, so that their records fit on a full disk. The
+// deletion is acknowledged only after that, so its sender repeats it if a crash comes in between.
+func (m *Member) freeSpaceForMarks() error {
+	m.hasGarbage.Store(true)
+	m.publishTotals()
+	if err := m.file.file.Truncate(m.file.end); err != nil {
+		return err
+	}
+	if err := m.file.punchHoles(); err != nil {
+		return err
+	}
+	return m.file.appendMarks(nil, nil)
+}
+
 // discardTail handles a failed append. A full disk seals the member; any other I/O error fails the disk.
 func (m *Member) discardTail(cause error) error {
-	if !errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, errFooterDamaged) {
+	if !IsOutOfSpace(cause) && !errors.Is(cause, errFooterDamaged) {
 		return m.store.FailDisk(cause)
 	}
 	m.mutex.Lock()
@@ -253,5 +270,6 @@ func (m *Member) discardTail(cause error) error {
 	if err := m.file.file.Truncate(m.file.end); err != nil {
 		return m.store.FailDisk(err)
 	}
+	m.file.setEnd(m.file.end)
 	return m.store.convertWriteError(cause)
 }

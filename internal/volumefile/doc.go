@@ -10,5 +10,8 @@
 //     offset and chunk ID.
 //  4. Only a member created by this Store accepts client writes. Members found on disk are sealed.
 //  5. The footer is derived data: scanning the records rebuilds it.
-//  6. Space is deallocated only after the deletion or replacement that frees it is synced.
+//  6. Space is deallocated only after the deletion or replacement that frees it is synced. On a full
+//     disk a deletion takes effect first, and is acknowledged once its record fits.
+//  7. A failed read is damage unless its cause is known to be harmless, and affects only its member.
+//  8. No batch is appended to a file that another program has removed, replaced or resized.
 package volumefile

@@ -51,6 +51,8 @@ type File interface {
 	// PunchHole deallocates aligned blocks, which then read as zeros.
 	PunchHole(offset, length int64) error
 	GetSize() (size, allocated int64, err error)
+	// GetSizeAt returns the size of the file at path, or an error unless that is this file.
+	GetSizeAt(path string) (int64, error)
 }
 
 // AllocateBlocks returns zeroed, aligned memory of size bytes, rounded up to whole blocks.
@@ -142,12 +144,18 @@ func (OSFS) GetSpace(path string) (capacity, available int64, err error) {
 type osFile struct {
 	*os.File
 	direct *os.File
+	// opened identifies the inode.
+	opened fs.FileInfo
 }
 
 func openOSFile(path string, flags int) (File, error) {
 	cached, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
 	if err != nil {
 		return nil, err
+	}
+	opened, err := cached.Stat()
+	if err != nil {
+		return nil, errors.Join(err, cached.Close())
 	}
 	direct, err := os.OpenFile(path, os.O_RDWR|unix.O_DIRECT, 0)
 	if errors.Is(err, unix.EINVAL) { // The file system has no direct I/O.
@@ -156,7 +164,7 @@ func openOSFile(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, errors.Join(err, cached.Close())
 	}
-	return &osFile{File: cached, direct: direct}, nil
+	return &osFile{File: cached, direct: direct, opened: opened}, nil
 }
 
 // callDirect runs a system call on the direct descriptor, and repeats it if a signal interrupts it.
@@ -217,6 +225,17 @@ func (f *osFile) GetSize() (size, allocated int64, err error) {
 	var statistics unix.Stat_t
 	err = f.callDirect("fstat", func(descriptor int) error { return unix.Fstat(descriptor, &statistics) })
 	return statistics.Size, statistics.Blocks * 512, err
+}
+
+func (f *osFile) GetSizeAt(path string) (int64, error) {
+	current, err := os.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	if !os.SameFile(current, f.opened) {
+		return 0, errFileReplaced
+	}
+	return current.Size(), nil
 }
 
 func (f *osFile) Close() error { return errors.Join(f.File.Close(), f.direct.Close()) }

@@ -2,12 +2,12 @@ package volumefile
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/object"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 	entriesPerPage = BlockSize/encodedEntrySize - 1
 )
 
-var errFooterDamaged = errors.New("footer is damaged")
+var errFooterDamaged error = object.NewError(object.ShardDamaged, "footer is damaged")
 
 // footer is the part of a footer that stays in memory: 20 bytes per page of 127 shards.
 type footer struct {
@@ -149,7 +149,8 @@ func (f *memberFile) appendPage(pages []byte, entries []entry, offset int64) []b
 
 func (f *memberFile) installFooter(next footer) {
 	f.holes.addExtent(f.footer.pagesOffset, f.footer.end)
-	f.footer, f.end, f.delta, f.isTailTorn = next, next.end, newDelta(), false
+	f.footer, f.delta, f.isTailTorn, f.unsavedMarks = next, newDelta(), false, nil
+	f.setEnd(next.end)
 }
 
 // loadFooter reads the footer record at offset, and changes nothing if it is damaged.

@@ -74,3 +74,11 @@ func (f *memberFile) punchHole() (bool, error) {
 	}
 	return true, nil
 }
+
+// punchHoles deallocates every pending extent.
+func (f *memberFile) punchHoles() (err error) {
+	for hasMore := true; hasMore && err == nil; {
+		hasMore, err = f.punchHole()
+	}
+	return err
+}

@@ -3,6 +3,7 @@ package volumefile
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidwall/btree"
 )
@@ -46,19 +47,31 @@ type memberFile struct {
 	file File
 	seed checksumSeed
 	// end is the offset of the next batch.
-	end    int64
+	end int64
+	// size is the length that the file has unless an append is in progress.
+	size   atomic.Int64
 	footer footer
 	totals totals
 	// isTailTorn means that recovery found an incomplete batch, and that no footer follows it yet.
 	isTailTorn bool
 	holes      holeTracker
+	// unsavedMarks are applied to the index, but the disk had no space for their records.
+	unsavedMarks map[recordKind][]ChunkID
 
 	deltaMutex sync.Mutex
 	delta      *btree.BTreeG[entry]
 }
 
 func newMemberFile(file File, seed checksumSeed) *memberFile {
-	return &memberFile{file: file, seed: seed, end: BlockSize, delta: newDelta()}
+	f := &memberFile{file: file, seed: seed, delta: newDelta()}
+	f.setEnd(BlockSize)
+	return f
+}
+
+// setEnd records that the file now ends at end.
+func (f *memberFile) setEnd(end int64) {
+	f.end = end
+	f.size.Store(end)
 }
 
 func newDelta() *btree.BTreeG[entry] {

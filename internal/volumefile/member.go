@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/object"
@@ -21,8 +21,11 @@ type Member struct {
 	store    *Store
 	volumeID uint64
 	slot     uint32
+	path     string
 	seed     checksumSeed
 	lastUse  atomic.Int64
+	// nextPathCheck is the time since Store.openedAt from which a read checks the path again.
+	nextPathCheck atomic.Int64
 	// hasGarbage means that the member may have space to reclaim.
 	hasGarbage atomic.Bool
 
@@ -59,6 +62,8 @@ type Member struct {
 	// If hasLostRecords is set, expectedDigest is the PresentDigest with those records.
 	hasLostRecords bool
 	expectedDigest uint64
+	// lossCount is pb.MemberInfo.LossCount.
+	lossCount uint64
 	// hasFullHistory is pb.ListShardsResponse.HasFullHistory.
 	hasFullHistory bool
 }
@@ -69,14 +74,12 @@ func (m *Member) GetVolumeID() uint64 { return m.volumeID }
 // GetSlot returns the member's position in its volume.
 func (m *Member) GetSlot() uint32 { return m.slot }
 
-func (m *Member) getPath() string {
-	return filepath.Join(m.store.options.Directory, fmt.Sprintf(memberNameFormat, m.volumeID, m.slot))
-}
-
-func (m *Member) isFileMissing() bool {
+// isFileLost reports whether the file is missing or unreadable, after another attempt to load it.
+func (m *Member) isFileLost() bool {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return errors.Is(m.loadErr, object.NoSuchMember)
+	wasLost := errors.Is(m.loadErr, object.NoSuchMember)
+	m.mutex.Unlock()
+	return wasLost && errors.Is(m.LoadIndex(), object.NoSuchMember)
 }
 
 func (m *Member) isDamaged() bool {
@@ -84,8 +87,9 @@ func (m *Member) isDamaged() bool {
 }
 
 // GetInfo summarizes the member. The first call after a restart waits for its recovery. A member
-// that cannot be loaded is reported as damaged.
+// whose file is missing or unreadable is object.NoSuchMember. After another failure to load, it is damaged.
 func (m *Member) GetInfo() (*pb.MemberInfo, error) {
+	m.checkPath()
 	m.mutex.Lock()
 	isKnown := m.hasTotals && m.loadErr == nil
 	m.mutex.Unlock()
@@ -99,17 +103,17 @@ func (m *Member) GetInfo() (*pb.MemberInfo, error) {
 		return nil, err
 	}
 	return &pb.MemberInfo{
-		VolumeId: m.volumeID, Slot: m.slot, IsSealed: m.isSealed, IsDamaged: m.isDamaged(),
+		VolumeId: m.volumeID, Slot: m.slot, IsSealed: m.isSealed, IsDamaged: m.isDamaged(), LossCount: m.lossCount,
 		ShardCount: uint64(m.totals.ShardCount), StoredBytes: m.totals.StoredBytes, InventoryDigest: m.totals.IntactDigest,
 	}, nil
 }
 
 // ConfirmRepair stops reporting records whose chunk IDs were lost with their headers. The caller
-// has compared the inventory with that of the other members and restored what was missing.
-func (m *Member) ConfirmRepair() {
+// has read lossCount, then compared the inventory with the other members' and restored what was missing.
+func (m *Member) ConfirmRepair(lossCount uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.hasLostRecords = false
+	m.hasLostRecords = m.hasLostRecords && m.lossCount != lossCount
 }
 
 func (m *Member) publishTotals() {
@@ -146,7 +150,7 @@ func (m *Member) useLockedFile(use func(*memberFile) error) error {
 	if !errors.Is(err, errFooterDamaged) {
 		return err
 	}
-	m.store.options.Logger.Warn("rebuilding a member's index", "path", m.getPath(), "error", err)
+	m.store.options.Logger.Warn("rebuilding a member's index", "path", m.path, "error", err)
 	m.replaceFile(nil)
 	if err := m.loadFile(false); err != nil {
 		return err
@@ -161,21 +165,11 @@ func (m *Member) loadFile(useFooter bool) error {
 	if closeErr != nil {
 		return closeErr
 	}
-	var loaded *memberFile
-	var lostDigest uint64
-	file, err := m.store.options.FS.OpenFile(m.getPath())
-	if err == nil {
-		if loaded, lostDigest, err = recoverFile(file, m.seed, useFooter); err != nil {
-			err = errors.Join(err, file.Close())
-		}
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		err = object.NewError(object.NoSuchMember, "file %q is missing", m.getPath())
-	} else if err != nil {
-		err = fmt.Errorf("load member %q: %w", m.getPath(), err)
-	}
-
+	loaded, lostDigest, err := m.recoverPath(useFooter)
 	m.mutex.Lock()
+	if err != nil && m.loadErr == nil {
+		m.store.options.Logger.Error("a member cannot be loaded", "error", err)
+	}
 	m.loadErr, m.isSealed = err, m.isSealed || err != nil
 	if err == nil && !m.hasTotals {
 		m.hasGarbage.Store(true)
@@ -184,9 +178,12 @@ func (m *Member) loadFile(useFooter bool) error {
 		lostDigest = loaded.totals.PresentDigest ^ m.totals.PresentDigest
 	}
 	if err == nil && lostDigest != 0 {
-		m.hasLostRecords, m.expectedDigest = true, loaded.totals.PresentDigest^lostDigest
-		m.hasFullHistory = false
-		m.store.options.Logger.Error("a member has unreadable records", "path", m.getPath())
+		if !m.hasLostRecords {
+			m.expectedDigest = loaded.totals.PresentDigest ^ lostDigest
+		}
+		m.hasLostRecords, m.hasFullHistory = true, false
+		m.lossCount++
+		m.store.options.Logger.Error("a member has unreadable records", "path", m.path)
 	}
 	m.mutex.Unlock()
 	if err != nil {
@@ -195,6 +192,33 @@ func (m *Member) loadFile(useFooter bool) error {
 	m.replaceFile(loaded)
 	m.writeFooterIfDue()
 	return nil
+}
+
+// recoverPath opens and recovers the file. The error is object.NoSuchMember if that is missing or unreadable.
+func (m *Member) recoverPath(useFooter bool) (loaded *memberFile, lostDigest uint64, err error) {
+	file, err := m.store.options.FS.OpenFile(m.path)
+	if err == nil {
+		if loaded, lostDigest, err = recoverFile(file, m.seed, useFooter); err == nil && loaded.end != loaded.footer.end {
+			// After a process crash the tail may be readable and still not durable.
+			if err = file.Sync(); err != nil {
+				err = m.store.FailDisk(err)
+			}
+		}
+		if err != nil {
+			err = errors.Join(err, file.Close())
+		}
+	} else if IsDamage(err) && !errors.Is(err, syscall.EROFS) {
+		err = fmt.Errorf("%w: %w", errFileUnreadable, err)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = object.NewError(object.NoSuchMember, "file %q is missing", m.path)
+	case errors.Is(err, errFileUnreadable):
+		err = errors.Join(object.NewError(object.NoSuchMember, "file %q is unreadable", m.path), err)
+	case err != nil:
+		err = fmt.Errorf("load member %q: %w", m.path, err)
+	}
+	return loaded, lostDigest, err
 }
 
 // replaceFile closes the current file, if any, and installs next, which may be nil.
@@ -223,7 +247,7 @@ func (m *Member) writeFooterIfDue() {
 	}
 	next, err := m.file.appendFooter()
 	if err != nil {
-		m.store.options.Logger.Warn("writing a member's footer failed", "path", m.getPath(), "error", m.discardTail(err))
+		m.store.options.Logger.Warn("writing a member's footer failed", "path", m.path, "error", m.discardTail(err))
 		return
 	}
 	m.fileMutex.Lock()
@@ -241,11 +265,11 @@ func (m *Member) tryUnload() bool {
 	m.mutex.Lock()
 	isIdle := m.isSealed && !m.isCommitting
 	m.mutex.Unlock()
-	if !isIdle || m.changedIDs != nil || m.file == nil {
+	if !isIdle || m.changedIDs != nil || m.file == nil || m.file.unsavedMarks != nil {
 		return false
 	}
-	for hasMore, err := true, error(nil); hasMore && err == nil; {
-		hasMore, err = m.file.punchHole()
+	if !m.file.isChanged(m.path, true) {
+		_ = m.file.punchHoles() // A rewrite returns the space that remains.
 	}
 	m.replaceFile(nil)
 	return true

@@ -275,7 +275,7 @@ func TestScrubFindsAnUnlinkedFile(t *testing.T) {
 	member := createMember(t, newTestOptions(fileSystem))
 	shards := makeShards(0, 1, 100)
 	require.NoError(t, writeShards(member, false, shards...))
-	require.NoError(t, fileSystem.RemoveFile(member.getPath()))
+	require.NoError(t, fileSystem.RemoveFile(member.path))
 	require.ErrorIs(t, member.ScrubShards(t.Context(), skipThrottle), object.NoSuchMember)
 	require.Equal(t, []uint64{testVolumeID}, member.store.GetSummary().DamagedVolumeIDs)
 	_, err := member.GetInfo()

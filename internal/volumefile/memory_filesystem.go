@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -191,10 +192,12 @@ func (m *MemoryFS) LockDirectory(path string) (io.Closer, error) {
 func (m *MemoryFS) ListDirectory(directory string) (names []string, err error) {
 	err = m.runOperation(OperationRead, directory, func() error {
 		for _, path := range slices.Sorted(maps.Keys(m.files)) {
-			if filepath.Dir(path) == filepath.Clean(directory) {
-				names = append(names, filepath.Base(path))
+			if relative, isInside := strings.CutPrefix(path, filepath.Clean(directory)+"/"); isInside {
+				name, _, _ := strings.Cut(relative, "/")
+				names = append(names, name)
 			}
 		}
+		names = slices.Compact(names)
 		return nil
 	})
 	return names, err
@@ -386,6 +389,16 @@ func (f *memoryFile) GetSize() (size, allocated int64, err error) {
 		return nil
 	})
 	return size, allocated, err
+}
+
+// GetSizeAt is not intercepted: the kernel has the inode of an open file in memory.
+func (f *memoryFile) GetSizeAt(path string) (int64, error) {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	if f.inode == nil || f.fs.files[path] != f.inode {
+		return 0, errFileReplaced
+	}
+	return f.inode.size, nil
 }
 
 func (f *memoryFile) Close() error {

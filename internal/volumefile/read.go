@@ -5,10 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
-	"io/fs"
 	"slices"
-	"syscall"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
@@ -23,6 +20,7 @@ func (m *Member) LoadIndex() error { return m.useFile(func(*memberFile) error { 
 // ReadShard returns length verified bytes from offset, or the rest of the shard if length is 0.
 // The caller releases the result. Damage is recorded, and returned as object.ShardDamaged.
 func (m *Member) ReadShard(id ChunkID, offset, length int) (content buffer.Slice, err error) {
+	m.checkPathIfDue()
 	var found entry
 	err = m.useFile(func(f *memberFile) (err error) {
 		// A concurrent deletion or replacement may deallocate the record, so a failure counts as
@@ -43,12 +41,12 @@ func (m *Member) ReadShard(id ChunkID, offset, length int) (content buffer.Slice
 	})
 	if errors.Is(err, errRecordDamaged) {
 		m.markDamaged([]entry{found})
-		err = object.NewError(object.ShardDamaged, "shard %v at offset %d of %q fails verification", id, found.offset, m.getPath())
+		err = object.NewError(object.ShardDamaged, "shard %v at offset %d of %q fails verification", id, found.offset, m.path)
 	}
 	return content, err
 }
 
-// markDamaged records damage durably. If that fails, the next read or scrub finds the damage again.
+// markDamaged records damage durably or, on a full disk, in memory.
 func (m *Member) markDamaged(entries []entry) {
 	if len(entries) == 0 {
 		return
@@ -63,14 +61,14 @@ func (m *Member) markDamaged(entries []entry) {
 	})
 	if lookupErr == nil && len(entries) > 0 {
 		err := m.commitMarks(nil, entries)
-		m.store.options.Logger.Warn("shards fail verification", "path", m.getPath(), "count", len(entries), "first_chunk", entries[0].id, "record_error", err)
+		m.store.options.Logger.Warn("shards fail verification", "path", m.path, "count", len(entries), "first_chunk", entries[0].id, "record_error", err)
 	}
 }
 
-// readCached fills destination. A media error or a truncated file is errRecordDamaged.
+// readCached fills destination. A failed or short read is errRecordDamaged.
 func (f *memberFile) readCached(destination []byte, offset int64) error {
 	_, err := f.file.ReadAt(destination, offset)
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+	if IsDamage(err) {
 		return errRecordDamaged
 	}
 	return err
@@ -130,6 +128,7 @@ func (f *memberFile) readRange(found entry, offset, length int) (buffer.Slice, e
 
 // ListShards returns at most limit shards in chunk ID order, starting after an optional ID.
 func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, error) {
+	m.checkPath()
 	response := &pb.ListShardsResponse{}
 	var position cursor
 	if after != nil {
@@ -165,7 +164,7 @@ func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, 
 	m.markDamaged(damaged)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	response.HasFullHistory = m.hasFullHistory
+	response.HasFullHistory, response.HasLostRecords = m.hasFullHistory, m.hasLostRecords
 	return response, nil
 }
 
@@ -183,20 +182,10 @@ type Throttle func(ctx context.Context, size int64) error
 
 // ScrubShards reads every shard and footer page from the disk, and records the damage that it finds.
 func (m *Member) ScrubShards(ctx context.Context, throttle Throttle) error {
-	m.detectMissingFile()
-	return m.visitShards(ctx, throttle, func(entry, recordHeader, []byte) {})
-}
-
-// detectMissingFile unloads a member whose file was unlinked, which its descriptors would hide until
-// the next restart.
-func (m *Member) detectMissingFile() {
 	m.commitMutex.Lock()
-	defer m.commitMutex.Unlock()
-	if file, err := m.store.options.FS.OpenFile(m.getPath()); err == nil {
-		_ = file.Close()
-	} else if errors.Is(err, fs.ErrNotExist) {
-		m.replaceFile(nil)
-	}
+	m.reloadIfChanged()
+	m.commitMutex.Unlock()
+	return m.visitShards(ctx, throttle, func(entry, recordHeader, []byte) {})
 }
 
 // visitShards calls visit with each shard that verifies, and marks the others as damaged. Shards
@@ -224,7 +213,7 @@ func (m *Member) visitShards(ctx context.Context, throttle Throttle, visit func(
 			reader = &sequentialReader{seed: m.seed}
 		}
 		// The window may predate these entries' batches.
-		reader.file, reader.window = source.file, reader.window[:0]
+		reader.file, reader.size, reader.window = source.file, source.size.Load(), reader.window[:0]
 		for len(entries) > 0 {
 			var size int64
 			var damaged []entry

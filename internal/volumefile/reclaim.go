@@ -40,6 +40,9 @@ func (m *Member) ReclaimSpace(ctx context.Context, throttle Throttle) (err error
 			err = nil
 		}
 	}()
+	m.commitMutex.Lock()
+	m.reloadIfChanged() // The holes belong to the file that was loaded.
+	m.commitMutex.Unlock()
 	for hasMore := true; hasMore; {
 		err := m.useFile(func(f *memberFile) (err error) {
 			for count := 0; count < 64 && hasMore && err == nil; count++ {
@@ -83,6 +86,8 @@ func (m *Member) isRewriteDue() (bool, error) {
 		return false, err
 	}
 	needed := current.StoredBytes + current.ShardCount*(encodedEntrySize+1)
+	// Space beyond the end, from a large allocation unit or preallocation, would be allocated to the copy too.
+	allocated = min(allocated, size)
 	// A file of mostly holes has many extents and is slow to scan, and cheap to rewrite.
 	if allocated-needed < max(needed/wasteDivisor, minRewriteGain) && size-needed < max(8*needed, 1<<30) {
 		return false, nil
@@ -94,7 +99,7 @@ func (m *Member) isRewriteDue() (bool, error) {
 // rewriteFile copies the shards to a new file while the member keeps serving, catches up with the
 // changes made meanwhile, and renames the new file over the old one.
 func (m *Member) rewriteFile(ctx context.Context, throttle Throttle) (err error) {
-	path := m.getPath() + temporarySuffix
+	path := m.path + temporarySuffix
 	target, err := m.store.createFile(path, m.seed)
 	if err != nil {
 		return err
@@ -118,11 +123,14 @@ func (m *Member) rewriteFile(ctx context.Context, throttle Throttle) (err error)
 		err = m.useLockedFile(func(source *memberFile) error { return copier.finishCopy(source, m.changedIDs) })
 	}
 	m.changedIDs = nil
+	if err == nil && target.isChanged(path, true) {
+		err = errFileReplaced
+	}
 	if err == nil {
-		err = m.store.options.FS.RenameFile(path, m.getPath())
+		err = m.store.options.FS.RenameFile(path, m.path)
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("rewrite %q: %w", m.getPath(), err), target.file.Close(), m.store.options.FS.RemoveFile(path))
+		return errors.Join(fmt.Errorf("rewrite %q: %w", m.path, err), target.file.Close(), m.store.options.FS.RemoveFile(path))
 	}
 	m.replaceFile(target)
 	// commitMutex delays every write to the new file until the rename is durable.

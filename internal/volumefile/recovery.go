@@ -2,14 +2,16 @@ package volumefile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
-	"syscall"
+	"fmt"
+	"io"
 )
 
 const (
 	minReadSize = 32 << 10
 	maxReadSize = 1 << 20
-	// More unreadable blocks than this mean that the device has failed, not a few of its sectors.
+	// A recovery gives up after this many unreadable blocks, each of which can take a hard disk seconds.
 	maxUnreadableBlocks = 256
 )
 
@@ -19,16 +21,22 @@ const (
 type sequentialReader struct {
 	file File
 	seed checksumSeed
+	// size is the length of the file. A read that ends before it has failed.
+	size int64
+	// isSalvaging makes the reader return the readable blocks of a range that has unreadable ones.
+	isSalvaging bool
 	// window holds the file's content from offset start.
-	window          []byte
-	start           int64
+	window []byte
+	start  int64
+	// unreadableCount counts the blocks that salvaging has lost, the last of them to readErr.
 	unreadableCount int
-	// err is the first failure that is not a media error. Results are invalid once it is set.
+	readErr         error
+	// err is the first failure that is not confined to some blocks. Results are invalid once it is set.
 	err error
 }
 
 func (f *memberFile) newReader() *sequentialReader {
-	return &sequentialReader{file: f.file, seed: f.seed}
+	return &sequentialReader{file: f.file, seed: f.seed, size: f.size.Load()}
 }
 
 // readBytes returns at least size bytes from offset. They are valid until the next call.
@@ -42,29 +50,60 @@ func (r *sequentialReader) readBytes(offset int64, size int) []byte {
 		readSize = min(max(2*len(r.window), minReadSize), maxReadSize)
 	}
 	r.start = alignDown(offset)
-	if readSize = max(readSize, alignUp(int(offset-r.start)+size)); readSize > cap(r.window) {
+	requiredSize := alignUp(int(offset-r.start) + size)
+	if readSize = max(readSize, requiredSize); readSize > cap(r.window) {
 		r.window = AllocateBlocks(readSize)
 	}
 	r.window = r.window[:readSize]
-	r.fillBlocks(r.window, r.start)
+	if r.isSalvaging {
+		r.salvageBlocks(r.window, r.start)
+	} else if !r.readBlocks(r.window, r.start) {
+		// The bad sector may belong to another record.
+		content := r.window[:requiredSize]
+		r.window = r.window[:0]
+		if requiredSize < readSize {
+			r.readBlocks(content, r.start)
+		}
+		return content[offset-r.start:]
+	}
 	return r.window[offset-r.start:]
 }
 
-func (r *sequentialReader) fillBlocks(destination []byte, offset int64) {
+// readBlocks fills destination, or clears it and returns false if the range is damaged.
+func (r *sequentialReader) readBlocks(destination []byte, offset int64) bool {
 	count, err := r.file.ReadDirectAt(destination, offset)
-	isMediaError := errors.Is(err, syscall.EIO) && r.unreadableCount < maxUnreadableBlocks
-	if isMediaError && len(destination) > BlockSize {
-		half := alignDown(len(destination) / 2)
-		r.fillBlocks(destination[:half], offset)
-		r.fillBlocks(destination[half:], offset+int64(half))
-		return
+	if err == nil && count < len(destination) && offset+int64(count) < r.size {
+		err = io.ErrUnexpectedEOF
 	}
-	if isMediaError {
-		r.unreadableCount++
-	} else if r.err == nil {
-		r.err = err
+	if IsDamage(err) {
+		r.readErr = err
+		clear(destination)
+		return false
 	}
+	r.err = cmp.Or(r.err, err)
 	clear(destination[count:])
+	return true
+}
+
+// salvageBlocks fills destination with the readable blocks, and zeros for the others.
+func (r *sequentialReader) salvageBlocks(destination []byte, offset int64) {
+	switch {
+	case r.err != nil || offset >= r.size:
+		clear(destination)
+	case r.readBlocks(destination, offset):
+	case len(destination) > BlockSize:
+		half := alignDown(len(destination) / 2)
+		r.salvageBlocks(destination[:half], offset)
+		r.salvageBlocks(destination[half:], offset+int64(half))
+	default:
+		if r.unreadableCount++; r.unreadableCount > maxUnreadableBlocks {
+			r.reportUnreadable()
+		}
+	}
+}
+
+func (r *sequentialReader) reportUnreadable() {
+	r.err = cmp.Or(r.err, fmt.Errorf("%w: %w", errFileUnreadable, r.readErr))
 }
 
 func (r *sequentialReader) readHeader(offset int64) (recordHeader, bool) {
@@ -125,21 +164,28 @@ func (r *sequentialReader) findLastTrailer(size int64) (trailer, int64) {
 func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, lostDigest uint64, err error) {
 	f = newMemberFile(file, seed)
 	size, _, err := file.GetSize()
-	if err != nil {
+	if IsDamage(err) {
+		return nil, 0, fmt.Errorf("%w: %w", errFileUnreadable, err)
+	} else if err != nil {
 		return nil, 0, err
 	}
-	reader := f.newReader()
+	f.size.Store(size)
+	reader := &sequentialReader{file: file, seed: seed, size: size, isSalvaging: true}
 	if err := checkFileHeader(reader.readBytes(0, BlockSize)[:BlockSize]); err != nil {
 		return nil, 0, err
 	}
-	reader = f.newReader()
+	reader.window = reader.window[:0]
 	last, lastEnd := reader.findLastTrailer(size)
+	if lastEnd == BlockSize && reader.unreadableCount > 0 {
+		reader.reportUnreadable() // An empty index would hide every shard for good.
+	}
 	if useFooter && last.footerOffset > 0 {
 		err = f.loadFooter(reader, last.footerOffset)
 	}
 	f.end = max(BlockSize, alignUp(size))
+	isComplete := false
 	if err == nil {
-		lostDigest, err = f.replayLog(reader, last, lastEnd, size)
+		lostDigest, isComplete, err = f.replayLog(reader, last, lastEnd, size)
 	}
 	if reader.err != nil {
 		return nil, 0, reader.err
@@ -147,30 +193,33 @@ func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, l
 	if errors.Is(err, errFooterDamaged) {
 		return recoverFile(file, seed, false)
 	}
-	if err == nil && f.end != f.footer.end {
-		// After a process crash the tail may be readable and still not durable.
-		err = file.Sync()
+	if err == nil && !isComplete && f.footer.offset > 0 {
+		// A deletion record may be lost. The footer then lists deallocated shards, which a scan does not find.
+		if scanned, scannedDigest, err := recoverFile(file, seed, false); err == nil {
+			return scanned, scannedDigest, nil
+		}
 	}
 	return f, lostDigest, err
 }
 
 // replayLog applies the records after the footer. last is the trailer of the batch that ends at
-// lastEnd. The batches before that one were synced, and anything later may be torn.
-func (f *memberFile) replayLog(reader *sequentialReader, last trailer, lastEnd, size int64) (lostDigest uint64, err error) {
+// lastEnd. The batches before that one were synced, and anything later may be torn. isComplete means
+// that the index at lastEnd matches that trailer.
+func (f *memberFile) replayLog(reader *sequentialReader, last trailer, lastEnd, size int64) (lostDigest uint64, isComplete bool, err error) {
 	if err := f.replayRecords(reader, max(BlockSize, f.footer.end), last.batchStart, true); err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	lostDigest = f.totals.PresentDigest ^ last.digestBefore
 	if err := f.replayRecords(reader, last.batchStart, lastEnd, false); err != nil {
-		return 0, err
+		return 0, false, err
 	}
-	isComplete := f.totals.PresentDigest == last.digestAfter
+	isComplete = f.totals.PresentDigest == last.digestAfter
 	if isComplete {
 		// The records that the last batch deleted or replaced may be deallocated already.
 		lostDigest = 0
 	}
 	f.isTailTorn = f.isTailTorn || !isComplete || size != lastEnd
-	return lostDigest, f.replayRecords(reader, lastEnd, size, false)
+	return lostDigest, isComplete, f.replayRecords(reader, lastEnd, size, false)
 }
 
 // replayRecords applies the records that start in [offset, limit). If isSynced, a shard is indexed

@@ -167,14 +167,14 @@ func buildMixedFile(t testing.TB, hasFooter bool) (fileSystem *MemoryFS, member 
 func TestFlippedBitAnywhereIsContained(t *testing.T) {
 	for _, hasFooter := range []bool{false, true} {
 		original, originalMember, live, _ := buildMixedFile(t, hasFooter)
-		content := readFile(t, original, originalMember.getPath())
+		content := readFile(t, original, originalMember.path)
 		for offset := range int64(len(content)) {
 			// Most of the zeros are padding.
 			if content[offset] == 0 && offset%61 != 0 && !slices.ContainsFunc(content[max(0, offset-4):offset], func(b byte) bool { return b != 0 }) || offset%3 == 2 {
 				continue
 			}
 			damaged := original.CloneAfterCrash(nil)
-			damaged.FlipBit(originalMember.getPath(), offset, int(offset%8))
+			damaged.FlipBit(originalMember.path, offset, int(offset%8))
 			member := reopenMember(t, newTestOptions(damaged))
 			require.NoError(t, member.ScrubShards(t.Context(), skipThrottle))
 			isReported := getInfo(t, member).IsDamaged
@@ -215,7 +215,7 @@ func TestDamagedBlockLeavesTheRestOfTheShardReadable(t *testing.T) {
 	member := createMember(t, newTestOptions(fileSystem))
 	shard := testShard{1, 1 << 20}
 	require.NoError(t, writeShards(member, false, shard))
-	fileSystem.FlipBit(member.getPath(), findEntry(t, member, shard).getPayloadOffset()+500_000, 3)
+	fileSystem.FlipBit(member.path, findEntry(t, member, shard).getPayloadOffset()+500_000, 3)
 	_, err := member.ReadShard(shard.getID(), 499_999, 2)
 	require.ErrorIs(t, err, object.ShardDamaged)
 	intact, err := member.ReadShard(shard.getID(), 600_000, 10)
@@ -242,7 +242,7 @@ func TestDamagedFooterIsRebuiltWhileServing(t *testing.T) {
 		func() error { return member.DeleteShards(getIDs(shards[:200])) },
 		func() error { return writeShards(member, true, shards...) },
 	} {
-		fileSystem.FlipBit(member.getPath(), member.file.footer.pagesOffset+BlockSize+100, 0)
+		fileSystem.FlipBit(member.path, member.file.footer.pagesOffset+BlockSize+100, 0)
 		require.NoError(t, trigger())
 		require.NoError(t, sealWithFooter(member))
 		requireShards(t, member, shards[200*(index%2):])
@@ -256,13 +256,13 @@ func TestZeroedRegionLosesOnlyItsRecords(t *testing.T) {
 	for group := range slices.Chunk(shards, 10) {
 		require.NoError(t, writeShards(member, false, group...))
 	}
-	content := readFile(t, fileSystem, member.getPath())
+	content := readFile(t, fileSystem, member.path)
 	clear(content[findEntry(t, member, shards[25]).offset:findEntry(t, member, shards[45]).offset])
 	damaged := NewMemoryFS()
-	overwriteFile(t, damaged, member.getPath(), content)
+	overwriteFile(t, damaged, member.path, content)
 	member = reopenMember(t, newTestOptions(damaged))
 	require.True(t, getInfo(t, member).IsDamaged)
-	member.ConfirmRepair()
+	member.ConfirmRepair(getInfo(t, member).LossCount)
 	requireShards(t, member, slices.Delete(shards, 25, 45))
 }
 
@@ -272,13 +272,13 @@ func TestRecordsInsideAPayloadAreIgnored(t *testing.T) {
 	source, sourceMember, _, _ := buildMixedFile(t, true)
 	fileSystem := NewMemoryFS()
 	member := createMember(t, newTestOptions(fileSystem))
-	outer := testShard{100, len(readFile(t, source, sourceMember.getPath()))}
+	outer := testShard{100, len(readFile(t, source, sourceMember.path))}
 	payload := outer.getContent()
-	copy(payload.Bytes, readFile(t, source, sourceMember.getPath()))
+	copy(payload.Bytes, readFile(t, source, sourceMember.path))
 	member.WriteShard(outer.getHeader(), payload.GetSlice(), false, func(error) {})
 	require.NoError(t, member.DeleteShards(nil))
 	require.NoError(t, writeShards(member, false, testShard{101, 10}))
-	fileSystem.FlipBit(member.getPath(), BlockSize, 0)
+	fileSystem.FlipBit(member.path, BlockSize, 0)
 	require.EqualValues(t, 1, getInfo(t, reopenMember(t, newTestOptions(fileSystem.CloneAfterCrash(nil)))).ShardCount)
 }
 
@@ -304,7 +304,7 @@ func TestUnreadableDeviceDoesNotEmptyTheIndex(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	_, member, _, _ := buildMixedFile(t, false)
 	fileSystem := NewMemoryFS()
-	overwriteFile(t, fileSystem, member.getPath(), encodeFileHeader(formatVersion+1))
+	overwriteFile(t, fileSystem, member.path, encodeFileHeader(formatVersion+1))
 	require.ErrorContains(t, reopenMember(t, newTestOptions(fileSystem)).LoadIndex(), "format version 2")
 }
 
@@ -316,7 +316,7 @@ func FuzzRecovery(f *testing.F) {
 	var shards []testShard
 	for index := range files {
 		fileSystem, member, live, deleted := buildMixedFile(f, index == 1)
-		path, shards = member.getPath(), slices.Concat(live, deleted)
+		path, shards = member.path, slices.Concat(live, deleted)
 		files[index] = readFile(f, fileSystem, path)
 	}
 	f.Add(false, uint16(0), []byte{}, uint16(0))
@@ -342,7 +342,7 @@ func FuzzRecovery(f *testing.F) {
 		member.store.Close()
 		member = reopenMember(t, newTestOptions(fileSystem))
 		require.NoError(t, member.LoadIndex())
-		member.ConfirmRepair()
+		member.ConfirmRepair(getInfo(t, member).LossCount)
 		requireShards(t, member, shards)
 	})
 }
@@ -361,7 +361,7 @@ func FuzzRecordHeader(f *testing.F) {
 		var records batch
 		records.addRecord(recordKind(kind), ChunkID{}, descriptor[:min(len(descriptor), maxDescriptorSize)], appendChecksums(nil, payload), buffer.Slice{Bytes: payload})
 		segments, _ := records.encodeSegments(member.seed, BlockSize, &trailer{batchStart: BlockSize, footerOffset: BlockSize})
-		overwriteFile(t, options.FS, member.getPath(), slices.Concat(encodeFileHeader(formatVersion), slices.Concat(segments...)))
+		overwriteFile(t, options.FS, member.path, slices.Concat(encodeFileHeader(formatVersion), slices.Concat(segments...)))
 		listed, err := reopenMember(t, options).ListShards(nil, 10)
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(listed.Shards), 1)

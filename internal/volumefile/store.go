@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/object"
@@ -21,6 +20,8 @@ import (
 const (
 	memberNameFormat = "%012d-%d.member"
 	temporarySuffix  = ".rewrite"
+	// unreadableSuffix marks a file that repair has replaced. It is kept until its member is removed.
+	unreadableSuffix = ".unreadable"
 	// commitSlotCount is the number of batches that one disk writes concurrently. A low count makes
 	// batches large; see journal/group-commit.md.
 	commitSlotCount = 2
@@ -105,7 +106,10 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) newMember(volumeID uint64, slot uint32, isSealed bool) *Member {
-	return &Member{store: s, volumeID: volumeID, slot: slot, seed: newChecksumSeed(s.options.DiskID, volumeID, slot), isSealed: isSealed, hasFullHistory: !isSealed}
+	return &Member{
+		store: s, volumeID: volumeID, slot: slot, path: filepath.Join(s.options.Directory, fmt.Sprintf(memberNameFormat, volumeID, slot)),
+		seed: newChecksumSeed(s.options.DiskID, volumeID, slot), isSealed: isSealed, hasFullHistory: !isSealed,
+	}
 }
 
 // getClientWriteLimit leaves room below MaxMemberSize for the last writes and the footer.
@@ -126,7 +130,7 @@ func (s *Store) createFile(path string, seed checksumSeed) (*memberFile, error) 
 }
 
 func (s *Store) convertWriteError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) {
+	if IsOutOfSpace(err) {
 		return object.NewError(object.StorageFull, "%v", err)
 	}
 	return err
@@ -140,7 +144,10 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 	if s.isClosed {
 		return nil, s.newClosedError()
 	}
-	if member, err := s.GetMember(volumeID); err == nil && isSealed && member.isFileMissing() {
+	if member, err := s.GetMember(volumeID); err == nil && isSealed && member.isFileLost() {
+		if err := s.options.FS.RenameFile(member.path, member.path+unreadableSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, s.convertWriteError(err)
+		}
 		member.closeFile(s.newMissingError(volumeID))
 	} else if err == nil {
 		member.mutex.Lock()
@@ -155,7 +162,7 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 		return member, nil
 	}
 	member := s.newMember(volumeID, slot, isSealed)
-	created, err := s.createFile(member.getPath(), member.seed)
+	created, err := s.createFile(member.path, member.seed)
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +221,8 @@ func (s *Store) RemoveMember(volumeID uint64) error {
 	// A rewrite fails at its next step, and must be gone before the name is reused.
 	member.maintenanceMutex.Lock()
 	defer member.maintenanceMutex.Unlock()
-	if err = s.options.FS.RemoveFile(member.getPath()); err == nil || errors.Is(err, fs.ErrNotExist) {
+	_ = s.options.FS.RemoveFile(member.path + unreadableSuffix) // It rarely exists, and nothing reads it.
+	if err = s.options.FS.RemoveFile(member.path); err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = s.options.FS.SyncDirectory(s.options.Directory)
 	}
 	if err != nil {

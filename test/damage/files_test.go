@@ -81,6 +81,7 @@ func listFileClasses() []fileClass {
 		{roleMetadata, "metadata-contacts", regexp.MustCompile(`^contacts$`), nil, anywhere},
 		{roleStorage, "storage-contacts", regexp.MustCompile(`^contacts$`), nil, []region{{"content", selectHead(64)}}},
 		{roleStorage, "disk-identity", regexp.MustCompile(`^disk-identity$`), nil, append(anywhere, region{"first-copy", selectHead(64)})},
+		{roleStorage, "identity-backup", regexp.MustCompile(`^members-\w+/disk-identity$`), nil, []region{{"first-copy", selectHead(64)}}},
 		{roleStorage, "cluster-key", regexp.MustCompile(`^cluster-key$`), nil, []region{{"first-copy", selectHead(64)}}},
 		{roleStorage, "witness", regexp.MustCompile(`^witness$`), nil, append(anywhere, region{"first-frame", selectHead(32)})},
 		{roleStorage, "scrub-state", regexp.MustCompile(`^scrub-state$`), nil, anywhere},
@@ -94,7 +95,7 @@ func listFileClasses() []fileClass {
 // unreadPatterns match the files whose content no later start reads: temporary files, and what a node has set aside.
 var unreadPatterns = map[role]*regexp.Regexp{
 	roleMetadata: regexp.MustCompile(`^(snapshots/.*|corrupt-[^/]+/.*|contacts\.new|pebble/CORRUPT|pebble/temporary\.\d+\.dbtmp)$`),
-	roleStorage:  regexp.MustCompile(`\.(new|rewrite)$`),
+	roleStorage:  regexp.MustCompile(`\.(new|rewrite|unreadable)$`),
 }
 
 // readFiles returns the files in the node's data directories, or an error if one of them has no class.

@@ -24,6 +24,7 @@ type scheduler struct {
 	timers timerHeap
 	// blockingCauses holds the reason for which the last repair or move of a volume failed.
 	blockingCauses map[*volume]string
+	skippedChunks  map[*volume]skippedChunks
 	// sweepCancels interrupts running sweeps, which must not delay a seal or a repair.
 	sweepCancels map[*volume]context.CancelFunc
 
@@ -76,6 +77,8 @@ func (p *Planner) evaluateVolume(v *volume) {
 	}
 	if v.isDegraded || v.isMisplaced {
 		delete(p.moves, v)
+	} else {
+		delete(p.skippedChunks, v)
 	}
 	next := p.planAction(v)
 	if next.priority > v.queuedPriority {
@@ -113,7 +116,7 @@ func (p *Planner) planAction(v *volume) action {
 		return action{dueAt: dueAt}
 	}
 	// After a failure the next slot gets a turn, so that one blocked slot does not starve the others.
-	if repairs := p.listRepairs(v); len(repairs) > 0 && isDue(v.retryAt) {
+	if repairs := p.postponeSkippedHeals(v, p.listRepairs(v), isDue); len(repairs) > 0 && isDue(v.retryAt) {
 		return repairs[int(v.failureCount)%len(repairs)]
 	}
 	if !v.isSwept && v.getSlotsIn(conditionOnline) != 0 && isDue(v.sweepAt) {

@@ -64,6 +64,9 @@ func (p *Planner) getBlockingCause() string {
 	if first != nil {
 		return fmt.Sprintf("volume %d (1 of %d blocked): %s", first.id, len(p.blockingCauses), p.blockingCauses[first])
 	}
+	if cause := p.describeSkippedChunks(); cause != "" {
+		return cause
+	}
 	for _, n := range p.nodeList {
 		if n.condition == conditionOffline && n.getMemberCount() > 0 {
 			delay := time.Duration(p.settings.GetRepairDelayUs()) * time.Microsecond
@@ -153,7 +156,7 @@ func (p *Planner) checkRemainingPlacement(leaving *node, remaining []*node) erro
 // marked DECOMMISSIONED and its disks erased. Otherwise the error gives the progress and any blocking cause.
 func (p *Planner) CheckRemoval(address string) error {
 	return p.checkNode(address, func(n *node) error {
-		memberCount := n.getMemberCount()
+		memberCount := n.getMemberCount() + p.countPendingChecks(n)
 		for _, open := range p.openVolumes {
 			if open.record == nil && open.hasMemberOn(n) {
 				memberCount++

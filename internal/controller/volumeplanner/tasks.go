@@ -115,6 +115,7 @@ func (p *Planner) startRepair(v *volume, next action) {
 				p.handleRepairError(v, next, err)
 			} else {
 				p.repairedBytes += result.WrittenBytes
+				p.recordSkippedChunks(v, next.slot, result.SkippedCause)
 				if result.UnreachableSlots == 0 {
 					v.markCompared(slotSet(result.CompleteSlots), disks, bootIDs)
 				} else {

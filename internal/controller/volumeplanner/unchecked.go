@@ -41,6 +41,24 @@ func (p *Planner) startRelease(v *volume, member staleMember) {
 	})
 }
 
+// needsUncheckedMember reports whether the degraded volume v may be waiting for shards that only d has.
+func (p *Planner) needsUncheckedMember(v *volume, d *disk) bool {
+	_, hasSkippedChunks := p.skippedChunks[v]
+	return hasSkippedChunks && v.getSlotsIn(conditionOnline).getCount() == len(v.disks) && slices.Contains(p.uncheckedDisks[v], d)
+}
+
+// countPendingChecks returns the number of unchecked members on the online disks of n whose shards are not copied yet.
+func (p *Planner) countPendingChecks(n *node) (pendingCount int) {
+	for v, disks := range p.uncheckedDisks {
+		for _, d := range disks {
+			if _, isCopied := p.keptMembers[memberKey{d.id, v.id}]; d.node == n && d.condition == conditionOnline && !isCopied {
+				pendingCount++
+			}
+		}
+	}
+	return pendingCount
+}
+
 func describeUncheckedMember(v *volume, d *disk) string {
 	return fmt.Sprintf("volume %d may lack chunks of its replaced member on %s, because no other member was known to be complete; "+
 		"start that node, or decommission it if it will not return", v.id, d.node.address)

@@ -54,17 +54,50 @@ type storageNode struct {
 	fileSystem faultyFS
 }
 
-// faultyFS fails every open of an existing member file while isOutOfDescriptors is set.
+// faultyFS fails every open of an existing member file while isOutOfDescriptors is set, and every read
+// of a member file while isUnreadable is.
 type faultyFS struct {
 	volumefile.OSFS
-	isOutOfDescriptors atomic.Bool
+	isOutOfDescriptors, isUnreadable atomic.Bool
 }
 
 func (f *faultyFS) OpenFile(path string) (volumefile.File, error) {
 	if f.isOutOfDescriptors.Load() && filepath.Ext(path) == ".member" {
 		return nil, syscall.EMFILE
 	}
-	return f.OSFS.OpenFile(path)
+	return f.wrapFile(path)(f.OSFS.OpenFile(path))
+}
+
+func (f *faultyFS) CreateFile(path string) (volumefile.File, error) {
+	return f.wrapFile(path)(f.OSFS.CreateFile(path))
+}
+
+func (f *faultyFS) wrapFile(path string) func(volumefile.File, error) (volumefile.File, error) {
+	return func(file volumefile.File, err error) (volumefile.File, error) {
+		if err != nil || filepath.Ext(path) != ".member" {
+			return file, err
+		}
+		return faultyFile{file, f}, nil
+	}
+}
+
+type faultyFile struct {
+	volumefile.File
+	fileSystem *faultyFS
+}
+
+func (f faultyFile) ReadAt(destination []byte, offset int64) (int, error) {
+	if f.fileSystem.isUnreadable.Load() {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(destination, offset)
+}
+
+func (f faultyFile) ReadDirectAt(destination []byte, offset int64) (int, error) {
+	if f.fileSystem.isUnreadable.Load() {
+		return 0, syscall.ENODATA
+	}
+	return f.File.ReadDirectAt(destination, offset)
 }
 
 // sharedListener hands the connections of one socket to the server of the current boot, if any.
@@ -317,6 +350,12 @@ func (c *cluster) commitChunk(chunk *testChunk) {
 	c.runLocked(func() { c.referenced[object.WriteID(chunk.reference.WriteId)] = chunk.volumeID })
 }
 
+// releaseChunk removes the reference to chunk, and lets the commit floor pass it.
+func (c *cluster) releaseChunk(chunk *testChunk) {
+	c.runLocked(func() { delete(c.referenced, object.WriteID(chunk.reference.WriteId)) })
+	c.advanceUptime(commitFloor + time.Second)
+}
+
 func (c *cluster) storeChunks(chunkCount, size int) []*testChunk {
 	chunks, writeErrors := make([]*testChunk, chunkCount), make([]error, chunkCount)
 	var group sync.WaitGroup
@@ -379,6 +418,19 @@ func (c *cluster) requireRepair(slot, index int) *pb.VolumeTaskResult {
 	require.NoError(c.t, err)
 	require.Equal(c.t, c.nodes[index].diskID, c.getRecord().Members[slot].DiskId)
 	return result
+}
+
+// requireUnchecked checks that the record lists exactly the disks of the nodes at indexes as unchecked.
+func (c *cluster) requireUnchecked(indexes ...int) {
+	c.t.Helper()
+	var expected, actual []uint64
+	for _, index := range indexes {
+		expected = append(expected, c.nodes[index].diskID)
+	}
+	for _, member := range c.getRecord().UncheckedMembers {
+		actual = append(actual, member.DiskId)
+	}
+	require.ElementsMatch(c.t, expected, actual)
 }
 
 // requireComplete checks that every member of each chunk's volume holds the right shard: it equals

@@ -80,9 +80,11 @@ func TestDamagedShardOfStaleMemberIsReadAgainBeforeTheDrop(t *testing.T) {
 			request := &pb.ReadShardRequest{Member: c.getMemberID(absentIndex), Chunk: last.getID()}
 			_, _, err := rpc.ReadShard.CallWithPayload(t.Context(), c.client, c.nodes[absentIndex].address, request, buffer.Slice{})
 			require.ErrorIs(t, err, object.ShardDamaged)
+			require.ErrorContains(t, c.dropStaleMember(absentIndex), "is referenced")
 			if isTransient {
 				c.flipBit(absentIndex, slices.Concat([]byte{last.content[0] ^ 1}, last.content[1:]))
 			} else {
+				c.releaseChunk(last)
 				chunks = chunks[:len(chunks)-1]
 			}
 			require.NoError(t, c.dropStaleMember(absentIndex))
@@ -106,17 +108,22 @@ func TestRepairKeepsTheTargetsMemberOfAnotherSlotWhileAChunkNeedsIt(t *testing.T
 	require.Equal(t, len(chunks), c.countShards(0))
 }
 
-// One shard of a coded chunk cannot complete the recorded members, but it may be needed to read it.
+// One shard of a coded chunk may be too few to complete the recorded members, but another may return.
 func TestReplacedMemberWithShardOfReferencedChunkIsKept(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	c.openVolume(2, 1)
 	chunks := c.storeChunks(4, codedSize)
 	c.requireRepair(2, 3)
-	c.deleteShard(3, chunks[0])
+	for _, index := range []int{0, 1, 3} {
+		c.deleteShard(index, chunks[0])
+	}
+	c.deleteShard(3, chunks[1])
 
 	require.ErrorContains(t, c.dropStaleMember(2), "is referenced")
 	require.Equal(t, 4, c.countShards(2))
+	require.Equal(t, 4, c.countShards(3), "the shards are copied to the member of their slot")
+	c.requireComplete(chunks[1:]...)
 	c.runLocked(func() { clear(c.referenced) })
 	require.NoError(t, c.dropStaleMember(2))
 }

@@ -101,17 +101,19 @@ type cursor struct {
 	address string
 	request *pb.ListShardsRequest
 	page    *pb.ListShardsResponse
-	// hasFullHistory is true while every page has come from the process that created the member for
-	// client writes. Such a member lists each shard that it ever acknowledged and that is not deleted.
-	hasFullHistory bool
+	// completeBootID is a boot in which the member was compared and found complete, or 0.
+	completeBootID uint64
+	// isComplete is true while every page has come from that boot, or from the process that created the
+	// member for client writes. Such a member lists each chunk that is or can become referenced.
+	isComplete bool
 }
 
 func newCursor(address string, member *pb.MemberID, info *pb.MemberInfo) *cursor {
 	return &cursor{
-		address:        address,
-		request:        &pb.ListShardsRequest{Member: member, Limit: minPageSize},
-		page:           &pb.ListShardsResponse{HasMore: true},
-		hasFullHistory: !info.IsDamaged,
+		address:    address,
+		request:    &pb.ListShardsRequest{Member: member, Limit: minPageSize},
+		page:       &pb.ListShardsResponse{HasMore: true},
+		isComplete: !info.IsDamaged,
 	}
 }
 
@@ -135,7 +137,8 @@ func (c *cursor) fetchPage(ctx context.Context, client *rpc.Client) error {
 	if err != nil {
 		return object.NewError(object.ServiceUnavailable, "list volume %d on %s: %v", c.request.Member.VolumeId, c.address, err)
 	}
-	c.page, c.hasFullHistory = page, c.hasFullHistory && page.HasFullHistory
+	c.page = page
+	c.isComplete = c.isComplete && (page.HasFullHistory || page.BootId == c.completeBootID && !page.HasLostRecords)
 	if count := len(page.Shards); count > 0 {
 		c.request.After = getChunkID(page.Shards[count-1].Header.GetChunk())
 		c.request.Limit = min(4*c.request.Limit, maxPageSize)
@@ -156,7 +159,7 @@ type listedChunk struct {
 	// header has no owner if every stored copy of it is unreadable.
 	header          *pb.ShardHeader
 	present, intact slotSet
-	// isUnacknowledged means that a member with a full history lacks the chunk. If that member is
+	// isUnacknowledged means that a complete member lacks the chunk. If that member is
 	// sealed, the chunk is either deleted already or can never be committed.
 	isUnacknowledged bool
 }
@@ -187,7 +190,7 @@ func (w *Worker) readNextChunk(ctx context.Context, cursors []*cursor) (*listedC
 			continue
 		}
 		if len(c.page.Shards) == 0 || compareChunks(c.page.Shards[0].Header.GetChunk(), lowest.Chunk) != 0 {
-			chunk.isUnacknowledged = chunk.isUnacknowledged || c.hasFullHistory
+			chunk.isUnacknowledged = chunk.isUnacknowledged || c.isComplete
 			continue
 		}
 		shard := c.page.Shards[0]

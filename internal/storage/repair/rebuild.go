@@ -1,17 +1,14 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/buffer"
-	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -30,41 +27,49 @@ const (
 // rebuildPass copies or reconstructs, once, every shard of the union that the target lacks.
 type rebuildPass struct {
 	*memberRepair
+	// isLast means that a chunk whose shards cannot be read is not left to another pass.
+	isLast bool
 	// cursors has one entry per slot, and the target's at targetIndex.
 	cursors     []*cursor
 	targetIndex int
 
 	// unrebuildable holds chunks with too few intact shards until their owners are asked.
 	unrebuildable []*listedChunk
-	blockingCount int
-	blockingCause string
+	// hasUnreadableChunk means that the target has its shard of a chunk that has too few.
+	hasUnreadableChunk bool
+	// skippedCount counts the chunks that the target needs and lacks. firstSkipCause describes one.
+	skippedCount   int
+	firstSkipCause string
 
 	resultMutex  sync.Mutex
 	writtenBytes int64
-	// readError is the first failure to obtain a shard that the listing showed as available.
-	readError error
-}
-
-func (p *rebuildPass) getBlockingError() error {
-	if p.blockingCount > 0 {
-		return object.NewError(object.ShardDamaged, "%d chunks cannot be rebuilt; %s", p.blockingCount, p.blockingCause)
-	}
-	if p.readError != nil {
-		return object.NewError(object.ShardDamaged, "%v", p.readError)
-	}
-	return nil
+	// hasReadFailure means that a shard that the listing showed as available could not be obtained.
+	hasReadFailure bool
+	// undecodable holds those chunks of the last pass.
+	undecodable []*listedChunk
 }
 
 func (p *rebuildPass) rebuildUnion(ctx context.Context) error {
-	p.cursors, p.targetIndex = p.members.openCursors(), p.slot
+	p.cursors, p.targetIndex = p.openCursors(), p.slot
+	if len(p.record.UncheckedMembers) > 0 { // The comparisons did not include those members.
+		p.cursors = p.members.openCursors()
+	}
 	if !p.isInPlace() {
 		p.cursors, p.targetIndex = append(p.cursors, nil), len(p.cursors)
 	}
 	if p.cursors[p.targetIndex] == nil {
 		p.cursors[p.targetIndex] = newCursor(p.address, p.target, &pb.MemberInfo{})
 		// A reused target may be the empty member of a volume that never opened.
-		p.cursors[p.targetIndex].hasFullHistory = false
+		p.cursors[p.targetIndex].isComplete = false
 	}
+	if err := p.rebuildMissingChunks(ctx); err != nil {
+		return err
+	}
+	p.unrebuildable = p.undecodable
+	return p.resolveUnrebuildable(ctx)
+}
+
+func (p *rebuildPass) rebuildMissingChunks(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	chunks := make(chan *listedChunk)
 	group.Go(func() error {
@@ -81,11 +86,7 @@ func (p *rebuildPass) rebuildUnion(ctx context.Context) error {
 			}
 		})
 	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	// A member that restarted during the listing has lost its full history.
-	return p.checkCoverage(p.cursors)
+	return group.Wait()
 }
 
 // listMissingChunks calls rebuild for each chunk that the target lacks and the members can supply.
@@ -98,12 +99,9 @@ func (p *rebuildPass) listMissingChunks(ctx context.Context, rebuild func(*liste
 		case chunk == nil:
 			return p.resolveUnrebuildable(ctx)
 		case chunk.intact.hasSlot(p.targetIndex):
-		case chunk.intact.hasSlot(p.slot) || chunk.intact.getCount() >= int(p.record.Code.GetDataCount()):
+			p.hasUnreadableChunk = p.hasUnreadableChunk || chunk.intact.getCount() < int(p.record.Code.GetDataCount())
+		case p.canRebuildFrom(chunk.intact):
 			rebuild(chunk)
-		case chunk.header.Chunk.GetOwner() == nil:
-			if !chunk.isUnacknowledged {
-				p.addBlockingChunk(chunk, "has no readable header")
-			}
 		default:
 			if p.unrebuildable = append(p.unrebuildable, chunk); len(p.unrebuildable) == checkBatchSize {
 				if err := p.resolveUnrebuildable(ctx); err != nil {
@@ -115,57 +113,18 @@ func (p *rebuildPass) listMissingChunks(ctx context.Context, rebuild func(*liste
 	return ctx.Err()
 }
 
-// resolveUnrebuildable decides which of the chunks with too few shards block the repair. Most are
-// partial writes that a failure interrupted, and waiting for the commit floor to pass them would
-// leave every other chunk without redundancy for hours.
-func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
-	chunks := p.unrebuildable
-	if p.unrebuildable = nil; len(chunks) == 0 {
-		return nil
-	}
-	states, err := p.checkChunks(ctx, p.record.Id, chunks)
-	if err != nil {
-		return err
-	}
-	var reclaimable []*listedChunk
-	for index, chunk := range chunks {
-		switch state := states[index]; {
-		case state == pb.ChunkState_CHUNK_STATE_RECLAIMABLE, state == pb.ChunkState_CHUNK_STATE_QUARANTINED:
-			// Only the target's shard is deleted, which is not intact.
-			reclaimable = append(reclaimable, chunk)
-		case state == pb.ChunkState_CHUNK_STATE_REFERENCED:
-			p.addBlockingChunk(chunk, "is referenced")
-		case p.isInPlace() && chunk.present.hasSlot(p.targetIndex):
-			p.addBlockingChunk(chunk, "is unreferenced, but its damaged shard stays until it is reclaimable")
-		case chunk.isUnacknowledged:
-			// A commit needs every member's acknowledgment, and a sealed member never gave its own.
-		case chunk.intact.getCount()+p.members.unreachable.getCount() < int(p.record.Code.GetDataCount()):
-			// It is unreadable even if every member returns, so no member that is replaced can matter to it.
-		default:
-			p.addBlockingChunk(chunk, "may still be committed")
-		}
-	}
-	return p.deleteShards(ctx, p.cursors, p.targetIndex, reclaimable)
+func (p *rebuildPass) canRebuildFrom(holders slotSet) bool {
+	holders &= p.members.present
+	return holders.hasSlot(p.slot) || holders.getCount() >= int(p.record.Code.GetDataCount())
 }
 
-func (p *rebuildPass) addBlockingChunk(chunk *listedChunk, reason string) {
-	if p.blockingCount++; p.blockingCount > 1 {
-		return
-	}
-	reference := chunk.header.Chunk
-	p.blockingCause = fmt.Sprintf("chunk %x/%d of %s has %d of %d required shards and %s", reference.GetWriteId(), reference.GetChunkIndex(),
-		keys.RangeKey(reference.GetOwner().GetRangeKey()), chunk.intact.getCount(), p.record.Code.GetDataCount(), reason)
-}
-
-// rebuildChunks writes the shards of chunks to the target. Only a failure of the target is an error.
+// rebuildChunks writes the shards of chunks to the target.
 func (p *rebuildPass) rebuildChunks(ctx context.Context, chunks <-chan *listedChunk) error {
 	for chunk := range chunks {
-		size := min(int64(chunk.header.ChunkSize), maxBufferedSize)
-		if err := p.bufferedBytes.Acquire(ctx, size); err != nil {
-			return err
+		readErr, err := p.rebuildChunk(ctx, chunk, chunk.intact)
+		if err == nil && readErr != nil {
+			err = p.recordReadFailure(chunk, readErr)
 		}
-		err := p.rebuildChunk(ctx, chunk)
-		p.bufferedBytes.Release(size)
 		if err != nil {
 			return err
 		}
@@ -173,15 +132,31 @@ func (p *rebuildPass) rebuildChunks(ctx context.Context, chunks <-chan *listedCh
 	return nil
 }
 
-func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk) error {
+func (p *rebuildPass) recordReadFailure(chunk *listedChunk, readErr error) error {
+	p.resultMutex.Lock()
+	defer p.resultMutex.Unlock()
+	switch p.hasReadFailure = true; {
+	case !p.isLast:
+	case errors.Is(readErr, object.ShardDamaged) || errors.Is(readErr, object.InvalidArgument):
+		p.undecodable = append(p.undecodable, chunk)
+	default: // The members are slow or unreachable, which is no property of the chunk.
+		return object.NewError(object.ServiceUnavailable, "%v", readErr)
+	}
+	return nil
+}
+
+// rebuildChunk writes the target's shard from those of holders. err is a failure of the target.
+func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk, holders slotSet) (readErr, err error) {
+	size := min(int64(chunk.header.ChunkSize), maxBufferedSize)
+	if err := p.bufferedBytes.Acquire(ctx, size); err != nil {
+		return nil, err
+	}
+	defer p.bufferedBytes.Release(size)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	shard, err := p.readShard(ctx, chunk)
-	if err != nil {
-		p.resultMutex.Lock()
-		defer p.resultMutex.Unlock()
-		p.readError = cmp.Or(p.readError, err)
-		return nil
+	shard, readErr := p.readShard(ctx, chunk, holders)
+	if readErr != nil {
+		return readErr, nil
 	}
 	defer shard.Release()
 	request := &pb.WriteShardRequest{Member: p.target, Header: chunk.header, IsRepair: true}
@@ -189,20 +164,35 @@ func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk) erro
 		if _, _, err = rpc.WriteShard.CallWithPayload(ctx, p.options.Client, p.address, request, shard); err == nil {
 			break
 		} else if !errors.Is(err, object.SlowDown) || ctx.Err() != nil {
-			return err
+			return nil, err
 		}
 		time.Sleep(overloadDelay)
+	}
+	if p.isInPlace() {
+		err = p.verifyWrittenShard(ctx, chunk)
 	}
 	p.resultMutex.Lock()
 	defer p.resultMutex.Unlock()
 	p.writtenBytes += int64(len(shard.Bytes))
+	return nil, err
+}
+
+// verifyWrittenShard reads a shard back from a disk that has lost data before, so that the member moves
+// if the disk accepts writes and cannot return them.
+func (p *rebuildPass) verifyWrittenShard(ctx context.Context, chunk *listedChunk) error {
+	request := &pb.ReadShardRequest{Member: p.target, Chunk: getChunkID(chunk.header.Chunk), IsRepair: true}
+	_, shard, err := rpc.ReadShard.CallWithPayload(ctx, p.options.Client, p.address, request, buffer.Slice{})
+	if errors.Is(err, object.ShardDamaged) || errors.Is(err, object.NoSuchMember) {
+		return object.NewError(object.InternalError, "a rebuilt shard cannot be read back: %v", err)
+	}
+	shard.Release()
 	return nil
 }
 
 // readShard copies the slot's shard from its current member if it can, and otherwise rebuilds it.
-func (p *rebuildPass) readShard(ctx context.Context, chunk *listedChunk) (buffer.Slice, error) {
+func (p *rebuildPass) readShard(ctx context.Context, chunk *listedChunk, holders slotSet) (buffer.Slice, error) {
 	id := getChunkID(chunk.header.Chunk)
-	if chunk.intact.hasSlot(p.slot) {
+	if holders.hasSlot(p.slot) {
 		lane := rpc.LaneBackground
 		if chunk.header.ChunkSize >= bulkChunkSize {
 			lane = rpc.LaneBulk
@@ -215,14 +205,24 @@ func (p *rebuildPass) readShard(ctx context.Context, chunk *listedChunk) (buffer
 		if err == nil {
 			return shard, nil
 		}
-	}
-	// Vacating the other slots keeps the rebuild from waiting for members that cannot help.
-	holders := &pb.Volume{Id: p.record.Id, Generation: p.record.Generation, Code: p.record.Code, Members: make([]*pb.VolumeMember, len(p.record.Members))}
-	vacant := &pb.VolumeMember{}
-	for slot, member := range p.record.Members {
-		if holders.Members[slot] = vacant; chunk.intact.hasSlot(slot) {
-			holders.Members[slot] = member
+		// A shard that may be intact must not count as lost.
+		isLost := errors.Is(err, object.ShardDamaged) || errors.Is(err, object.NoSuchShard) || errors.Is(err, object.NoSuchMember)
+		if !isLost && !p.canRebuildFrom(holders&^(1<<p.slot)) {
+			return buffer.Slice{}, err
 		}
 	}
-	return p.options.Volumes.RebuildShard(ctx, holders, id, int(chunk.header.ChunkSize), p.slot)
+	return p.reconstructShard(ctx, p.record, chunk, holders, p.slot)
+}
+
+// reconstructShard computes the shard of slot from those of the other holders.
+func (w *Worker) reconstructShard(ctx context.Context, record *pb.Volume, chunk *listedChunk, holders slotSet, slot int) (buffer.Slice, error) {
+	// Vacating the other slots keeps the rebuild from waiting for members that cannot help.
+	sources := &pb.Volume{Id: record.Id, Generation: record.Generation, Code: record.Code, Members: make([]*pb.VolumeMember, len(record.Members))}
+	vacant := &pb.VolumeMember{}
+	for index, member := range record.Members {
+		if sources.Members[index] = vacant; holders.hasSlot(index) {
+			sources.Members[index] = member
+		}
+	}
+	return w.options.Volumes.RebuildShard(ctx, sources, getChunkID(chunk.header.Chunk), int(chunk.header.ChunkSize), slot)
 }

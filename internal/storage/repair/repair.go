@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -26,6 +25,8 @@ type memberRepair struct {
 	completeBootIDs []uint64
 	// unchecked members are unreachable, and may hold chunks that the others lack. It is set after the listing.
 	unchecked slotSet
+	// skippedCause is pb.VolumeTaskResult.SkippedCause.
+	skippedCause string
 	// writtenBytes counts the shards of finished passes.
 	writtenBytes int64
 }
@@ -52,14 +53,21 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	if r.isInPlace() && r.members.unreachable.hasSlot(r.slot) {
 		return nil, object.NewError(object.InternalError, "the member of volume %d on disk %x is unreadable", record.Id, r.target.DiskId)
 	}
-	if r.isInPlace() && r.members.present.hasSlot(r.slot) && r.members.hasQuorum() &&
+	if r.members.present == 0 {
+		return nil, object.NewError(object.ServiceUnavailable, "none of the %d members answers, and %d are unreachable",
+			len(record.Members), r.members.unreachable.getCount())
+	}
+	if r.isInPlace() && r.members.present.hasSlot(r.slot) &&
 		r.members.countEqualInventories(r.members.infos[r.slot]) == r.members.present.getCount() {
 		result.CompleteSlots, r.unchecked = uint64(r.members.present), r.findUncheckedSlots(ctx)
 	} else if err := r.completeTarget(ctx); err != nil {
 		return nil, err
 	}
-	result.Volume, result.WrittenBytes = r.record, r.writtenBytes
-	if result.UnreachableSlots = uint64(r.unchecked &^ (1 << r.slot)); result.UnreachableSlots != 0 {
+	result.Volume, result.WrittenBytes, result.SkippedCause = r.record, r.writtenBytes, r.skippedCause
+	if r.skippedCause != "" {
+		result.CompleteSlots = 0
+	}
+	if result.UnreachableSlots = uint64(r.unchecked &^ (1 << r.slot)); result.UnreachableSlots != 0 || r.skippedCause != "" {
 		w.withdrawComparison(r.target.DiskId)
 	}
 	return result, nil
@@ -81,12 +89,6 @@ func (r *memberRepair) checkRequest(generation uint64) error {
 // isInPlace reports whether the record already names the target.
 func (r *memberRepair) isInPlace() bool { return r.record.Members[r.slot].DiskId == r.target.DiskId }
 
-// hasQuorum reports whether the present members are a majority, of which at least one has not been
-// rolled back, or all that remain.
-func (s *survey) hasQuorum() bool {
-	return s.present.getCount() > (s.lost|s.unreachable).getCount() || s.present != 0 && s.unreachable == 0
-}
-
 // countEqualInventories returns the number of present members with the same shards as reference, all intact.
 func (s *survey) countEqualInventories(reference *pb.MemberInfo) (equalCount int) {
 	for slot, info := range s.infos {
@@ -98,14 +100,15 @@ func (s *survey) countEqualInventories(reference *pb.MemberInfo) (equalCount int
 	return equalCount
 }
 
-// checkCoverage returns an error unless the union of the sealed inventories that cursors list holds
-// every chunk that is or can become referenced. One member with a full history is enough for that.
-func (r *memberRepair) checkCoverage(cursors []*cursor) error {
-	if r.members.hasQuorum() || slices.ContainsFunc(cursors, func(c *cursor) bool { return c != nil && c.hasFullHistory }) {
-		return nil
+// openCursors is survey.openCursors with the boots in which the members were complete.
+func (r *memberRepair) openCursors() []*cursor {
+	cursors := r.members.openCursors()
+	for slot, c := range cursors {
+		if c != nil && slot < len(r.completeBootIDs) {
+			c.completeBootID = r.completeBootIDs[slot]
+		}
 	}
-	return object.NewError(object.ServiceUnavailable, "%d of %d members answer and %d are unreachable; repair needs a majority or all that remain",
-		r.members.present.getCount(), len(r.record.Members), r.members.unreachable.getCount())
+	return cursors
 }
 
 // findUncheckedSlots returns the unreachable slots, or none if a present member is known to be complete.
@@ -114,50 +117,46 @@ func (r *memberRepair) findUncheckedSlots(ctx context.Context) slotSet {
 	if r.members.unreachable == 0 {
 		return 0
 	}
-	for slot, c := range r.members.openCursors() {
-		if c == nil || r.members.infos[slot].IsDamaged || c.fetchPage(ctx, r.options.Client) != nil {
-			continue
-		}
-		if c.hasFullHistory || slot < len(r.completeBootIDs) && r.completeBootIDs[slot] == c.page.BootId {
+	for _, c := range r.openCursors() {
+		if c != nil && c.isComplete && c.fetchPage(ctx, r.options.Client) == nil && c.isComplete {
 			return 0
 		}
 	}
 	return r.members.unreachable
 }
 
-// completeTarget rebuilds what the target lacks, and then puts it into the record.
+// hasSources reports whether the present members can supply shards of the slot.
+func (r *memberRepair) hasSources() bool {
+	return r.members.present.hasSlot(r.slot) || r.members.present.getCount() >= int(r.record.Code.GetDataCount())
+}
+
+// completeTarget rebuilds what the target lacks, and then puts it into the record. Chunks that cannot be
+// rebuilt do not stop that, because all others would stay without their redundancy.
 func (r *memberRepair) completeTarget(ctx context.Context) error {
-	probes := r.members.openCursors()
-	if !r.members.hasQuorum() {
-		if err := r.fetchPages(ctx, probes); err != nil {
-			return err
-		}
-	}
-	if err := r.checkCoverage(probes); err != nil {
+	lossCount, err := r.prepareTarget(ctx)
+	if err != nil {
 		return err
 	}
-	if err := r.prepareTarget(ctx); err != nil {
-		return err
-	}
-	for passCount := 1; ; passCount++ {
-		pass := rebuildPass{memberRepair: r}
+	var pass *rebuildPass
+	for passCount := 1; pass == nil || pass.hasReadFailure && passCount <= maxPassCount; passCount++ {
+		pass = &rebuildPass{memberRepair: r, isLast: passCount == maxPassCount}
 		if err := pass.rebuildUnion(ctx); err != nil {
 			return err
 		}
 		r.writtenBytes += pass.writtenBytes
-		if pass.readError == nil || passCount == maxPassCount {
-			if err := pass.getBlockingError(); err != nil {
-				return err
-			}
-			break
+	}
+	if r.skippedCause = pass.describeSkippedChunks(); r.skippedCause == "" {
+		request := &pb.ConfirmRepairRequest{Member: r.target, LossCount: lossCount}
+		if _, err := storage.ConfirmRepair.Call(ctx, r.options.Client, r.address, request); err != nil {
+			return err
 		}
+	} else if !r.hasSources() {
+		return object.NewError(object.ShardDamaged, "%s", r.skippedCause)
 	}
-	if _, err := storage.ConfirmRepair.Call(ctx, r.options.Client, r.address, r.target); err != nil {
-		return err
-	}
-	if r.unchecked = r.findUncheckedSlots(ctx); !r.isInPlace() {
-		err := r.changeRecord(ctx, &pb.VolumeMember{DiskId: r.target.DiskId, Address: r.address})
-		if err != nil {
+	r.unchecked = r.findUncheckedSlots(ctx)
+	hasSkippedChunks := r.skippedCause != "" || r.record.HasSkippedChunks && (pass.hasUnreadableChunk || r.members.unreachable != 0)
+	if !r.isInPlace() || hasSkippedChunks != r.record.HasSkippedChunks {
+		if err := r.changeRecord(ctx, hasSkippedChunks); err != nil {
 			return err
 		}
 	}
@@ -167,23 +166,31 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 	return nil
 }
 
-// changeRecord sets the slot's member, and has the volume swept again: a repair can copy a chunk
-// just before its deletion, and an old disk brings deleted chunks back.
-func (r *memberRepair) changeRecord(ctx context.Context, member *pb.VolumeMember) (err error) {
+// changeRecord makes the target the slot's member, and has the volume swept again: a repair can copy a
+// chunk just before its deletion, and an old disk brings deleted chunks back.
+func (r *memberRepair) changeRecord(ctx context.Context, hasSkippedChunks bool) (err error) {
+	mayBeNeeded := r.unchecked.hasSlot(r.slot) || r.skippedCause != "" && (r.members.present|r.members.unreachable).hasSlot(r.slot)
+	isReplaced := !r.isInPlace()
 	r.record, err = r.updateRecord(ctx, r.record, func(updated *pb.Volume) {
-		if replaced := updated.Members[r.slot]; r.unchecked.hasSlot(r.slot) && !isUnchecked(updated, replaced.DiskId) {
+		if replaced := updated.Members[r.slot]; isReplaced && mayBeNeeded && !isUnchecked(updated, replaced.DiskId) {
 			updated.UncheckedMembers = append(updated.UncheckedMembers, replaced)
 		}
-		updated.Members[r.slot], updated.IsSealed, updated.IsSwept = member, true, false
+		updated.Members[r.slot] = &pb.VolumeMember{DiskId: r.target.DiskId, Address: r.address}
+		updated.IsSealed, updated.IsSwept, updated.HasSkippedChunks = true, false, hasSkippedChunks
 	})
 	return err
 }
 
-// prepareTarget creates the target member, or reuses what an earlier attempt left.
-func (r *memberRepair) prepareTarget(ctx context.Context) error {
+// prepareTarget creates the target member, or reuses what an earlier attempt left. It returns the member's loss count.
+func (r *memberRepair) prepareTarget(ctx context.Context) (lossCount uint64, err error) {
 	if r.isInPlace() {
-		if err := r.changeRecord(ctx, r.record.Members[r.slot]); err != nil {
-			return err
+		if !r.hasSources() && r.members.getMemberSize() > 0 {
+			// An empty member would replace a file that may become readable again.
+			return 0, object.NewError(object.ShardDamaged, "%d members answer, and a rebuild needs %d",
+				r.members.present.getCount(), r.record.Code.GetDataCount())
+		}
+		if err := r.changeRecord(ctx, r.record.HasSkippedChunks); err != nil {
+			return 0, err
 		}
 		r.withdrawComparison(r.target.DiskId)
 	}
@@ -191,22 +198,18 @@ func (r *memberRepair) prepareTarget(ctx context.Context) error {
 	switch {
 	case errors.Is(err, object.NoSuchMember):
 	case err != nil:
-		return err
+		return 0, err
 	case holdsSlot(r.record, r.slot, info):
-		return nil
+		return info.LossCount, nil
 	default:
-		// The disk once held another slot, whose shards are surplus only while the present members can rebuild them.
-		requiredCount := int(r.record.Code.GetDataCount())
-		if isUnchecked(r.record, r.target.DiskId) {
-			requiredCount = max(requiredCount, r.members.present.getCount())
-		}
-		if _, err := r.restoreChunks(ctx, r.members, r.target, info, requiredCount); err != nil {
-			return err
+		// The disk once held another slot, whose shards are surplus only if the present members have or can rebuild them.
+		if _, err := r.restoreChunks(ctx, r.members, r.target, info, true); err != nil {
+			return 0, err
 		}
 		if r.record, err = r.fenceAndDrop(ctx, r.record, r.target); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	_, err = rpc.OpenMember.Call(ctx, r.options.Client, r.address, &pb.OpenMemberRequest{Member: r.target, Slot: uint32(r.slot), IsSealed: true})
-	return err
+	return 0, err
 }

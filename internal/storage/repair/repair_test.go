@@ -23,10 +23,10 @@ const (
 )
 
 // A member on an old disk lacks a committed chunk. If the two members that hold it are only paused,
-// a repair that trusted the one inventory it can list would replace them and lose the chunk.
+// a repair that trusted the one inventory it can list would forget them and lose the chunk.
 func TestRepairDoesNotTrustAnOldDiskWhileTheOtherMembersArePaused(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
+	c := newCluster(t, 5)
 	c.openVolume(1, 2)
 	chunks := c.storeChunks(3, smallSize)
 	image := c.saveImage(0)
@@ -34,26 +34,25 @@ func TestRepairDoesNotTrustAnOldDiskWhileTheOtherMembersArePaused(t *testing.T) 
 	c.restartNode(0, image)
 	c.setUnreachable(1, 2)
 
-	_, err := c.repairSlot(1, 3)
-	require.ErrorContains(t, err, "repair needs a majority")
-	_, err = c.repairSlot(0, 0)
-	require.ErrorContains(t, err, "repair needs a majority", "the old disk must not pass its comparison")
-	require.EqualValues(t, 1, c.getRecord().Generation)
+	require.EqualValues(t, 0b110, c.requireRepair(0, 0).UnreachableSlots, "the old disk must not pass its comparison")
+	require.EqualValues(t, 0b100, c.requireRepair(1, 3).UnreachableSlots, "nor may its copy")
+	c.requireRepair(2, 4)
+	c.requireUnchecked(1, 2)
 
 	c.setUnreachable(1)
-	c.requireRepair(1, 3)
-	c.requireRepair(0, 0)
+	require.NoError(t, c.dropStaleMember(2))
+	c.requireUnchecked(1)
 	c.requireComplete(chunks...)
 }
 
 // With a code, a majority can list a chunk and still have too few shards, because one of them is on
 // an old disk. The chunk looks like a partial write, but the paused members hold the rest.
-func TestCodedChunkThatLooksPartialBlocksTheSwapOfAPausedMember(t *testing.T) {
+func TestCodedChunkThatLooksPartialIsRestoredFromTheReplacedMembers(t *testing.T) {
 	t.Parallel()
 	for name, isCommitted := range map[string]bool{"committed": true, "commit in flight": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, 8)
+			c := newCluster(t, 10)
 			c.openVolume(4, 3)
 			image := c.saveImage(0)
 			chunk := c.newChunk(codedSize)
@@ -64,14 +63,16 @@ func TestCodedChunkThatLooksPartialBlocksTheSwapOfAPausedMember(t *testing.T) {
 			c.restartNode(0, image)
 			c.setUnreachable(4, 5, 6)
 
-			_, err := c.repairSlot(4, 7)
-			require.ErrorIs(t, err, object.ShardDamaged)
-			require.Equal(t, c.nodes[4].diskID, c.getRecord().Members[4].DiskId)
+			for slot := 4; slot < 7; slot++ {
+				result := c.requireRepair(slot, slot+3)
+				require.NotEmpty(t, result.SkippedCause)
+				require.Zero(t, result.CompleteSlots)
+			}
+			c.requireUnchecked(4, 5, 6)
 
+			c.setUnreachable(5, 6)
+			require.NoError(t, c.dropStaleMember(4))
 			c.commitChunk(chunk)
-			c.setUnreachable(4)
-			c.requireRepair(4, 7)
-			c.requireRepair(0, 0)
 			c.requireComplete(chunk)
 		})
 	}
@@ -129,7 +130,7 @@ func TestPartialWritesDoNotDelayRepairOfThreeWipedDisks(t *testing.T) {
 	require.Equal(t, 23, c.countShards(3), "repair deletes nothing that is undecided")
 }
 
-func TestPartialWriteBlocksOnlyWithoutProofThatItWasNeverAcknowledged(t *testing.T) {
+func TestPartialWriteIsNeededOnlyWithoutProofThatItWasNeverAcknowledged(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 9)
 	c.openVolume(4, 3)
@@ -141,12 +142,14 @@ func TestPartialWriteBlocksOnlyWithoutProofThatItWasNeverAcknowledged(t *testing
 
 	c.restartNode(3, c.nodes[3].directory)
 	c.restartNode(4, c.nodes[4].directory)
-	_, err := c.repairSlot(5, 8)
-	require.ErrorContains(t, err, "may still be committed")
+	require.Contains(t, c.requireRepair(5, 8).SkippedCause, "may still be committed")
+	c.requireUnchecked(5)
 	require.Equal(t, len(chunks), c.countShards(8), "everything else is rebuilt meanwhile")
 
 	c.advanceUptime(commitFloor + time.Second)
-	require.Zero(t, c.requireRepair(5, 8).WrittenBytes)
+	result := c.requireRepair(5, 8)
+	require.Zero(t, result.WrittenBytes)
+	require.Empty(t, result.SkippedCause)
 	c.requireComplete(chunks...)
 }
 

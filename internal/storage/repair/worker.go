@@ -5,11 +5,12 @@
 //
 //  1. A member is listed for repair only after it is sealed and drained, so a chunk that it lacks
 //     can never be acknowledged afterward.
-//  2. A disk enters a record only when it holds every chunk that is or can become referenced, unless
-//     a majority of the members are old disks. If no member is known to be complete, an unreachable
-//     member that it replaces stays in the record as unchecked, until its chunks have been compared.
-//  3. A chunk is deleted only after its owner range has answered that it is reclaimable. A member is
-//     dropped only after its shards have been compared with the recorded members; an error keeps it.
+//  2. A disk enters a record only when it holds every chunk that the members that answer can supply. If
+//     none of them is known to be complete, or a chunk could not be rebuilt, the member that it replaces
+//     stays in the record as unchecked, until its chunks have been compared.
+//  3. A chunk is deleted only after its owner range has answered that it is reclaimable. An index entry
+//     whose header no member can read has no owner: it is deleted if a complete member or a majority lacks
+//     it. A member is dropped only after its shards have been compared with the recorded members; an error keeps it.
 //  4. Only a node's own worker puts its disks into an existing record or drops their members, under
 //     one lock per volume. It raises the record's generation before a drop, so no swap that is still
 //     in flight can name the dropped member.

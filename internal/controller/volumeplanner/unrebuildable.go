@@ -1,0 +1,68 @@
+package volumeplanner
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// skippedChunks describes a volume whose repair has finished without some chunks. The members in slots stay
+// uncompared. Their heals take turns, one per delay and after all other repairs, so that they hold up none.
+type skippedChunks struct {
+	slots    slotSet
+	lastSlot int
+	cause    string
+	delay    time.Duration
+	retryAt  time.Duration
+}
+
+// recordSkippedChunks notes the result of a repair of slot. cause is empty if it skipped nothing.
+func (p *Planner) recordSkippedChunks(v *volume, slot int, cause string) {
+	skipped := p.skippedChunks[v]
+	if cause == "" {
+		skipped.slots, skipped.retryAt = skipped.slots&^(1<<slot), 0
+	} else {
+		if cause != skipped.cause {
+			p.logger.Warn("volume repair skipped chunks", "volume_id", v.id, "slot", slot, "cause", cause)
+		}
+		delay := min(max(2*skipped.delay, minRetryDelay), maxRetryDelay)
+		skipped = skippedChunks{slots: skipped.slots | 1<<slot, lastSlot: slot, cause: cause, delay: delay, retryAt: p.now + delay}
+	}
+	if p.skippedChunks[v] = skipped; skipped.slots == 0 {
+		delete(p.skippedChunks, v)
+	}
+}
+
+// postponeSkippedHeals removes from repairs the heals that skipped chunks, and appends the next of them if it is due.
+func (p *Planner) postponeSkippedHeals(v *volume, repairs []action, isDue func(time.Duration) bool) []action {
+	skipped, exists := p.skippedChunks[v]
+	if !exists {
+		return repairs
+	}
+	var others, heals []action
+	for _, repair := range repairs {
+		if repair.kind == actionHeal && skipped.slots&(1<<repair.slot) != 0 {
+			heals = append(heals, repair)
+		} else {
+			others = append(others, repair)
+		}
+	}
+	if len(heals) == 0 || !isDue(skipped.retryAt) {
+		return others
+	}
+	return append(others, heals[max(0, slices.IndexFunc(heals, func(heal action) bool { return heal.slot > skipped.lastSlot }))])
+}
+
+// describeSkippedChunks returns the cause for the first volume with skipped chunks, or "".
+func (p *Planner) describeSkippedChunks() string {
+	var first *volume
+	for v := range p.skippedChunks {
+		if v.isDegraded && (first == nil || v.id < first.id) {
+			first = v
+		}
+	}
+	if first == nil {
+		return ""
+	}
+	return fmt.Sprintf("volume %d (1 of %d incomplete): %s", first.id, len(p.skippedChunks), p.skippedChunks[first].cause)
+}

@@ -1,0 +1,171 @@
+package repair
+
+import (
+	"context"
+	"errors"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+var errShardNotCopied = errors.New("only the stale member has the shard of its slot")
+
+// restorePass completes the present members from a stale one, which may have the last copy of a chunk.
+type restorePass struct {
+	*Worker
+	members *survey
+	stale   *pb.MemberID
+	// staleSlot is the slot that the stale member had. Its cursor is at staleIndex.
+	staleSlot, staleIndex int
+	// isRepairTarget means that a repair waits for the disk. The member is then kept only for a shard
+	// that is intact and could not be copied, and not for one that is damaged.
+	isRepairTarget bool
+	restoredCount  int
+	// keepErr is the first reason to keep the stale member.
+	keepErr error
+}
+
+// restoreChunks copies each needed chunk of a stale member to the present members that lack it. The error is
+// ShardDamaged if the stale member may still matter to one; that does not stop the others. After any error
+// the member must be kept.
+func (w *Worker) restoreChunks(ctx context.Context, members *survey, stale *pb.MemberID, info *pb.MemberInfo, isRepairTarget bool) (int, error) {
+	p := &restorePass{Worker: w, members: members, stale: stale, staleSlot: int(info.Slot), staleIndex: len(members.infos), isRepairTarget: isRepairTarget}
+	if members.countEqualInventories(info) >= p.getRequiredCount() {
+		return 0, nil
+	}
+	err := p.restoreAll(ctx, append(members.openCursors(), newCursor(w.address, stale, info)))
+	if err == nil {
+		err = p.keepErr
+	}
+	if err != nil {
+		w.options.Logger.Warn("keeping a stale volume member", "disk_id", stale.DiskId, "cause", err)
+	}
+	return p.restoredCount, err
+}
+
+// getRequiredCount returns the number of intact shards on the present members that makes a stale shard surplus.
+func (p *restorePass) getRequiredCount() int {
+	dataCount := int(p.members.record.Code.GetDataCount())
+	if p.isRepairTarget && !isUnchecked(p.members.record, p.stale.DiskId) {
+		return dataCount
+	}
+	return max(dataCount, p.members.present.getCount())
+}
+
+func (p *restorePass) restoreAll(ctx context.Context, cursors []*cursor) error {
+	cursors[p.staleIndex].isComplete = false // It has missed every later deletion and repair.
+	var missing []*listedChunk
+	requiredCount := p.getRequiredCount()
+	for {
+		chunk, err := p.readNextChunk(ctx, cursors)
+		switch {
+		case err != nil:
+			return err
+		case chunk == nil:
+			return p.restoreBatch(ctx, missing)
+		case !chunk.present.hasSlot(p.staleIndex) || (chunk.intact&p.members.present).getCount() >= requiredCount:
+		case chunk.header.Chunk.GetOwner() != nil:
+			missing = append(missing, chunk)
+		case p.members.record.HasSkippedChunks && !chunk.isUnacknowledged && !p.isRepairTarget:
+			p.keepMember(chunk, "may be referenced", errors.New("its header is unreadable"))
+		}
+		if len(missing) == checkBatchSize {
+			if err := p.restoreBatch(ctx, missing); err != nil {
+				return err
+			}
+			missing = missing[:0]
+		}
+	}
+}
+
+func (p *restorePass) restoreBatch(ctx context.Context, chunks []*listedChunk) error {
+	if len(chunks) == 0 {
+		return nil
+	}
+	states, err := p.checkChunks(ctx, p.stale.VolumeId, chunks)
+	if err != nil {
+		return err
+	}
+	for index, chunk := range chunks {
+		isReferenced := states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED
+		// The members were completed with every chunk that may still be committed, unless this one is unchecked.
+		mayBeCommitted := states[index] == pb.ChunkState_CHUNK_STATE_UNDECIDED && !chunk.isUnacknowledged && isUnchecked(p.members.record, p.stale.DiskId)
+		isQuarantined := states[index] == pb.ChunkState_CHUNK_STATE_QUARANTINED
+		if !isReferenced && !mayBeCommitted && !isQuarantined {
+			continue
+		}
+		switch err := p.restoreChunk(ctx, chunk); {
+		case err == nil, isQuarantined && errors.Is(err, errShardNotCopied):
+		case errors.Is(err, errShardNotCopied):
+			p.keepMember(chunk, "is referenced or may be committed", err)
+		case !errors.Is(err, object.ShardDamaged):
+			return err
+		case isReferenced && !p.isRepairTarget:
+			p.keepMember(chunk, "is referenced", err)
+		}
+	}
+	return nil
+}
+
+func (p *restorePass) keepMember(chunk *listedChunk, state string, cause error) {
+	if p.keepErr == nil {
+		p.keepErr = object.NewError(object.ShardDamaged, "chunk %x/%d of volume %d %s, and a recorded member lacks it: %v",
+			chunk.header.Chunk.WriteId, chunk.header.Chunk.ChunkIndex, p.stale.VolumeId, state, cause)
+	}
+}
+
+// restoreChunk writes the stale member's shard to the members that need that shard, and then reconstructs
+// those of the others. The error is ShardDamaged if the chunk has too few shards for that.
+func (p *restorePass) restoreChunk(ctx context.Context, chunk *listedChunk) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	record, holders := p.members.record, chunk.intact&p.members.present
+	dataCount := int(record.Code.GetDataCount())
+	// A shard that is marked as damaged is read too: the failure may have been transient.
+	read := &pb.ReadShardRequest{Member: p.stale, Chunk: getChunkID(chunk.header.Chunk), IsRepair: true}
+	_, shard, err := rpc.ReadShard.CallWithPayload(ctx, p.options.Client, p.address, read, buffer.Slice{})
+	if err != nil && !errors.Is(err, object.ShardDamaged) {
+		return err
+	}
+	defer shard.Release()
+	for slot := range record.Members {
+		if err == nil && (p.members.present &^ holders).hasSlot(slot) && (dataCount == 1 || slot == p.staleSlot) {
+			if err := p.writeShard(ctx, chunk, slot, shard); err != nil {
+				return err
+			}
+			holders |= 1 << slot
+		}
+	}
+	if holders.getCount() < dataCount {
+		if err == nil && !holders.hasSlot(p.staleSlot) {
+			return errShardNotCopied
+		}
+		return object.NewError(object.ShardDamaged, "it has %d of %d required shards", holders.getCount(), dataCount)
+	}
+	for slot := range record.Members {
+		if !(p.members.present &^ holders).hasSlot(slot) {
+			continue
+		}
+		rebuilt, err := p.reconstructShard(ctx, record, chunk, holders, slot)
+		if err == nil {
+			err = p.writeShard(ctx, chunk, slot, rebuilt)
+			rebuilt.Release()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *restorePass) writeShard(ctx context.Context, chunk *listedChunk, slot int, shard buffer.Slice) error {
+	address := p.members.record.Members[slot].Address
+	write := &pb.WriteShardRequest{Member: getMemberID(p.members.record, slot), Header: chunk.header, IsRepair: true}
+	if _, _, err := rpc.WriteShard.WithLane(rpc.LaneBulk).CallWithPayload(ctx, p.options.Client, address, write, shard); err != nil {
+		return object.NewError(object.ServiceUnavailable, "write to %s: %v", address, err)
+	}
+	p.restoredCount++
+	return nil
+}

@@ -1,0 +1,108 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// resolveUnrebuildable decides which of the chunks with too few intact shards the target needs. Most are
+// partial writes that a failure interrupted, and must not keep the volume degraded until the commit floor.
+func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
+	var owned, garbage []*listedChunk
+	for _, chunk := range p.unrebuildable {
+		switch {
+		case chunk.header.Chunk.GetOwner() != nil:
+			owned = append(owned, chunk)
+		case p.isProvenAbsent(chunk):
+			garbage = append(garbage, chunk)
+		default:
+			p.skipChunk(chunk, "has no readable header")
+		}
+	}
+	p.unrebuildable = nil
+	var states []pb.ChunkState
+	var checkErr error
+	if len(owned) > 0 {
+		states, checkErr = p.checkChunks(ctx, p.record.Id, owned)
+	}
+	for index, chunk := range owned {
+		state := pb.ChunkState_CHUNK_STATE_UNDECIDED
+		if checkErr == nil {
+			state = states[index]
+		}
+		if state == pb.ChunkState_CHUNK_STATE_RECLAIMABLE {
+			garbage = append(garbage, chunk)
+			continue
+		}
+		// One failed read marks a shard as damaged, and the next may succeed.
+		if p.canRebuildFrom(chunk.present) {
+			if readErr, err := p.rebuildChunk(ctx, chunk, chunk.present); err != nil {
+				return err
+			} else if readErr == nil {
+				continue
+			}
+		}
+		if state == pb.ChunkState_CHUNK_STATE_QUARANTINED {
+			garbage = append(garbage, chunk) // Only the target's shard is deleted, which is not intact.
+		} else if reason := p.explainNeed(chunk, state, checkErr); reason != "" {
+			p.skipChunk(chunk, reason)
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return p.deleteShards(ctx, p.cursors, p.targetIndex, garbage)
+}
+
+// isProvenAbsent reports whether the members that lack a chunk show that nothing references it. That is
+// the only evidence for an index entry whose header no member can read, and which is of no use to a reader.
+func (p *rebuildPass) isProvenAbsent(chunk *listedChunk) bool {
+	lacking := p.members.present &^ chunk.present
+	for slot, info := range p.members.infos {
+		if info.GetLossCount() > 0 && info.GetIsDamaged() {
+			lacking &^= 1 << slot
+		}
+	}
+	return chunk.isUnacknowledged || !p.record.HasSkippedChunks && 2*lacking.getCount() > len(p.record.Members)
+}
+
+// explainNeed returns why the target is incomplete without a chunk that is not reclaimable, or "".
+func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, checkErr error) string {
+	possibleCount := (chunk.present & p.members.present).getCount() + p.members.unreachable.getCount() + len(p.record.UncheckedMembers)
+	switch {
+	case state == pb.ChunkState_CHUNK_STATE_REFERENCED:
+		return "is referenced"
+	case p.isInPlace() && chunk.present.hasSlot(p.targetIndex) && checkErr == nil:
+		return "is unreferenced, but its damaged shard stays until it is reclaimable"
+	case chunk.isUnacknowledged:
+		// A commit needs every member's acknowledgment, and a sealed member never gave its own.
+		return ""
+	case checkErr != nil:
+		return "its owner range does not answer: " + checkErr.Error()
+	case possibleCount < int(p.record.Code.GetDataCount()):
+		// It is unreadable even if every member returns, so no member that is replaced can matter to it.
+		return ""
+	default:
+		return "may still be committed"
+	}
+}
+
+func (p *rebuildPass) skipChunk(chunk *listedChunk, reason string) {
+	if p.skippedCount++; p.skippedCount > 1 {
+		return
+	}
+	reference := chunk.header.Chunk
+	p.firstSkipCause = fmt.Sprintf("chunk %x/%d of %s has %d of %d required shards and %s", reference.GetWriteId(), reference.GetChunkIndex(),
+		keys.RangeKey(reference.GetOwner().GetRangeKey()), chunk.intact.getCount(), p.record.Code.GetDataCount(), reason)
+}
+
+// describeSkippedChunks returns "" if the target has every chunk that it needs.
+func (p *rebuildPass) describeSkippedChunks() string {
+	if p.skippedCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d chunks cannot be rebuilt; %s", p.skippedCount, p.firstSkipCause)
+}

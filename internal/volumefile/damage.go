@@ -1,0 +1,78 @@
+package volumefile
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// pathCheckInterval limits how often reads compare the open file with its path.
+const pathCheckInterval = 100 * time.Millisecond
+
+var (
+	errFileReplaced   = errors.New("the path names another file")
+	errFileUnreadable = errors.New("the file is unreadable")
+)
+
+// harmlessErrors are caused by the state of the process or the kernel, and not by the disk.
+var harmlessErrors = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN, syscall.EINTR, fs.ErrClosed}
+
+// IsDamage reports whether err, from opening or reading a file, means that its content may be lost.
+// Drivers and file systems report bad sectors with many codes, so only known causes are exempt.
+func IsDamage(err error) bool {
+	return err != nil && !slices.ContainsFunc(harmlessErrors, func(harmless error) bool { return errors.Is(err, harmless) })
+}
+
+// IsOutOfSpace reports whether a write failed because the file system or a quota is full.
+func IsOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// isChanged reports whether another program has removed, replaced or resized the file at path. Only
+// the writer can set isWriter: to others, an append in progress looks like a file that has grown.
+func (f *memberFile) isChanged(path string, isWriter bool) bool {
+	expectedSize := f.size.Load()
+	size, err := f.file.GetSizeAt(path)
+	return IsDamage(err) || err == nil && (size < expectedSize || isWriter && size > expectedSize)
+}
+
+// checkPath is reloadIfChanged for readers. It waits for the running batch only if the file has changed.
+func (m *Member) checkPath() {
+	m.fileMutex.RLock()
+	isChanged := m.file != nil && m.file.isChanged(m.path, false)
+	m.fileMutex.RUnlock()
+	if isChanged {
+		m.commitMutex.Lock()
+		defer m.commitMutex.Unlock()
+		m.reloadIfChanged()
+	}
+}
+
+func (m *Member) checkPathIfDue() {
+	if now := int64(time.Since(m.store.openedAt)); now >= m.nextPathCheck.Load() {
+		m.nextPathCheck.Store(now + int64(pathCheckInterval))
+		m.checkPath()
+	}
+}
+
+// reloadIfChanged makes the member what a restart would find, if that differs from its open file. The
+// load reports the records that are missing. It needs commitMutex.
+func (m *Member) reloadIfChanged() {
+	if m.file == nil || m.store.GetFailure() != nil || !m.file.isChanged(m.path, true) {
+		return
+	}
+	m.store.options.Logger.Warn("a member file was removed, replaced or resized", "path", m.path)
+	m.mutex.Lock()
+	m.isSealed = true
+	m.mutex.Unlock()
+	m.replaceFile(nil)
+	if m.loadFile(true) != nil || m.store.GetFailure() != nil {
+		return
+	}
+	// The other program may have synced nothing.
+	if err := errors.Join(m.file.file.Sync(), m.store.options.FS.SyncDirectory(m.store.options.Directory)); err != nil {
+		_ = m.store.FailDisk(err)
+	}
+}
