@@ -8,7 +8,8 @@ import (
 )
 
 // diagnoseSuspensions reports the ranges whose leaders serve nothing, from the answers of the metadata nodes.
-func diagnoseSuspensions(probes []probe) (checks []Check) {
+// After a rollback it omits the waiting ranges, which wait because of that.
+func diagnoseSuspensions(probes []probe) []Check {
 	for _, suspension := range []pb.Suspension{pb.Suspension_SUSPENSION_ROLLED_BACK, pb.Suspension_SUSPENSION_AWAITING_WITNESSES} {
 		definition := witness.DescribeSuspension(suspension)
 		check := Check{Code: definition.Code, Severity: formatEnum(definition.Severity), Summary: definition.Summary, Remedy: definition.Remedy}
@@ -19,10 +20,10 @@ func diagnoseSuspensions(probes []probe) (checks []Check) {
 			}
 		}
 		if check.Count > 0 {
-			checks = append(checks, check)
+			return []Check{check}
 		}
 	}
-	return checks
+	return nil
 }
 
 func countSuspensions(reports []*pb.RangeReport) map[int32]uint32 {

@@ -79,8 +79,8 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	}, store.SetClusterID)
 	maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
 		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger})
-	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Client: n.client, Controller: n.metadata,
-		Cluster: n.member, Logger: logger})
+	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Server: n.server, Client: n.client,
+		Controller: n.metadata, Cluster: n.member, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
 		AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), OnFatal: n.reportFailure, CheckWitness: witnessed.CheckWitness})
 	startedController.Store(control)

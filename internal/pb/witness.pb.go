@@ -205,14 +205,16 @@ func (x *History) GetForgottenMark() *Mark {
 
 // Mark states that the keys of a span have durably reached a progress.
 type Mark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	EraId         uint64                 `protobuf:"fixed64,4,opt,name=era_id,json=eraId,proto3" json:"era_id,omitempty"`
-	Progress      uint64                 `protobuf:"varint,5,opt,name=progress,proto3" json:"progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey   []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	EraId    uint64                 `protobuf:"fixed64,4,opt,name=era_id,json=eraId,proto3" json:"era_id,omitempty"`
+	Progress uint64                 `protobuf:"varint,5,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Only in History.forgotten_mark: it was found before the system range had resumed, which may be as old.
+	BlocksSystemRange bool `protobuf:"varint,6,opt,name=blocks_system_range,json=blocksSystemRange,proto3" json:"blocks_system_range,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
@@ -278,6 +280,13 @@ func (x *Mark) GetProgress() uint64 {
 		return x.Progress
 	}
 	return 0
+}
+
+func (x *Mark) GetBlocksSystemRange() bool {
+	if x != nil {
+		return x.BlocksSystemRange
+	}
+	return false
 }
 
 // HistoryChange is a log entry that package replica applies itself.
@@ -694,6 +703,61 @@ func (x *WitnessList) GetWitnesses() []*Witness {
 	return nil
 }
 
+// RangeCheck is what a store has found by comparing the restarted ranges that it leads with a WitnessList.
+type RangeCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A range has a conflict, or a forgotten mark that blocks the system range.
+	IsRolledBack bool `protobuf:"varint,1,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// A local replica has no leader that could compare it yet.
+	IsElecting    bool `protobuf:"varint,2,opt,name=is_electing,json=isElecting,proto3" json:"is_electing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeCheck) Reset() {
+	*x = RangeCheck{}
+	mi := &file_witness_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeCheck) ProtoMessage() {}
+
+func (x *RangeCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeCheck.ProtoReflect.Descriptor instead.
+func (*RangeCheck) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RangeCheck) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
+}
+
+func (x *RangeCheck) GetIsElecting() bool {
+	if x != nil {
+		return x.IsElecting
+	}
+	return false
+}
+
 // ResumeRange begins an era of an object range, which may have lost its last commands unnoticed.
 type ResumeRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -705,7 +769,7 @@ type ResumeRange struct {
 
 func (x *ResumeRange) Reset() {
 	*x = ResumeRange{}
-	mi := &file_witness_proto_msgTypes[10]
+	mi := &file_witness_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +781,7 @@ func (x *ResumeRange) String() string {
 func (*ResumeRange) ProtoMessage() {}
 
 func (x *ResumeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[10]
+	mi := &file_witness_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +794,7 @@ func (x *ResumeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRange.ProtoReflect.Descriptor instead.
 func (*ResumeRange) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{10}
+	return file_witness_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResumeRange) GetQuarantine() *UptimeInterval {
@@ -751,7 +815,7 @@ type UptimeInterval struct {
 
 func (x *UptimeInterval) Reset() {
 	*x = UptimeInterval{}
-	mi := &file_witness_proto_msgTypes[11]
+	mi := &file_witness_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +827,7 @@ func (x *UptimeInterval) String() string {
 func (*UptimeInterval) ProtoMessage() {}
 
 func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[11]
+	mi := &file_witness_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +840,7 @@ func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UptimeInterval.ProtoReflect.Descriptor instead.
 func (*UptimeInterval) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{11}
+	return file_witness_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UptimeInterval) GetStartUs() int64 {
@@ -806,13 +870,14 @@ const file_witness_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x04eras\x18\x02 \x03(\v2\x0f.rangestore.EraR\x04eras\x12\x19\n" +
 	"\bboot_ids\x18\x03 \x03(\x06R\abootIds\x127\n" +
-	"\x0eforgotten_mark\x18\x04 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\"\x85\x01\n" +
+	"\x0eforgotten_mark\x18\x04 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\"\xb5\x01\n" +
 	"\x04Mark\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06era_id\x18\x04 \x01(\x06R\x05eraId\x12\x1a\n" +
-	"\bprogress\x18\x05 \x01(\x04R\bprogress\"\xb5\x01\n" +
+	"\bprogress\x18\x05 \x01(\x04R\bprogress\x12.\n" +
+	"\x13blocks_system_range\x18\x06 \x01(\bR\x11blocksSystemRange\"\xb5\x01\n" +
 	"\rHistoryChange\x12\x19\n" +
 	"\bboot_ids\x18\x01 \x03(\x06R\abootIds\x12\x15\n" +
 	"\x06era_id\x18\x02 \x01(\x06R\x05eraId\x12\x1f\n" +
@@ -841,7 +906,12 @@ const file_witness_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x17\n" +
 	"\ais_live\x18\x03 \x01(\bR\x06isLive\"@\n" +
 	"\vWitnessList\x121\n" +
-	"\twitnesses\x18\x01 \x03(\v2\x13.rangestore.WitnessR\twitnesses\"I\n" +
+	"\twitnesses\x18\x01 \x03(\v2\x13.rangestore.WitnessR\twitnesses\"S\n" +
+	"\n" +
+	"RangeCheck\x12$\n" +
+	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\x12\x1f\n" +
+	"\vis_electing\x18\x02 \x01(\bR\n" +
+	"isElecting\"I\n" +
 	"\vResumeRange\x12:\n" +
 	"\n" +
 	"quarantine\x18\x01 \x01(\v2\x1a.rangestore.UptimeIntervalR\n" +
@@ -868,7 +938,7 @@ func file_witness_proto_rawDescGZIP() []byte {
 }
 
 var file_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_witness_proto_goTypes = []any{
 	(Suspension)(0),         // 0: rangestore.Suspension
 	(*Era)(nil),             // 1: rangestore.Era
@@ -881,8 +951,9 @@ var file_witness_proto_goTypes = []any{
 	(*WitnessFrame)(nil),    // 8: rangestore.WitnessFrame
 	(*Witness)(nil),         // 9: rangestore.Witness
 	(*WitnessList)(nil),     // 10: rangestore.WitnessList
-	(*ResumeRange)(nil),     // 11: rangestore.ResumeRange
-	(*UptimeInterval)(nil),  // 12: rangestore.UptimeInterval
+	(*RangeCheck)(nil),      // 11: rangestore.RangeCheck
+	(*ResumeRange)(nil),     // 12: rangestore.ResumeRange
+	(*UptimeInterval)(nil),  // 13: rangestore.UptimeInterval
 }
 var file_witness_proto_depIdxs = []int32{
 	1,  // 0: rangestore.History.eras:type_name -> rangestore.Era
@@ -893,7 +964,7 @@ var file_witness_proto_depIdxs = []int32{
 	3,  // 5: rangestore.WitnessResponse.conflicts:type_name -> rangestore.Mark
 	3,  // 6: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
 	9,  // 7: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
-	12, // 8: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
+	13, // 8: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -912,7 +983,7 @@ func file_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -152,11 +152,10 @@ func (r *rollback) getObjectKey() keys.RangeKey {
 	return keys.MakeObjectKey(bucket.Id, "image")
 }
 
-// getWitnessedProgress returns the progress of the system range that a majority of the storage machines knows.
-func (r *rollback) getWitnessedProgress() int64 {
+// getWitnessedProgress returns the progress of key that a majority of the storage machines knows.
+func (r *rollback) getWitnessedProgress(key keys.RangeKey) int64 {
 	var progresses []uint64
-	span := keys.SpaceSystem.GetSpan()
-	request := &pb.WitnessRequest{IsReadOnly: true, Claims: []*pb.Claim{{StartKey: span.Start, EndKey: span.End}}}
+	request := &pb.WitnessRequest{IsReadOnly: true, Claims: []*pb.Claim{{StartKey: key, EndKey: append(slices.Clone(key), 0)}}}
 	for _, m := range r.storageMachines {
 		response, err := witness.SubmitClaims.Call(r.Context(), r.admin.Transport, m.address, request)
 		require.NoError(r, err)
@@ -181,7 +180,7 @@ func (r *rollback) waitForTwoChanges(description string, getValue func() int64) 
 
 // waitForWitnesses returns once a time sample that was committed during the call has been witnessed.
 func (r *rollback) waitForWitnesses() {
-	r.waitForTwoChanges("the witnessed progress", r.getWitnessedProgress)
+	r.waitForTwoChanges("the witnessed progress", func() int64 { return r.getWitnessedProgress(keys.MakeSystemKey()) })
 }
 
 func (r *rollback) waitForSyncedMarks(m *machine) {
@@ -221,6 +220,30 @@ func TestRestoredMetadataTierRefusesUntilTheNewerDisksReturn(t *testing.T) {
 	r.waitUntilHealthy()
 	r.sendRequest(newest)
 	require.NotEqual(t, newest.VersionID, r.putVersion().VersionID)
+}
+
+// The copy usually has the last time sample, so that only the object range is behind.
+func TestCopyThatLacksOneWriteRefusesUntilTheNewerDisksReturn(t *testing.T) {
+	r := startRollback(t, fourNodeTopologySeed)
+	r.putVersion()
+	key := r.getObjectKey()
+	r.waitForWitnesses()
+	progress := r.getWitnessedProgress(key)
+	images := r.copyDisks(r.metadataMachines...)
+	newest := r.putVersion()
+	r.waitUntil(func() error {
+		if r.getWitnessedProgress(key) == progress {
+			return errors.New("the write has not been witnessed")
+		}
+		return nil
+	})
+	newer := r.restartWithDisks(r.metadataMachines, images)
+	r.waitForCheck(codeRolledBack)
+	r.requireRefusal(newest)
+
+	r.restartWithDisks(r.metadataMachines, newer)
+	r.waitUntilHealthy()
+	r.sendRequest(newest)
 }
 
 func TestRestoredMetadataTierWaitsForAMajorityOfItsWitnesses(t *testing.T) {
@@ -296,7 +319,7 @@ func TestCopyFromBeforeTheStorageNodesJoinedIsNoticed(t *testing.T) {
 	r.startMachines(r.storageMachines...)
 	r.waitUntilHealthy()
 	r.waitForSyncedMarks(r.storageMachines[0])
-	witnessed := r.getWitnessedProgress()
+	witnessed := r.getWitnessedProgress(keys.MakeSystemKey())
 	r.stopMachines(r.storageMachines...)
 
 	newer := r.restartWithDisks(r.metadataMachines, images)

@@ -133,7 +133,8 @@ func (p *publisher) startRequest(ctx context.Context, address string, t *target,
 	t.isBusy.Store(true)
 	p.tasks.Go(func() {
 		t.notBefore = time.Now()
-		if response, err := p.submitClaims(ctx, address, claims, false); err == nil && len(response.Conflicts) == 0 {
+		response, err := p.submitClaims(ctx, address, claims, false)
+		if p.reportConflicts(response.Conflicts); err == nil && len(response.Conflicts) == 0 {
 			t.acknowledgedRound = round
 		} else {
 			t.notBefore = time.Now().Add(retryInterval)

@@ -36,6 +36,9 @@ type resumer struct {
 	isSystem bool
 	wakeup   Signal
 	loggedAt time.Time
+	// checkedAt is when checkTier first ran in the Raft term checkedTerm.
+	checkedTerm uint64
+	checkedAt   time.Time
 }
 
 // survey is what the witnesses have answered.
@@ -65,44 +68,43 @@ func (r *resumer) listWaitingRanges() []replica.RangeHistory {
 	})
 }
 
-func (r *resumer) resumeRanges(ctx context.Context, waiting []replica.RangeHistory) error {
-	list, err := r.listAllWitnesses(ctx, &waiting[0])
+func (r *resumer) resumeRanges(ctx context.Context, waiting []replica.RangeHistory) (err error) {
+	var nodes []*pb.NodeStatus
+	var list *pb.WitnessList
+	if r.isSystem {
+		nodes, err = r.readNodes(ctx, &waiting[0])
+		list = witness.RankNodes(nodes, len(nodes))
+	} else {
+		list, err = r.fetchWitnesses(ctx, math.MaxInt32)
+	}
 	if err != nil {
 		return err
 	}
-	claims := make([]*pb.Claim, len(waiting))
-	for index := range waiting {
-		claims[index] = waiting[index].MakeClaim()
+	answers, err := r.surveyWitnesses(ctx, list, waiting)
+	if r.reportConflicts(answers.conflicts); err != nil {
+		return err
 	}
-	// The nodes that receive marks are asked first. If most of them are down, a majority of all nodes decides.
-	nodes, answers := list.GetWitnesses(), &survey{}
-	firstCount := min(len(nodes), witnessCount)
-	if !r.askWitnesses(ctx, nodes[:firstCount], claims, firstCount/2+1, answers) && len(nodes) > 0 &&
-		!r.askWitnesses(ctx, nodes[firstCount:], claims, len(nodes)/2+1, answers) {
-		return fmt.Errorf("%d of %d storage nodes answer, which is no majority; silent: %v", answers.answerCount, len(nodes),
-			answers.silentAddresses[:min(len(answers.silentAddresses), witnessCount)])
-	}
-	answers.highestVolumeID += skippedVolumeCount * uint64(len(nodes)-answers.answerCount)
 	for index := range waiting {
-		if slices.ContainsFunc(answers.conflicts, func(mark *pb.Mark) bool { return witness.IsConflict(claims[index], mark) }) {
+		history := &waiting[index]
+		if answers.hasConflict(history) {
 			continue
 		}
-		key, command, commandErr := r.makeResumeCommand(&waiting[index], answers.highestVolumeID)
-		if commandErr != nil {
-			err = commandErr
+		key, command, refusal := r.makeResumeCommand(history, answers.highestVolumeID)
+		if refusal == nil && r.isSystem {
+			refusal = r.checkTier(ctx, history, nodes, list)
+		}
+		if refusal != nil {
+			err = refusal
 			continue
 		}
-		r.Store.ResumeRange(&waiting[index], key, command)
+		r.Store.ResumeRange(history, key, command)
 	}
 	return err
 }
 
-// listAllWitnesses reads the system range's own records for that range, because it has no controller yet.
-func (r *resumer) listAllWitnesses(ctx context.Context, first *replica.RangeHistory) (*pb.WitnessList, error) {
-	if !r.isSystem {
-		return r.fetchWitnesses(ctx, math.MaxInt32)
-	}
-	view, err := r.Store.ReadReplica(ctx, first.Range.RangeId, 0, keys.MakeSystemKey())
+// readNodes reads the records of the system range, which has no controller yet.
+func (r *resumer) readNodes(ctx context.Context, system *replica.RangeHistory) ([]*pb.NodeStatus, error) {
+	view, err := r.Store.ReadReplica(ctx, system.Range.RangeId, 0, keys.MakeSystemKey())
 	if err != nil {
 		return nil, err
 	}
@@ -111,11 +113,34 @@ func (r *resumer) listAllWitnesses(ctx context.Context, first *replica.RangeHist
 	for index, record := range records {
 		nodes[index] = &pb.NodeStatus{Report: record.Report, State: record.State}
 	}
-	return witness.RankNodes(nodes, len(nodes)), errors.Join(err, view.Iterator.Close())
+	return nodes, errors.Join(err, view.Iterator.Close())
+}
+
+func (s *survey) hasConflict(history *replica.RangeHistory) bool {
+	claim := history.MakeClaim()
+	return slices.ContainsFunc(s.conflicts, func(mark *pb.Mark) bool { return witness.IsConflict(claim, mark) })
+}
+
+// surveyWitnesses asks the nodes that receive marks. If most of them are down, a majority of all nodes decides.
+// It returns the answers with an error too.
+func (w *Worker) surveyWitnesses(ctx context.Context, list *pb.WitnessList, histories []replica.RangeHistory) (*survey, error) {
+	claims := make([]*pb.Claim, len(histories))
+	for index := range histories {
+		claims[index] = histories[index].MakeClaim()
+	}
+	nodes, answers := list.GetWitnesses(), &survey{}
+	firstCount := min(len(nodes), witnessCount)
+	if !w.askWitnesses(ctx, nodes[:firstCount], claims, firstCount/2+1, answers) && len(nodes) > 0 &&
+		!w.askWitnesses(ctx, nodes[firstCount:], claims, len(nodes)/2+1, answers) {
+		return answers, fmt.Errorf("%d of %d storage nodes answer, which is no majority; silent: %v", answers.answerCount, len(nodes),
+			answers.silentAddresses[:min(len(answers.silentAddresses), witnessCount)])
+	}
+	answers.highestVolumeID += skippedVolumeCount * uint64(len(nodes)-answers.answerCount)
+	return answers, nil
 }
 
 // askWitnesses adds the answers of nodes to answers, and reports whether that has requiredCount of them.
-func (r *resumer) askWitnesses(ctx context.Context, nodes []*pb.Witness, claims []*pb.Claim, requiredCount int, answers *survey) bool {
+func (w *Worker) askWitnesses(ctx context.Context, nodes []*pb.Witness, claims []*pb.Claim, requiredCount int, answers *survey) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -126,7 +151,7 @@ func (r *resumer) askWitnesses(ctx context.Context, nodes []*pb.Witness, claims 
 	received := make(chan answer, len(nodes))
 	for _, node := range nodes {
 		go func() {
-			response, err := r.submitClaims(ctx, node.Address, claims, true)
+			response, err := w.submitClaims(ctx, node.Address, claims, true)
 			received <- answer{node.Address, response, err}
 		}()
 	}

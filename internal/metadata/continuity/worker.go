@@ -51,6 +51,7 @@ type Options struct {
 	Store *replica.Store
 	// Changes is signaled by replica.Options.OnHistoryChange.
 	Changes    Signal
+	Server     *rpc.Server
 	Client     *rpc.Client
 	Controller Controller
 	Cluster    Cluster
@@ -90,11 +91,12 @@ type Worker struct {
 	tasks                  sync.WaitGroup
 }
 
-// New returns a Worker that does nothing until Run.
+// New registers the handler of a Worker, which otherwise does nothing until Run.
 func New(options Options) *Worker {
 	w := &Worker{Options: options}
 	w.systemResumer = resumer{Worker: w, isSystem: true, wakeup: NewSignal()}
 	w.resumer = resumer{Worker: w, wakeup: NewSignal()}
+	checkRanges.Handle(options.Server, w.checkLocalRanges)
 	return w
 }
 
@@ -117,7 +119,7 @@ func (w *Worker) CheckWitness(ctx context.Context, address string) error {
 		if err != nil {
 			return object.NewError(object.ServiceUnavailable, "the controller cannot reach storage node %s: %v", address, err)
 		}
-		if len(response.Conflicts) == 0 {
+		if w.reportConflicts(response.Conflicts); len(response.Conflicts) == 0 {
 			return nil
 		}
 	}
@@ -128,7 +130,13 @@ func isSystemRange(history *replica.RangeHistory) bool {
 	return keys.RangeKey(history.Range.StartKey).GetSpace() == keys.SpaceSystem
 }
 
-// submitClaims also reports the conflicts to the store.
+func (w *Worker) reportConflicts(marks []*pb.Mark) {
+	for _, mark := range marks {
+		w.Store.ReportConflict(mark)
+	}
+}
+
+// submitClaims returns the conflicts so far with an error too.
 func (w *Worker) submitClaims(ctx context.Context, address string, claims []*pb.Claim, isReadOnly bool) (*pb.WitnessResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -137,9 +145,6 @@ func (w *Worker) submitClaims(ctx context.Context, address string, claims []*pb.
 		response, err := witness.SubmitClaims.Call(ctx, w.Client, address, &pb.WitnessRequest{Claims: batch, IsReadOnly: isReadOnly})
 		if err != nil {
 			return combined, err
-		}
-		for _, mark := range response.Conflicts {
-			w.Store.ReportConflict(mark)
 		}
 		combined.Conflicts, combined.HighestVolumeId = append(combined.Conflicts, response.Conflicts...), response.HighestVolumeId
 	}
