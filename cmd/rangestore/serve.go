@@ -21,6 +21,7 @@ const (
 	minCacheSize  = 1 << 20
 
 	drainTimeout            = 30 * time.Second
+	minRestartInterval      = 2 * time.Second
 	clockOffsetPollInterval = 100 * time.Millisecond
 )
 
@@ -131,20 +132,46 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 			}
 		}()
 	}
-	running, err := start(node.Options{Name: f.Name, FailureDomain: member.FailureDomain, Version: getVersion(), ListenAddress: member.Listen,
+	options := node.Options{Name: f.Name, FailureDomain: member.FailureDomain, Version: getVersion(), ListenAddress: member.Listen,
 		AdvertisedAddress: member.Advertise, AdminAddress: f.AdminListen, JoinAddresses: f.Join, AddressMap: f.AddressMap, Secret: secret,
-		StopDelay: f.StopDelay, Clock: localClock, Logger: logger})
-	if err != nil {
-		return err
+		StopDelay: f.StopDelay, Clock: localClock, Logger: logger}
+	for {
+		startedAt := time.Now()
+		running, err := start(options)
+		if err != nil {
+			return err
+		}
+		if err := f.superviseNode(ctx, running, logger); !node.IsRestartable(err) {
+			return err
+		}
+		if clock.WaitForDuration(ctx, minRestartInterval-time.Since(startedAt)) != nil {
+			return nil
+		}
+		logger.Warn("node restarts with a new store")
 	}
+}
+
+// superviseNode returns once the node has stopped or failed. After a restartable failure it is closed.
+func (f *nodeFlags) superviseNode(ctx context.Context, running *node.Node, logger *slog.Logger) error {
 	// A node whose disk has failed or filled cannot be closed, so a failure also ends a graceful stop.
 	stopped := make(chan error, 1)
-	defer context.AfterFunc(ctx, func() { stopped <- f.stopNode(running, logger) })()
+	cancelStop := context.AfterFunc(ctx, func() { stopped <- f.stopNode(running, logger) })
+	var failure error
 	select {
-	case err = <-running.GetFailure():
-	case err = <-stopped:
+	case failure = <-running.GetFailure():
+	case err := <-stopped:
+		return err
 	}
-	return err
+	if !cancelStop() || !node.IsRestartable(failure) {
+		return failure
+	}
+	go func() { stopped <- running.Close() }()
+	select {
+	case err := <-stopped:
+		return errors.Join(failure, err)
+	case <-time.After(drainTimeout):
+		return fmt.Errorf("the node did not close within %v after: %s", drainTimeout, failure.Error())
+	}
 }
 
 func (f *nodeFlags) stopNode(running *node.Node, logger *slog.Logger) error {

@@ -28,6 +28,8 @@ const (
 	checkRangesUnreported      = "ranges_unreported"
 	checkRangesUnderReplicated = "ranges_under_replicated"
 	checkReplicasRecovering    = "replicas_recovering"
+	checkReplicasDamaged       = "replicas_damaged"
+	checkReplicasDiverged      = "replicas_diverged"
 	checkDataUnavailable       = "data_unavailable"
 	checkDataUnderReplicated   = "data_under_replicated"
 	checkControllerStarting    = "controller_starting"
@@ -68,6 +70,10 @@ func getCheckDefinition(code string) checkDefinition {
 		checkReplicasRecovering: {warning, true, "Replicas in restart recovery",
 			"Start the nodes that they wait for, with their original data directories. Only if one cannot return, and no metadata disk " +
 				"was restored from an image or a copy, run `rangestore node confirm-disk --all`."},
+		checkReplicasDamaged: {warning, true, "Replicas with unreadable records, or with a checksum that differs from the majority's",
+			"Repair is automatic once the other replicas of each range are live. Check the disk and the memory of the named node."},
+		checkReplicasDiverged: {critical, true, "Replicas whose checksums differ without a majority",
+			"Start the dead metadata nodes with their data directories, so that a majority can decide. Otherwise keep all directories, and report a bug."},
 		checkDataUnavailable: {critical, true, "Volumes with too few members to be read",
 			"Start or reconnect the dead storage nodes with their disks. Erase and discard no disk, failed or not."},
 		checkDataUnderReplicated: {warning, true, "Volumes with too few usable members",
@@ -203,6 +209,7 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 	for _, cluster := range report.ForeignClusters {
 		l.addFinding(checkForeignCluster, 1, "%s: cluster %s at %s", report.Name, formatID(cluster.ClusterId), strings.Join(cluster.Peers, ", "))
 	}
+	l.checkIntegrity(report)
 	if report.ReclaimBacklog > maxReclaimBacklog {
 		l.addFinding(checkReclaimBacklog, report.ReclaimBacklog, "%s: %d records", report.Name, report.ReclaimBacklog)
 	}

@@ -71,10 +71,13 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	var disk atomic.Pointer[pb.DiskReport]
 	n.joinCluster(membership.Options{
 		ListRanges: store.ListReplicas, OnNewerRanges: store.LearnDescriptors,
-		OnConfig: func(config *pb.ClusterConfig) { store.SetRangeMaxSize(config.Settings.RangeMaxSize) },
+		OnConfig: func(config *pb.ClusterConfig) {
+			store.SetRangeMaxSize(config.Settings.RangeMaxSize)
+			store.SetScrubInterval(time.Duration(config.Settings.ScrubIntervalUs) * time.Microsecond)
+		},
 	}, func(report *pb.NodeReport) {
 		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), maintainer.GetReclaimBacklog()
-		report.Disks = []*pb.DiskReport{store.DescribeDisk()}
+		report.Disks, report.Integrity = []*pb.DiskReport{store.DescribeDisk()}, store.DescribeIntegrity()
 		disk.Store(report.Disks[0])
 	}, store.SetClusterID)
 	maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
@@ -99,5 +102,6 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	})
 	n.startContactsFile(metadataContactsFile{cmp.Or(options.FS, vfs.Default), options.Directory})
 	n.startWorker(maintainer.Run)
+	n.startWorker(func(ctx context.Context) { n.pruneQuarantines(ctx, store) })
 	return nil
 }

@@ -145,8 +145,17 @@ type AppliedRecord struct {
 	NextMeasurementSize int64  `protobuf:"varint,6,opt,name=next_measurement_size,json=nextMeasurementSize,proto3" json:"next_measurement_size,omitempty"`
 	MachineState        []byte `protobuf:"bytes,7,opt,name=machine_state,json=machineState,proto3" json:"machine_state,omitempty"`
 	// Absent until the first era begins. The message is immutable.
-	History       *History `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
-	Progress      uint64   `protobuf:"varint,51,opt,name=progress,proto3" json:"progress,omitempty"`
+	History  *History `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
+	Progress uint64   `protobuf:"varint,51,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The replica skips commands, so its records do not correspond to index.
+	IsDamaged bool `protobuf:"varint,20,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// The record before the first skipped command, if the records still correspond to it, and the generation then.
+	Intact           *AppliedRecord `protobuf:"bytes,21,opt,name=intact,proto3" json:"intact,omitempty"`
+	IntactGeneration uint64         `protobuf:"varint,22,opt,name=intact_generation,json=intactGeneration,proto3" json:"intact_generation,omitempty"`
+	// The wall time in the last checksum entry, or 0.
+	CheckedAtUs int64 `protobuf:"varint,23,opt,name=checked_at_us,json=checkedAtUs,proto3" json:"checked_at_us,omitempty"`
+	// The last comparison of checksums found a difference and no majority.
+	IsDiverged    bool `protobuf:"varint,24,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +251,41 @@ func (x *AppliedRecord) GetProgress() uint64 {
 		return x.Progress
 	}
 	return 0
+}
+
+func (x *AppliedRecord) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
+	}
+	return false
+}
+
+func (x *AppliedRecord) GetIntact() *AppliedRecord {
+	if x != nil {
+		return x.Intact
+	}
+	return nil
+}
+
+func (x *AppliedRecord) GetIntactGeneration() uint64 {
+	if x != nil {
+		return x.IntactGeneration
+	}
+	return 0
+}
+
+func (x *AppliedRecord) GetCheckedAtUs() int64 {
+	if x != nil {
+		return x.CheckedAtUs
+	}
+	return 0
+}
+
+func (x *AppliedRecord) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
+	}
+	return false
 }
 
 // LogRecord is the Raft hard state and the end of the log.
@@ -674,7 +718,10 @@ type RaftBatch struct {
 	// The sender is shutting down and accepts no leadership.
 	IsHandingOver bool `protobuf:"varint,14,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
 	// A write of the sender's log has not finished in time, so its ranges should fail over.
-	IsDiskStalled bool `protobuf:"varint,15,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	IsDiskStalled    bool               `protobuf:"varint,15,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	IntegrityReports []*IntegrityReport `protobuf:"bytes,30,rep,name=integrity_reports,json=integrityReports,proto3" json:"integrity_reports,omitempty"`
+	// The sender is about to discard damaged files. Stores with a higher ID wait for it.
+	IsDiscarding bool `protobuf:"varint,31,opt,name=is_discarding,json=isDiscarding,proto3" json:"is_discarding,omitempty"`
 	// The batch only states that the sender has taken the address of this store.
 	ReplacedStoreId uint64 `protobuf:"fixed64,24,opt,name=replaced_store_id,json=replacedStoreId,proto3" json:"replaced_store_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -812,6 +859,20 @@ func (x *RaftBatch) GetIsHandingOver() bool {
 func (x *RaftBatch) GetIsDiskStalled() bool {
 	if x != nil {
 		return x.IsDiskStalled
+	}
+	return false
+}
+
+func (x *RaftBatch) GetIntegrityReports() []*IntegrityReport {
+	if x != nil {
+		return x.IntegrityReports
+	}
+	return nil
+}
+
+func (x *RaftBatch) GetIsDiscarding() bool {
+	if x != nil {
+		return x.IsDiscarding
 	}
 	return false
 }
@@ -1152,13 +1213,13 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"rangestore\x1a\vrange.proto\x1a\rwitness.proto\"k\n" +
+	"rangestore\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\rwitness.proto\"k\n" +
 	"\vStoreRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.rangestore.StoreIdentityR\bidentity\"l\n" +
 	"\vRangeRecord\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12*\n" +
-	"\x11creation_boot_ids\x18\x02 \x03(\x06R\x0fcreationBootIds\"\xc1\x02\n" +
+	"\x11creation_boot_ids\x18\x02 \x03(\x06R\x0fcreationBootIds\"\x85\x04\n" +
 	"\rAppliedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1168,7 +1229,14 @@ const file_replica_proto_rawDesc = "" +
 	"\x15next_measurement_size\x18\x06 \x01(\x03R\x13nextMeasurementSize\x12#\n" +
 	"\rmachine_state\x18\a \x01(\fR\fmachineState\x12-\n" +
 	"\ahistory\x182 \x01(\v2\x13.rangestore.HistoryR\ahistory\x12\x1a\n" +
-	"\bprogress\x183 \x01(\x04R\bprogress\"\x87\x01\n" +
+	"\bprogress\x183 \x01(\x04R\bprogress\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\x14 \x01(\bR\tisDamaged\x121\n" +
+	"\x06intact\x18\x15 \x01(\v2\x19.rangestore.AppliedRecordR\x06intact\x12+\n" +
+	"\x11intact_generation\x18\x16 \x01(\x04R\x10intactGeneration\x12\"\n" +
+	"\rchecked_at_us\x18\x17 \x01(\x03R\vcheckedAtUs\x12\x1f\n" +
+	"\vis_diverged\x18\x18 \x01(\bR\n" +
+	"isDiverged\"\x87\x01\n" +
 	"\tLogRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1211,7 +1279,7 @@ const file_replica_proto_rawDesc = "" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xbf\x05\n" +
+	"generation\"\xae\x06\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1231,7 +1299,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x12descriptor_queries\x18\f \x03(\v2\x1b.rangestore.DescriptorQueryR\x11descriptorQueries\x12=\n" +
 	"\vdescriptors\x18\r \x03(\v2\x1b.rangestore.RangeDescriptorR\vdescriptors\x12&\n" +
 	"\x0fis_handing_over\x18\x0e \x01(\bR\risHandingOver\x12&\n" +
-	"\x0fis_disk_stalled\x18\x0f \x01(\bR\risDiskStalled\x12*\n" +
+	"\x0fis_disk_stalled\x18\x0f \x01(\bR\risDiskStalled\x12H\n" +
+	"\x11integrity_reports\x18\x1e \x03(\v2\x1b.rangestore.IntegrityReportR\x10integrityReports\x12#\n" +
+	"\ris_discarding\x18\x1f \x01(\bR\fisDiscarding\x12*\n" +
 	"\x11replaced_store_id\x18\x18 \x01(\x06R\x0freplacedStoreId\"\xde\x01\n" +
 	"\x0eSnapshotHeader\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.rangestore.RangeRecordR\x06record\x123\n" +
@@ -1294,28 +1364,31 @@ var file_replica_proto_goTypes = []any{
 	(*StoreIdentity)(nil),           // 14: rangestore.StoreIdentity
 	(*RangeDescriptor)(nil),         // 15: rangestore.RangeDescriptor
 	(*History)(nil),                 // 16: rangestore.History
-	(*RangeLocation)(nil),           // 17: rangestore.RangeLocation
+	(*IntegrityReport)(nil),         // 17: rangestore.IntegrityReport
+	(*RangeLocation)(nil),           // 18: rangestore.RangeLocation
 }
 var file_replica_proto_depIdxs = []int32{
 	14, // 0: rangestore.StoreRecord.identity:type_name -> rangestore.StoreIdentity
 	15, // 1: rangestore.RangeRecord.range:type_name -> rangestore.RangeDescriptor
 	16, // 2: rangestore.AppliedRecord.history:type_name -> rangestore.History
-	1,  // 3: rangestore.RangeControl.record:type_name -> rangestore.RangeRecord
-	15, // 4: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
-	5,  // 5: rangestore.RaftBatch.recovery_requests:type_name -> rangestore.RecoveryRequest
-	6,  // 6: rangestore.RaftBatch.recovery_reports:type_name -> rangestore.RecoveryReport
-	7,  // 7: rangestore.RaftBatch.descriptor_queries:type_name -> rangestore.DescriptorQuery
-	15, // 8: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
-	1,  // 9: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
-	2,  // 10: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
-	9,  // 11: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
-	17, // 12: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
-	15, // 13: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 3: rangestore.AppliedRecord.intact:type_name -> rangestore.AppliedRecord
+	1,  // 4: rangestore.RangeControl.record:type_name -> rangestore.RangeRecord
+	15, // 5: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
+	5,  // 6: rangestore.RaftBatch.recovery_requests:type_name -> rangestore.RecoveryRequest
+	6,  // 7: rangestore.RaftBatch.recovery_reports:type_name -> rangestore.RecoveryReport
+	7,  // 8: rangestore.RaftBatch.descriptor_queries:type_name -> rangestore.DescriptorQuery
+	15, // 9: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
+	17, // 10: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
+	1,  // 11: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
+	2,  // 12: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
+	9,  // 13: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
+	18, // 14: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
+	15, // 15: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1323,6 +1396,7 @@ func file_replica_proto_init() {
 	if File_replica_proto != nil {
 		return
 	}
+	file_integrity_proto_init()
 	file_range_proto_init()
 	file_witness_proto_init()
 	type x struct{}

@@ -355,6 +355,7 @@ type NodeReport struct {
 	StoreBytes        int64  `protobuf:"varint,14,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
 	// Garbage records that await reclaiming in the ranges that the node leads.
 	ReclaimBacklog  uint64            `protobuf:"varint,15,opt,name=reclaim_backlog,json=reclaimBacklog,proto3" json:"reclaim_backlog,omitempty"`
+	Integrity       *IntegrityStatus  `protobuf:"bytes,70,opt,name=integrity,proto3" json:"integrity,omitempty"`
 	Disks           []*DiskReport     `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
 	Traffic         *TrafficReport    `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	ForeignClusters []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
@@ -495,6 +496,13 @@ func (x *NodeReport) GetReclaimBacklog() uint64 {
 		return x.ReclaimBacklog
 	}
 	return 0
+}
+
+func (x *NodeReport) GetIntegrity() *IntegrityStatus {
+	if x != nil {
+		return x.Integrity
+	}
+	return nil
 }
 
 func (x *NodeReport) GetDisks() []*DiskReport {
@@ -3268,7 +3276,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\vrange.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"Q\n" +
+	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"Q\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -3280,7 +3288,7 @@ const file_system_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x11.rangestore.GrantR\x06grants\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
 	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\x12%\n" +
-	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\xa6\x05\n" +
+	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\xe1\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3299,7 +3307,8 @@ const file_system_proto_rawDesc = "" +
 	"\x10recovering_count\x18\r \x01(\rR\x0frecoveringCount\x12\x1f\n" +
 	"\vstore_bytes\x18\x0e \x01(\x03R\n" +
 	"storeBytes\x12'\n" +
-	"\x0freclaim_backlog\x18\x0f \x01(\x04R\x0ereclaimBacklog\x12,\n" +
+	"\x0freclaim_backlog\x18\x0f \x01(\x04R\x0ereclaimBacklog\x129\n" +
+	"\tintegrity\x18F \x01(\v2\x1b.rangestore.IntegrityStatusR\tintegrity\x12,\n" +
 	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\x123\n" +
 	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12E\n" +
 	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\"E\n" +
@@ -3601,119 +3610,121 @@ var file_system_proto_goTypes = []any{
 	(*SystemQuery)(nil),           // 30: rangestore.SystemQuery
 	(*ListBuckets)(nil),           // 31: rangestore.ListBuckets
 	(*SystemResult)(nil),          // 32: rangestore.SystemResult
-	(*DiskReport)(nil),            // 33: rangestore.DiskReport
-	(*RangeReport)(nil),           // 34: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 35: rangestore.CarriedTime
-	(*Settings)(nil),              // 36: rangestore.Settings
-	(*TimeSample)(nil),            // 37: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 38: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 39: rangestore.Contacts
-	(*BucketChange)(nil),          // 40: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 41: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 42: rangestore.Empty
-	(*ConfirmClock)(nil),          // 43: rangestore.ConfirmClock
-	(*VolumeStatus)(nil),          // 44: rangestore.VolumeStatus
-	(*Error)(nil),                 // 45: rangestore.Error
-	(*RangeLocation)(nil),         // 46: rangestore.RangeLocation
-	(*Bucket)(nil),                // 47: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 48: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 49: rangestore.WitnessList
-	(*ClockConfirmation)(nil),     // 50: rangestore.ClockConfirmation
-	(*CommandTime)(nil),           // 51: rangestore.CommandTime
-	(*Volume)(nil),                // 52: rangestore.Volume
+	(*IntegrityStatus)(nil),       // 33: rangestore.IntegrityStatus
+	(*DiskReport)(nil),            // 34: rangestore.DiskReport
+	(*RangeReport)(nil),           // 35: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 36: rangestore.CarriedTime
+	(*Settings)(nil),              // 37: rangestore.Settings
+	(*TimeSample)(nil),            // 38: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 39: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 40: rangestore.Contacts
+	(*BucketChange)(nil),          // 41: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 42: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 43: rangestore.Empty
+	(*ConfirmClock)(nil),          // 44: rangestore.ConfirmClock
+	(*VolumeStatus)(nil),          // 45: rangestore.VolumeStatus
+	(*Error)(nil),                 // 46: rangestore.Error
+	(*RangeLocation)(nil),         // 47: rangestore.RangeLocation
+	(*Bucket)(nil),                // 48: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 49: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 50: rangestore.WitnessList
+	(*ClockConfirmation)(nil),     // 51: rangestore.ClockConfirmation
+	(*CommandTime)(nil),           // 52: rangestore.CommandTime
+	(*Volume)(nil),                // 53: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
 	0,  // 1: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	33, // 2: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
-	7,  // 3: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
-	6,  // 4: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
-	5,  // 5: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,  // 6: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	5,  // 7: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	34, // 8: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	35, // 9: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	36, // 10: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,  // 11: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	37, // 12: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	10, // 13: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,  // 14: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	38, // 15: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	39, // 16: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	9,  // 17: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	12, // 18: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	40, // 19: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	41, // 20: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	14, // 21: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	42, // 22: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	42, // 23: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	36, // 24: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	15, // 25: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	42, // 26: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	42, // 27: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	16, // 28: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	17, // 29: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	43, // 30: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	36, // 31: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 32: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 33: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 34: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 35: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 36: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 37: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 38: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 39: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	18, // 40: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	8,  // 41: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	44, // 42: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	19, // 43: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	37, // 44: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	18, // 45: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	45, // 46: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	11, // 47: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	46, // 48: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	47, // 49: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	48, // 50: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	36, // 51: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 52: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	20, // 53: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	34, // 54: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	21, // 55: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	49, // 56: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	50, // 57: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	37, // 58: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	36, // 59: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 60: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 61: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	47, // 62: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	45, // 63: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	40, // 64: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	51, // 65: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	4,  // 66: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	52, // 67: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	42, // 68: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	37, // 69: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	14, // 70: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	36, // 71: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	15, // 72: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	28, // 73: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	5,  // 74: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	17, // 75: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	26, // 76: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	27, // 77: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	31, // 78: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	45, // 79: rangestore.SystemResult.error:type_name -> rangestore.Error
-	47, // 80: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	52, // 81: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	23, // 82: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 83: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	24, // 84: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	25, // 85: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	33, // 2: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
+	34, // 3: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	7,  // 4: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
+	6,  // 5: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
+	5,  // 6: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,  // 7: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	5,  // 8: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	35, // 9: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	36, // 10: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	37, // 11: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,  // 12: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	38, // 13: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	10, // 14: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,  // 15: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	39, // 16: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	40, // 17: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	9,  // 18: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	12, // 19: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	41, // 20: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	42, // 21: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	14, // 22: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	43, // 23: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	43, // 24: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	37, // 25: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	15, // 26: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	43, // 27: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	43, // 28: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	16, // 29: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	17, // 30: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	44, // 31: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	37, // 32: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 33: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 34: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 35: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 36: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 37: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 38: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 39: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 40: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	18, // 41: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	8,  // 42: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	45, // 43: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	19, // 44: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	38, // 45: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	18, // 46: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	46, // 47: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	11, // 48: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	47, // 49: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	48, // 50: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	49, // 51: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	37, // 52: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 53: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	20, // 54: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	35, // 55: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	21, // 56: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	50, // 57: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	51, // 58: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	38, // 59: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	37, // 60: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 61: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 62: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	48, // 63: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	46, // 64: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	41, // 65: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	52, // 66: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	4,  // 67: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	53, // 68: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	43, // 69: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	38, // 70: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	14, // 71: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	37, // 72: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	15, // 73: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	28, // 74: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	5,  // 75: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	17, // 76: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	26, // 77: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	27, // 78: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	31, // 79: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	46, // 80: rangestore.SystemResult.error:type_name -> rangestore.Error
+	48, // 81: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	53, // 82: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	23, // 83: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 84: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	24, // 85: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	25, // 86: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3725,6 +3736,7 @@ func file_system_proto_init() {
 	file_clock_proto_init()
 	file_common_proto_init()
 	file_contacts_proto_init()
+	file_integrity_proto_init()
 	file_range_proto_init()
 	file_storage_proto_init()
 	file_volume_control_proto_init()

@@ -21,6 +21,8 @@ const (
 	entryKindCommands byte = 1 + iota
 	// entryKindSize: a pb.RangeControl that corrects the size, and splits if it has a record.
 	entryKindSize
+	// entryKindChecksum: a varint wall time. Every replica digests its state.
+	entryKindChecksum
 )
 
 // The log is truncated in steps of at least this many entries or bytes.
@@ -167,8 +169,11 @@ func decodeControl(entry *raftpb.Entry) (*pb.RangeControl, error) {
 	}
 }
 
-// applyControl applies a size correction, a split or a membership change in its own batch.
+// applyControl applies a checksum entry, a size correction, a split or a membership change in its own batch.
 func (r *replica) applyControl(entry *raftpb.Entry) error {
+	if isChecksumEntry(entry) {
+		return r.applyChecksum(entry)
+	}
 	control, err := decodeControl(entry)
 	if err != nil {
 		return err
@@ -241,7 +246,7 @@ func (r *replica) trimLog() error {
 	}
 	r.log.evictEntries(r.getEvictionIndex())
 	first := r.applied.TruncatedIndex + 1
-	if index < first {
+	if index < first || r.applied.IsDamaged {
 		return nil
 	}
 	count := index + 1 - first

@@ -71,6 +71,9 @@ func (s *Store) joinCluster(clusterID uint64, plan *pb.BootstrapPlan) error {
 		r.election.shouldCampaign = r.getRank() == 0
 		replicas = append(replicas, r)
 	}
+	if err := s.engine.inventory.setClusterID(clusterID); err != nil {
+		return errors.Join(err, batch.Close())
+	}
 	if err := s.commitIdentity(batch, identity); err != nil {
 		return err
 	}

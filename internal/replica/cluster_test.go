@@ -53,6 +53,8 @@ type testNode struct {
 	listener *net.TCPListener
 	server   *rpc.Server
 	client   *rpc.Client
+	// failures, if set, receives the errors that would fail the test.
+	failures chan error
 	// store keeps its last value while the node is down.
 	store atomic.Pointer[Store]
 }
@@ -121,7 +123,13 @@ func (n *testNode) startStore() {
 	}})
 	s, err := Open(Options{
 		Directory: n.directory, FS: n.fs, Address: n.address, Server: n.server, Client: n.client, Clock: &clock.Local{},
-		NewMachine: newAppendMachine, Logger: newTestLogger(n.address), OnFatal: func(err error) { t.Errorf("store %d failed: %v", n.index, err) },
+		NewMachine: newAppendMachine, Logger: newTestLogger(n.address), OnFatal: func(err error) {
+			if n.failures == nil {
+				t.Errorf("store %d failed: %v", n.index, err)
+			} else {
+				n.failures <- err
+			}
+		},
 	})
 	require.NoError(t, err)
 	n.store.Store(s)

@@ -78,7 +78,7 @@ func (s *Store) inspectReplica(key keys.RangeKey, inspect func(*replica) error) 
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isStopped || !r.span.Contains(key) {
+	if r.isStopped || r.applied.IsDamaged || !r.span.Contains(key) {
 		return &RedirectError{}
 	}
 	return inspect(r)

@@ -50,8 +50,14 @@ func (e *engine) openPebble(path string) (*pebble.DB, error) {
 	finished := make(chan error, 1)
 	go func() {
 		var err error
+		defer func() {
+			// Pebble panics on some malformed files.
+			if failure := recover(); failure != nil {
+				err = fmt.Errorf("pebble panicked: %v", failure)
+			}
+			finished <- err
+		}()
 		db, err = pebble.Open(path, e.options.Clone())
-		finished <- err
 	}()
 	select {
 	case err := <-finished:

@@ -43,6 +43,11 @@ func (s *Store) receiveBatch(batch *pb.RaftBatch) {
 			r.postCall(func() { r.handleRecoveryReport(report) })
 		}
 	}
+	for _, report := range batch.IntegrityReports {
+		if r := s.registry.findByID(report.RangeId); r != nil {
+			r.postCall(func() { r.handleIntegrityReport(report) })
+		}
+	}
 	for _, query := range batch.DescriptorQueries {
 		if descriptor := s.getKnownDescriptor(query.RangeId); descriptor.GetGeneration() > query.Generation {
 			sender.sendDescriptor(descriptor)

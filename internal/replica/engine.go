@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -44,6 +45,11 @@ type engine struct {
 	fs        vfs.FS
 	directory string
 	lock      io.Closer
+
+	checkedFS checkedFS
+	inventory inventory
+	damage    damagedFiles
+	isOpen    atomic.Bool
 
 	fail func(error)
 	// halted is closed by haltEngine, after it has set haltCause.
@@ -88,9 +94,10 @@ func lockEngine(options Options, fail func(error)) (*engine, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("lock directory (is another node using it?): %w", err)
 	}
+	e.inventory.engine, e.checkedFS, e.damage.wakeup = e, checkedFS{zeroFillingFS{e.fs}, &e.inventory}, newSignal()
 	e.options = &pebble.Options{
 		// This misses a failed fdatasync, which Pebble passes to Fatalf or BackgroundError.
-		FS:     vfs.OnDiskFull(zeroFillingFS{e.fs}, func() { e.haltEngine(syscall.ENOSPC) }),
+		FS:     vfs.OnDiskFull(e.checkedFS, func() { e.haltEngine(syscall.ENOSPC) }),
 		Logger: pebbleLogger{options.Logger, e.haltEngine},
 		// Pebble charges memtables to the cache: normally the active one and one recycled.
 		CacheSize:                   options.CacheSize + 2*memTableSize,
@@ -103,24 +110,46 @@ func lockEngine(options Options, fail func(error)) (*engine, error) {
 		// Every new iterator pays for the range tombstones in the memtable.
 		FlushDelayDeleteRange:      10 * time.Second,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(6, max(2, runtime.GOMAXPROCS(0))) },
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				if errors.Is(err, syscall.ENOSPC) {
-					e.haltEngine(err)
-				}
-				options.Logger.Error("pebble background error", "error", err)
-			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				fail(fmt.Errorf("%w: file %s: %w", errCorrupt, info.Path, info.Details))
-			},
-		},
+		EventListener:              e.newEventListener(options.Logger),
 	}
 	// Every read pays for each L0 sublevel. By default a second compaction starts only at 10 of them,
 	// so that sustained writes settle above that; see journal/listing-at-scale.md.
 	e.options.Experimental.L0CompactionConcurrency = 2
 	e.options.Experimental.CompactionDebtConcurrency = 256 << 20
+	// A flush would have to read the tables under such an ingestion, and cannot give up.
+	e.options.Experimental.DisableIngestAsFlushable = func() bool { return !e.damage.isEmpty() }
 	SetTableOptions(e.options)
 	return e, nil
+}
+
+func (e *engine) newEventListener(logger *slog.Logger) *pebble.EventListener {
+	return &pebble.EventListener{
+		BackgroundError: func(err error) {
+			if errors.Is(err, syscall.ENOSPC) {
+				e.haltEngine(err)
+			}
+			// The monitor logs each damaged file once.
+			if isRepeated := (isCorruption(err) || errors.Is(err, fs.ErrNotExist)) && !e.damage.isEmpty(); !isRepeated {
+				logger.Error("pebble background error", "error", err)
+			}
+		},
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			e.damage.addFile(e.fs.PathBase(info.Path), info.Details)
+			time.Sleep(corruptionRetryDelay)
+		},
+		FlushEnd: func(info pebble.FlushInfo) {
+			switch {
+			case !isCorruption(info.Err):
+			case e.isOpen.Load():
+				e.fail(fmt.Errorf("flush: %w", info.Err))
+			default:
+				e.haltEngine(info.Err) // pebble.Open would repeat the flush forever.
+			}
+		},
+		ManifestCreated: e.inventory.recordManifest,
+		WALCreated:      e.inventory.recordWAL,
+		WALDeleted:      func(info pebble.WALDeleteInfo) { e.inventory.forgetWAL(uint64(info.FileNum)) },
+	}
 }
 
 // SetTableOptions sets the boundaries, sizes, filters and compression of a store's tables, which
@@ -166,14 +195,14 @@ func (e *engine) openDatabase() error {
 		return err
 	}
 	path := e.getPath(pebbleDirectory)
-	names, err := e.fs.List(path)
+	names, err := e.checkedFS.List(path)
 	if err != nil {
 		return err
 	}
 	if slices.Contains(names, corruptionMarker) {
 		return fmt.Errorf("%w: an earlier run detected a damaged file", errCorrupt)
 	}
-	description, err := pebble.Peek(path, e.fs)
+	description, err := pebble.Peek(path, e.checkedFS)
 	switch {
 	case err != nil && strings.Contains(err.Error(), "format major version"):
 		return fmt.Errorf("another release wrote this store: %w", err)
@@ -184,8 +213,28 @@ func (e *engine) openDatabase() error {
 	case !description.Exists && slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") }):
 		return fmt.Errorf("%w: data files without a manifest", errCorrupt)
 	}
-	e.db, err = e.openPebble(path)
-	return err
+	expected, err := readInventory(e.checkedFS, path)
+	switch {
+	case err != nil:
+	case description.Exists:
+		err = e.checkGaps(e.fs.PathBase(description.ManifestFilename), names, expected)
+	case expected != nil:
+		err = fmt.Errorf("%w: an inventory without a manifest", errCorrupt)
+	}
+	if err == nil {
+		err = e.inventory.resetRecord(expected, names)
+	}
+	if err != nil {
+		return err
+	}
+	e.damage.removeAllFiles()
+	// Only with an inventory is a truncated table damage to that table, and not a sign of lost MANIFEST edits.
+	e.options.DisableConsistencyCheck = expected != nil
+	if e.db, err = e.openPebble(path); err != nil {
+		return err
+	}
+	e.isOpen.Store(true)
+	return e.checkTableSizes()
 }
 
 // classifyOpenError treats every failure as damage, except those of the operating system. Pebble
@@ -210,8 +259,9 @@ func (e *engine) quarantineDirectory(now time.Time) (string, error) {
 	if e.db != nil {
 		_ = e.db.Close() // A damaged instance may fail to close; its files are abandoned.
 		e.db = nil
+		e.isOpen.Store(false)
 	}
-	path := e.getPath("corrupt-" + now.UTC().Format("20060102T150405.000000"))
+	path := e.getPath(quarantinePrefix + now.UTC().Format("20060102T150405.000000"))
 	return path, e.fs.Rename(e.getPath(pebbleDirectory), path)
 }
 

@@ -119,6 +119,9 @@ func (r *replica) hasForgotten(mark *pb.Mark) bool {
 
 // isServing reports whether a leader may accept reads, commands, splits and membership changes.
 func (r *replica) isServing() bool {
+	if r.applied.IsDamaged {
+		return false
+	}
 	return r.store.options.OnHistoryChange == nil || r.leadership.continuity.isProven && r.applied.History.GetForgottenMark() == nil
 }
 
@@ -209,7 +212,7 @@ func (r *replica) publishHistoryChange() {
 
 func (r *replica) proposeHistoryChange(change *pb.HistoryChange) (isProposed bool) {
 	c := &r.leadership.continuity
-	if !r.isLeader() || c.isChangePending || r.leadership.transfer != nil {
+	if !r.isLeader() || r.applied.IsDamaged || c.isChangePending || r.leadership.transfer != nil {
 		return false
 	}
 	data, err := change.MarshalVT()

@@ -52,8 +52,7 @@ func (r *replica) processInbox() {
 	if r.store.isStopped() || r.isStopped {
 		r.stopReplica()
 	} else {
-		r.handleInbox(&in)
-		r.advanceRaft()
+		r.runAndAdvance(func() { r.handleInbox(&in) })
 	}
 	r.spareInbox = inbox{
 		messages: recycleSlice(in.messages), localResponses: recycleSlice(in.localResponses),

@@ -145,7 +145,7 @@ func (r *replica) isBurstHeld() bool {
 
 func (r *replica) listLaggingStores() (storeIDs []uint64) {
 	for _, m := range r.members {
-		if m.isListed && !r.isKeepingUp(m) {
+		if m.isListed && m.peer != nil && (!r.isKeepingUp(m) || r.getMemberCondition(m) != conditionIntact) {
 			storeIDs = append(storeIDs, m.peer.storeID)
 		}
 	}
@@ -162,6 +162,7 @@ func (r *replica) runLeaderStep() (hasStepped bool) {
 	for _, m := range r.members {
 		hasStepped = r.releaseHeartbeatResponse(m) || hasStepped
 	}
+	r.yieldLeadership()
 	hasStepped = r.checkContinuity() || hasStepped
 	hasStepped = r.isServing() && r.serveReads() || hasStepped
 	if transfer := r.leadership.transfer; transfer != nil {
@@ -243,6 +244,9 @@ func (r *replica) chooseSuccessor(preferredStoreID uint64) (best *member) {
 		if m.peer == nil || listed.Role == roleLearner || listed.Role == roleOutgoing || !r.isKeepingUp(m) || m.peer.isSuspect() || m.peer.isHandingOver.Load() {
 			continue
 		}
+		if !r.isFitSuccessor(m) {
+			continue
+		}
 		if listed.StoreId == preferredStoreID {
 			return m
 		}
@@ -278,7 +282,7 @@ func (r *replica) continueTransfer(transfer *leaderTransfer) bool {
 // returns an error, done is called later under the replica's mutex.
 func (r *replica) proposeControl(control *pb.RangeControl, isMembershipChange bool, done func(error)) error {
 	switch {
-	case !r.isLeader():
+	case !r.isLeader() || r.applied.IsDamaged:
 		return r.makeRedirectError()
 	case control.Generation != r.record.Range.Generation:
 		return r.makeGenerationError(control.Generation)

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -13,6 +14,9 @@ const (
 	// entryOverhead approximates the memory of an entry without its data.
 	entryOverhead = 128
 )
+
+// unreadableLog unwinds Raft, which would panic on the error, to runAndAdvance.
+type unreadableLog struct{}
 
 // raftLog implements raft.Storage for one replica, under the replica's mutex. It includes entries
 // that are still queued in the log writer; Raft reads those from its own unstable log.
@@ -65,10 +69,13 @@ func (l *raftLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		return nil, raft.ErrUnavailable
 	case low < cacheStart:
 		entries, err := l.replica.store.logs.readEntries(l.replica.rangeID, low, high, maxSize)
-		if err != nil {
-			l.replica.store.failStore(err) // Raft panics on the error; this records corruption first.
+		if pebble.IsCorruptionError(err) && low <= l.replica.applied.Index {
+			return nil, raft.ErrCompacted // A snapshot replaces applied entries.
+		} else if err != nil {
+			l.replica.store.failStore(err)
+			panic(unreadableLog{})
 		}
-		return entries, err
+		return entries, nil
 	default:
 		entries, size := l.cache[low-cacheStart:high-cacheStart], uint64(0)
 		for index, entry := range entries {

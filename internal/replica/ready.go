@@ -48,7 +48,7 @@ func (r *replica) handleReady() error {
 		r.requests.confirmReads(state)
 	}
 	if applyMessage != nil {
-		if err := r.applyEntries(applyMessage.Entries); err != nil {
+		if err := r.applyOrSkipEntries(applyMessage.Entries); err != nil {
 			return err
 		}
 		r.stepRaft(applyMessage.Responses[0])

@@ -122,6 +122,9 @@ func clearBounds(db *pebble.DB, batch *pebble.Batch, bounds ...pebble.KeyRange) 
 			}
 			return errStopScan
 		})
+		if pebble.IsCorruptionError(err) {
+			err = batch.DeleteRange(bound.Start, bound.End, nil)
+		}
 		if err != nil {
 			return err
 		}

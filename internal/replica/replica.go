@@ -34,6 +34,8 @@ type replica struct {
 	rangeID, replicaID uint64
 	// isAwake is set while the replica needs ticks.
 	isAwake atomic.Bool
+	// needsMonitoring is set while the replica needs the steps of the store's damageMonitor.
+	needsMonitoring atomic.Bool
 	// requestCount is the number of accepted requests without an answer.
 	requestCount atomic.Int32
 
@@ -81,6 +83,10 @@ type replica struct {
 	recovery   recoveryState
 	splitting  splitState
 	load       loadState
+	repair     repairState
+	comparison comparisonState
+	// snapshotCount is the number of snapshots that have replaced the records.
+	snapshotCount int
 	// isChanging is set during ChangeRange.
 	isChanging bool
 }
@@ -124,6 +130,11 @@ func (r *replica) resetRaftNode(record *pb.RangeRecord, applied *pb.AppliedRecor
 }
 
 func (r *replica) resetMachine() (err error) {
+	if r.applied.IsDamaged {
+		r.machine = skippingMachine{r.applied.MachineState}
+		r.needsMonitoring.Store(true)
+		return nil
+	}
 	if r.machine, err = r.store.options.NewMachine(r.span, r.applied.MachineState); err != nil {
 		return fmt.Errorf("create state machine of range %x: %w", r.rangeID, err)
 	}
@@ -157,9 +168,23 @@ func (r *replica) updateUnderMutex(change func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.isStopped && !r.store.isStopped() {
-		change()
-		r.advanceRaft()
+		r.runAndAdvance(change)
 	}
+}
+
+// runAndAdvance stops the replica if Raft cannot read the log.
+func (r *replica) runAndAdvance(change func()) {
+	defer func() {
+		switch failure := recover(); failure.(type) {
+		case nil:
+		case unreadableLog:
+			r.stopReplica()
+		default:
+			panic(failure)
+		}
+	}()
+	change()
+	r.advanceRaft()
 }
 
 // stepRaft passes m to Raft, which returns an error only for messages that it ignores.
@@ -284,6 +309,14 @@ func (r *replica) stopReplica() {
 		r.log.evictEntries(r.log.last.index)
 	}
 	r.redirectQueuedRequests(^uint64(0))
+}
+
+// detachRaftNode precedes resetRaftNode. The log writer must have no write of this replica.
+func (r *replica) detachRaftNode() {
+	r.abandonLeadership()
+	// The responses to finished log writes belong to the old Raft node.
+	r.postToInbox(func(in *inbox) { in.localResponses, in.finishedWriteCount = nil, 0 })
+	r.pendingWriteCount = 0
 }
 
 // abandonLeadership is for a Raft node that is about to be discarded. Afterward no view can be opened.

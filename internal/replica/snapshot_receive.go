@@ -92,6 +92,7 @@ func (v *snapshotReceiver) beginTransfer(request *pb.SnapshotRequest) (isComplet
 			if r.checkRecipient(header.ReplicaId) {
 				transfer.replica, transfer.span = r, r.span
 				isComplete, err = r.hasDurableEntry(header)
+				isComplete = isComplete && !r.canRepairFrom(header)
 			}
 		})
 	}
@@ -209,7 +210,9 @@ func (s *Store) createFromSnapshot(transfer *incomingSnapshot, batch *pebble.Bat
 	}
 	applied, state := makeSnapshotState(transfer.header, logState{})
 	err := s.commitSnapshot(transfer, batch, applied, state)
-	if err == nil {
+	if pebble.IsCorruptionError(err) {
+		return err // The ingestion could not read a table, and has changed nothing.
+	} else if err == nil {
 		var r *replica
 		if r, err = newReplica(s, transfer.header.Record, applied, state); err == nil {
 			s.registry.registerReplicas(nil, r)
@@ -222,7 +225,8 @@ func (s *Store) createFromSnapshot(transfer *incomingSnapshot, batch *pebble.Bat
 
 func (r *replica) replaceFromSnapshot(transfer *incomingSnapshot, batch *pebble.Batch, lastChunk []byte) error {
 	s := r.store
-	if isComplete, err := r.hasDurableEntry(transfer.header); isComplete || err != nil {
+	keepsLog, err := r.hasDurableEntry(transfer.header)
+	if err != nil || keepsLog && !r.canRepairFrom(transfer.header) {
 		return err
 	}
 	if !bytes.Equal(r.span.End, transfer.span.End) {
@@ -237,14 +241,17 @@ func (r *replica) replaceFromSnapshot(transfer *incomingSnapshot, batch *pebble.
 	}
 	hardState := r.node.BasicStatus().HardState
 	applied, state := makeSnapshotState(transfer.header, logState{term: hardState.GetTerm(), vote: hardState.GetVote()})
-	r.abandonLeadership()
-	// The responses to finished log writes belong to the old Raft node.
-	r.postToInbox(func(in *inbox) { in.localResponses, in.finishedWriteCount = nil, 0 })
-	r.pendingWriteCount = 0
-
 	oldLow, oldHigh := r.applied.TruncatedIndex+1, r.log.last.index+1
-	err := s.commitSnapshot(transfer, batch, applied, state)
-	if err == nil {
+	if keepsLog {
+		state.commit, state.last, oldHigh = max(state.commit, r.log.commit), r.log.last, applied.Index+1
+	}
+	r.detachRaftNode()
+
+	err = s.commitSnapshot(transfer, batch, applied, state)
+	if pebble.IsCorruptionError(err) && r.resetRaftNode(r.record, r.applied, r.log.logState) == nil {
+		return err // The ingestion could not read a table, and has changed nothing.
+	} else if err == nil {
+		r.recordReplacement()
 		err = errors.Join(r.resetRaftNode(transfer.header.Record, applied, state), s.deleteObsoleteEntries(r.rangeID, oldLow, oldHigh))
 	}
 	if err != nil {

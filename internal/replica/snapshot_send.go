@@ -30,17 +30,17 @@ type snapshotJob struct {
 	onlyIfMissing bool
 }
 
-// pacer limits the rate of transfers to snapshotRate.
+// pacer limits the rate of background work.
 type pacer struct {
 	mutex sync.Mutex
 	next  time.Time
 }
 
-// waitForTurn reserves the time for size bytes, and waits until earlier reservations have passed.
-func (p *pacer) waitForTurn(ctx context.Context, size int) error {
+// waitForTurn reserves the time for size bytes at rate bytes per second, and waits until earlier reservations have passed.
+func (p *pacer) waitForTurn(ctx context.Context, size int, rate int64) error {
 	p.mutex.Lock()
 	delay := max(0, time.Until(p.next))
-	p.next = time.Now().Add(delay + time.Duration(size)*time.Second/snapshotRate)
+	p.next = time.Now().Add(delay + time.Duration(size)*time.Second/time.Duration(rate))
 	p.mutex.Unlock()
 	return clock.WaitForDuration(ctx, delay)
 }
@@ -58,7 +58,7 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 	var view *pebble.EventuallyFileOnlySnapshot
 	var wasLeader bool
 	r.updateUnderMutex(func() {
-		if !recipient.isListed || recipient.peer.isSilent() || job.onlyIfMissing && recipient.match != 0 {
+		if r.applied.IsDamaged || !recipient.isListed || recipient.peer.isSilent() || job.onlyIfMissing && recipient.match != 0 {
 			return
 		}
 		header = &pb.SnapshotHeader{
@@ -110,7 +110,7 @@ func (s *Store) streamSnapshot(recipient *peer, header *pb.SnapshotHeader, view 
 			return false, err
 		}
 		request.IsLast = len(remaining) == 0
-		if err := s.snapshotPacer.waitForTurn(s.ctx, len(request.Records)); err != nil {
+		if err := s.snapshotPacer.waitForTurn(s.ctx, len(request.Records), snapshotRate); err != nil {
 			return false, err
 		}
 	}

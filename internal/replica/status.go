@@ -22,6 +22,9 @@ type status struct {
 	rateTick        uint64
 	laggingStoreIDs []uint64
 	history         historyStatus
+	condition       pb.ReplicaCondition
+	isDiverged      bool
+	checkedAtUs     int64
 }
 
 // RedirectError means that the store does not lead the range of the key, or lost leadership with
@@ -33,8 +36,9 @@ func (*RedirectError) Error() string { return "the store does not lead the range
 // publishStatus requires the replica's mutex.
 func (r *replica) publishStatus() {
 	next := status{
-		descriptor: r.record.Range, term: r.log.term, isLeader: r.isLeader(), isRecovering: r.needsRecoveryRound(),
+		descriptor: r.record.Range, term: r.log.term, isLeader: r.isLeader() && !r.applied.IsDamaged, isRecovering: r.needsRecoveryRound(),
 		machineState: r.applied.MachineState, size: r.applied.Size, requestRate: r.load.rate, rateTick: r.load.windowStartTick,
+		condition: r.getCondition(), isDiverged: r.applied.IsDiverged, checkedAtUs: r.applied.CheckedAtUs,
 	}
 	if leader := r.findMember(r.leaderID); leader != nil {
 		next.leaderPeer = leader.peer

@@ -69,7 +69,8 @@ type Options struct {
 	// OnHistoryChange, if set, makes ranges wait for ResumeRange after a majority of their replicas has
 	// restarted. It is called whenever the result of ListHistories may have changed, and must not block.
 	OnHistoryChange func()
-	// OnFatal, if set, is called once when a storage failure stops the store. It must not wait for Close.
+	// OnFatal, if set, is called once when a storage failure or an unsupported entry stops the store; see
+	// ErrQuarantined. It must not wait for Close.
 	OnFatal func(error)
 }
 
@@ -88,12 +89,20 @@ type Store struct {
 	logWriter logWriter
 	transport transport
 	snapshots snapshotReceiver
+	monitor   damageMonitor
 
 	scheduler        *workQueue[*replica]
 	readQueue        *workQueue[confirmedRead]
 	snapshotQueue    *workQueue[snapshotJob]
 	measurementQueue *workQueue[measurementJob]
 	snapshotPacer    pacer
+	// scanQueue digests records. scanCount is the number of its jobs that are for checksum entries.
+	scanQueue *workQueue[func()]
+	scanCount atomic.Int32
+	scanPacer pacer
+
+	openedAtUs    int64
+	scrubInterval atomic.Int64
 
 	clusterID    atomic.Uint64
 	tickCount    atomic.Uint64
@@ -149,12 +158,15 @@ func openStore(options Options, network network, newID func() uint64) (*Store, e
 	s.readQueue = newWorkQueue(s.serveRead)
 	s.snapshotQueue = newWorkQueue(s.sendSnapshot)
 	s.measurementQueue = newWorkQueue(s.runMeasurement)
+	s.scanQueue = newWorkQueue(func(scan func()) { scan() })
+	s.monitor.store, s.openedAtUs = s, options.Clock.GetWall().UnixMicro()
+	s.monitor.current.Store(&damageMap{})
 
 	var err error
 	if s.engine, err = lockEngine(options, s.handleEngineFailure); err != nil {
 		return nil, err
 	}
-	if err = s.loadRecords(); errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) {
+	if err = s.loadRecords(); isCorruption(err) {
 		cause := err
 		var path string
 		if path, err = s.engine.quarantineDirectory(options.Clock.GetWall()); err == nil {
@@ -200,10 +212,11 @@ func (s *Store) loadRecords() error {
 	if err := errors.Join(recordErr, appliedErr, tombstoneErr, logErr); err != nil {
 		return err
 	}
-	for rangeID, record := range records {
-		if appliedRecords[rangeID] == nil || findStoreReplica(record.Range, s.storeID) == nil {
-			return fmt.Errorf("%w: the records of range %x are incomplete", errCorrupt, rangeID)
-		}
+	if err := checkRangeRecords(s.storeID, records, appliedRecords); err != nil {
+		return err
+	}
+	if err := s.engine.inventory.setClusterID(identity.ClusterId); err != nil {
+		return err
 	}
 	s.registry.tombstones, s.registry.termFloors = tombstones, termFloors
 	var replicas []*replica
@@ -226,6 +239,9 @@ func (s *Store) startWorkers() {
 	s.readQueue.startWorkers(&s.workers, min(32, max(16, 2*processorCount)))
 	s.snapshotQueue.startWorkers(&s.workers, maxOutgoingSnapshots)
 	s.measurementQueue.startWorkers(&s.workers, 2)
+	s.scanQueue.startWorkers(&s.workers, 1)
+	s.workers.Go(func() { s.monitor.runMonitor(s.ctx) })
+	s.workers.Go(s.runScrubber)
 	s.workers.Go(func() {
 		if err := growMemtable(s.db); err != nil {
 			s.failStore(err)
@@ -301,8 +317,8 @@ func (s *Store) failStore(err error) {
 	if s.stopped.Swap(true) {
 		return
 	}
-	if errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) {
-		err = errors.Join(err, s.engine.markCorrupt())
+	if isCorruption(err) {
+		err = errors.Join(cmp.Or(s.engine.markCorrupt(), ErrQuarantined), err)
 	}
 	s.logger.Error("metadata store failed", "error", err)
 	s.cancel()
@@ -336,12 +352,14 @@ func (s *Store) Close() (err error) {
 		s.readQueue.closeQueue()
 		s.snapshotQueue.closeQueue()
 		s.measurementQueue.closeQueue()
+		s.scanQueue.closeQueue()
 		s.workers.Wait()
 		for _, entry := range s.registry.listRoutes() {
 			entry.replica.processInbox()
 		}
 		s.scheduler.drainItems()
 		s.readQueue.drainItems()
+		s.scanQueue.drainItems()
 		s.snapshots.discardAllTransfers()
 		err = s.engine.closeEngine()
 	})

@@ -56,7 +56,7 @@ type peer struct {
 	// referenceCount is the number of local replicas and membership changes that list the peer.
 	referenceCount atomic.Int32
 	// The flags of the peer's last batch.
-	isHandingOver, isDiskStalled atomic.Bool
+	isHandingOver, isDiskStalled, isDiscarding atomic.Bool
 	// isReplaced is set while another store answers at the peer's address.
 	isReplaced atomic.Bool
 
@@ -124,7 +124,7 @@ func (p *peer) addToOutbox(add func(*pb.RaftBatch)) {
 	p.mutex.Lock()
 	outbox := p.outbox
 	count := len(outbox.RecoveryRequests) + len(outbox.RecoveryReports) + len(outbox.DescriptorQueries) + len(outbox.Descriptors)
-	if len(outbox.Messages) < maxOutboxSize && count < maxOutboxCount {
+	if len(outbox.Messages) < maxOutboxSize && count+len(outbox.IntegrityReports) < maxOutboxCount {
 		add(outbox)
 	}
 	wasDirty := p.isDirty
@@ -172,6 +172,7 @@ func (t *transport) flushOutboxes() {
 		batch.FromBootId, batch.FromAddress = s.bootID, s.options.Address
 		batch.Tick, batch.SharesRange = s.getTick(), p.referenceCount.Load() > 0
 		batch.IsHandingOver, batch.IsDiskStalled = s.isHandingOver.Load(), s.logWriter.isStalled()
+		batch.IsDiscarding = s.monitor.discardTick.Load() != 0
 		if errors.Is(s.network.sendBatch(p.address, batch), rpc.ErrUnreachable) {
 			p.markSuspect()
 		}
@@ -202,6 +203,7 @@ func (p *peer) recordBatch(batch *pb.RaftBatch) bool {
 	p.receivedTick = batch.Tick
 	p.isReplaced.Store(false)
 	p.isHandingOver.Store(batch.IsHandingOver)
+	p.isDiscarding.Store(batch.IsDiscarding)
 	if p.isDiskStalled.Swap(batch.IsDiskStalled) != batch.IsDiskStalled {
 		p.hasChanged = true
 	}

@@ -70,6 +70,7 @@ func listFileClasses() []fileClass {
 		{roleMetadata, "lock", regexp.MustCompile(`^(pebble/)?LOCK$`), nil, nil},
 		{roleMetadata, "format-marker", regexp.MustCompile(`^pebble/marker\.format-version\.\d+\.\d+$`), nil, nil},
 		{roleMetadata, "manifest-marker", regexp.MustCompile(`^pebble/marker\.manifest\.\d+\.MANIFEST-\d+$`), nil, nil},
+		{roleMetadata, "inventory", regexp.MustCompile(`^pebble/INVENTORY(\.new)?$`), nil, anywhere},
 		{roleMetadata, "options", regexp.MustCompile(`^pebble/OPTIONS-\d+$`), nil, anywhere},
 		{roleMetadata, "manifest", manifestPattern, selectFromEnd(0), append(logRegions, region{"last-flush", listLastFlush})},
 		{roleMetadata, "previous-manifest", manifestPattern, selectFromEnd(1), anywhere},

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangestore/rangestore/internal/packed"
+)
+
+const (
+	// scanRate limits the logical bytes per second that a store digests.
+	scanRate = 64 << 20
+	// A leader starts a comparison only while its store has fewer than maxLeaderScanCount digests to compute,
+	// and a replica skips one above maxScanCount, because each holds a snapshot of Pebble.
+	maxLeaderScanCount = 2
+	maxScanCount       = 64
+	// comparisonTimeoutTicks is how long a replica asks for the checksums that it lacks.
+	comparisonTimeoutTicks = 600 * ticksPerSecond
+	// recheckInterval replaces the scrub interval after a comparison without a majority.
+	recheckInterval = 10 * time.Minute
+	// overdueCheckTime, as checked_at_us, makes a range due at once.
+	overdueCheckTime = 1
+)
+
+// comparisonState holds the checksums of one checksum entry, by replica ID.
+type comparisonState struct {
+	index     uint64
+	checksums map[uint64]string
+	// deadlineTick is set while this replica has a checksum that no majority has confirmed.
+	deadlineTick uint64
+	isConfirmed  bool
+}
+
+// isChecksumDue divides time into intervals whose phase depends on the range, so that ranges are due in turn.
+func isChecksumDue(rangeID uint64, checkedAtUs, nowUs int64, interval time.Duration) bool {
+	length := max(1, interval.Microseconds())
+	phase := int64(rangeID % uint64(length))
+	return (checkedAtUs+phase)/length != (nowUs+phase)/length
+}
+
+// startDueChecksum proposes a checksum entry for the range that has waited longest, among those that are
+// due and that this store leads. It wakes no other replica.
+func (s *Store) startDueChecksum() {
+	scrubInterval := time.Duration(s.scrubInterval.Load())
+	if scrubInterval == 0 || s.scanCount.Load() >= maxLeaderScanCount {
+		return
+	}
+	var oldest *replica
+	now, oldestTime := s.options.Clock.GetWall().UnixMicro(), int64(math.MaxInt64)
+	for _, entry := range s.registry.listRoutes() {
+		current, interval := entry.replica.getStatus(), scrubInterval
+		if current.isDiverged {
+			interval = min(interval, recheckInterval)
+		}
+		checkedAt := current.checkedAtUs
+		if checkedAt == 0 {
+			checkedAt = s.openedAtUs
+		}
+		if current.isLeader && checkedAt < oldestTime && current.condition == conditionIntact &&
+			isChecksumDue(entry.replica.rangeID, checkedAt, now, interval) {
+			oldest, oldestTime = entry.replica, checkedAt
+		}
+	}
+	if oldest != nil {
+		oldest.postCall(func() { oldest.proposeChecksum(now) })
+	}
+}
+
+func (r *replica) proposeChecksum(nowUs int64) {
+	if r.isLeader() && r.leadership.transfer == nil && r.controlIndex <= r.applied.Index && r.hasLiveQuorum() {
+		_ = r.node.Propose(binary.AppendUvarint([]byte{entryKindChecksum}, uint64(nowUs))) // The range stays due after a refusal.
+	}
+}
+
+func isChecksumEntry(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && entry.Data[0] == entryKindChecksum
+}
+
+// applyChecksum digests the range's span, state and records as of entry, in the background.
+func (r *replica) applyChecksum(entry *raftpb.Entry) error {
+	s, index := r.store, entry.GetIndex()
+	input := packed.Decoder{Data: entry.Data[1:]}
+	r.applied.Index, r.applied.Term, r.applied.CheckedAtUs = index, entry.GetTerm(), int64(input.ReadVarint())
+	if err := r.commitAppliedState(s.db.NewBatch(), pebble.NoSync); err != nil {
+		return err
+	}
+	if r.applied.IsDamaged || index < r.comparison.index || s.scanCount.Load() >= maxScanCount {
+		return nil
+	}
+	r.recordChecksum(r.replicaID, index, "")
+	header := packed.AppendField(packed.AppendField(packed.AppendField(nil, r.span.Start), r.span.End), r.machine.EncodeState())
+	bounds := getColumnBounds(r.span)
+	view := s.db.NewEventuallyFileOnlySnapshot(slices.Clone(bounds))
+	s.scanCount.Add(1)
+	snapshotCount := r.snapshotCount
+	s.scanQueue.pushItem(func() {
+		defer s.scanCount.Add(-1)
+		checksum, err := s.digestRecords(view, header, bounds)
+		if err := view.Close(); err != nil {
+			s.failStore(err)
+		}
+		r.updateUnderMutex(func() {
+			// The monitor handles a failed read. A snapshot may have replaced the digested records.
+			if err == nil && snapshotCount == r.snapshotCount && !r.applied.IsDamaged && index == r.comparison.index {
+				r.comparison.deadlineTick = s.getTick() + comparisonTimeoutTicks
+				r.comparison.checksums[r.replicaID] = checksum
+				r.sendIntegrityReports()
+				r.compareChecksums()
+			}
+		})
+	})
+	return nil
+}
+
+// digestRecords returns the SHA-256 of header and of the live records in bounds, however Pebble stores them.
+func (s *Store) digestRecords(view pebble.Reader, header []byte, bounds []pebble.KeyRange) (_ string, err error) {
+	digest := sha256.New()
+	digest.Write(header)
+	for chunk := []byte(nil); len(bounds) > 0; {
+		if err := s.scanPacer.waitForTurn(s.ctx, len(chunk), scanRate); err != nil {
+			return "", err
+		}
+		if chunk, bounds, err = readSnapshotChunk(view, chunk[:0], bounds); err != nil {
+			return "", err
+		}
+		digest.Write(chunk)
+	}
+	return string(digest.Sum(nil)), nil
+}
+
+// isAwaitingChecksums reports whether a live member has yet to answer an undecided comparison.
+func (r *replica) isAwaitingChecksums() bool {
+	return r.store.getTick() < r.comparison.deadlineTick && slices.ContainsFunc(r.members, func(m *member) bool {
+		return m.isListed && !m.peer.isSilent() && r.comparison.checksums[m.replicaID] == ""
+	})
+}
+
+// recordChecksum keeps only the checksums of the newest entry. checksum is empty if it is not known yet.
+func (r *replica) recordChecksum(replicaID, index uint64, checksum string) {
+	if index > r.comparison.index {
+		r.comparison = comparisonState{index: index, checksums: map[uint64]string{}}
+	}
+	if index == r.comparison.index && checksum != "" && r.comparison.checksums[replicaID] == "" {
+		r.comparison.checksums[replicaID] = checksum
+		r.compareChecksums()
+	}
+}
+
+// compareChecksums invalidates this replica if a majority of the voters agrees on another checksum.
+func (r *replica) compareChecksums() {
+	c := &r.comparison
+	local, majority, hasDifference := c.checksums[r.replicaID], "", false
+	for _, checksum := range c.checksums {
+		hasDifference = hasDifference || checksum != local
+		if hasQuorum(r.record.Range, func(replicaID uint64) bool { return c.checksums[replicaID] == checksum }) {
+			majority = checksum
+		}
+	}
+	switch {
+	case local == "":
+	case majority == local:
+		c.deadlineTick, c.isConfirmed = 0, true
+		r.setDiverged(false)
+	case majority != "":
+		r.store.logger.Error("a replica differs from the majority and stops serving", "range", r.rangeID, "index", c.index)
+		r.store.monitor.mismatchCount.Add(1)
+		r.invalidateRecords()
+	case hasDifference:
+		r.setDiverged(true)
+	}
+}
+
+func (r *replica) setDiverged(isDiverged bool) {
+	if r.applied.IsDiverged == isDiverged {
+		return
+	}
+	r.applied.IsDiverged = isDiverged
+	r.store.logger.Warn("the comparison of replica checksums changed", "range", r.rangeID, "differs_without_majority", isDiverged)
+	if err := r.commitAppliedState(r.store.db.NewBatch(), pebble.NoSync); err != nil {
+		r.store.failStore(fmt.Errorf("record the comparison of range %x: %w", r.rangeID, err))
+	}
+}
+
+// getInheritedCheckTime returns checked_at_us for the right side of a split, which an undecided comparison
+// of the whole range does not cover.
+func (r *replica) getInheritedCheckTime() int64 {
+	if r.applied.IsDiverged || r.comparison.index != 0 && !r.comparison.isConfirmed {
+		return overdueCheckTime
+	}
+	return r.applied.CheckedAtUs
+}

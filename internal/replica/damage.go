@@ -1,0 +1,306 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	monitorInterval = 250 * time.Millisecond
+	// discardDelayTicks lets the peers of a store announce their own damage, and finish restart recovery.
+	discardDelayTicks = 20
+	// corruptionRetryDelay slows Pebble's background jobs, which repeat a failed read without a delay.
+	corruptionRetryDelay = 5 * time.Millisecond
+	maxReportedCount     = 8
+)
+
+// damagedFiles is the set of an engine's files in which a read has failed.
+type damagedFiles struct {
+	wakeup signal
+
+	mutex  sync.Mutex
+	causes map[string]error
+	// version increases with each new file.
+	version uint64
+}
+
+func (d *damagedFiles) addFile(name string, cause error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.causes[name] == nil {
+		d.causes[name] = cause
+		d.version++
+		d.wakeup.notifyWaiter()
+	}
+}
+
+func (d *damagedFiles) removeFile(name string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.causes, name)
+}
+
+func (d *damagedFiles) removeAllFiles() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.causes = map[string]error{}
+}
+
+func (d *damagedFiles) listFiles() (causes map[string]error, version uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return maps.Clone(d.causes), d.version
+}
+
+func (d *damagedFiles) isEmpty() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.causes) == 0
+}
+
+// damageMap is the damage in the files that the store still needs. It is immutable.
+type damageMap struct {
+	version uint64
+	names   []string
+	// bounds are the disjoint, ascending record keys of damaged tables in the replicated columns.
+	bounds []pebble.KeyRange
+	// localCause is set if the damage is not confined to replicas.
+	localCause error
+}
+
+// intersectSpan returns the parts of the damaged bounds that belong to span.
+func (d *damageMap) intersectSpan(span keys.Span) (parts []pebble.KeyRange) {
+	for _, damaged := range d.bounds {
+		for _, column := range getColumnBounds(span) {
+			part := pebble.KeyRange{
+				Start: slices.MaxFunc([][]byte{column.Start, damaged.Start}, bytes.Compare),
+				End:   slices.MinFunc([][]byte{column.End, damaged.End}, bytes.Compare),
+			}
+			if bytes.Compare(part.Start, part.End) < 0 {
+				parts = append(parts, part)
+			}
+		}
+	}
+	return parts
+}
+
+// damageMonitor removes damaged files from a running store, without giving up more than it must:
+//
+//  1. A table of a replicated column is excised. The replicas that it overlaps become invalid, but keep
+//     their logs and votes, and snapshots repair them in place.
+//  2. A WAL is flushed.
+//  3. Any other file makes the store quarantine itself.
+//
+// Steps 1 and 3 discard readable records, so they wait until every affected range has an intact replica
+// elsewhere, and step 3 until no range loses its quorum. Meanwhile the store answers what it can read.
+type damageMonitor struct {
+	store   *Store
+	current atomic.Pointer[damageMap]
+	// discardTick is the tick since which discarding has been safe, or 0.
+	discardTick atomic.Uint64
+	// Counts since the store was opened.
+	repairCount, mismatchCount atomic.Uint64
+}
+
+func (m *damageMonitor) runMonitor(ctx context.Context) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-m.store.engine.damage.wakeup:
+		case <-ctx.Done():
+			return
+		}
+		if err := m.runStep(); err != nil {
+			m.store.failStore(err)
+		}
+	}
+}
+
+// runStep wakes only the replicas that are damaged, overlap damage, or take part in a comparison of checksums.
+func (m *damageMonitor) runStep() error {
+	s := m.store
+	s.engine.checkAppendedFileNames()
+	damage, err := m.locateDamage()
+	if err != nil {
+		return err
+	}
+	m.current.Store(damage)
+	for _, entry := range s.registry.listRoutes() {
+		if r := entry.replica; r.needsMonitoring.Load() || len(damage.intersectSpan(entry.span)) > 0 {
+			r.postCall(r.continueRepair)
+		}
+	}
+	s.startDueChecksum()
+	switch {
+	case damage.localCause != nil && m.canDiscard(nil):
+		if m.takeDiscardTurn() {
+			return damage.localCause
+		}
+	case len(damage.bounds) > 0 && m.canDiscard(damage):
+		if m.takeDiscardTurn() {
+			return m.exciseTables(damage)
+		}
+	default:
+		m.discardTick.Store(0)
+	}
+	return nil
+}
+
+// locateDamage also forgets the damaged files that have become obsolete.
+func (m *damageMonitor) locateDamage() (*damageMap, error) {
+	e := m.store.engine
+	causes, version := e.damage.listFiles()
+	damage := &damageMap{version: version}
+	if len(causes) == 0 {
+		return damage, nil
+	}
+	tables, err := e.listTables()
+	if err != nil {
+		return nil, err
+	}
+	var bounds []pebble.KeyRange
+	for _, name := range slices.Sorted(maps.Keys(causes)) {
+		tableNumber, _ := tableKind.parseName(name)
+		isLocal := name == e.inventory.manifest.Load().getName()
+		for _, table := range tables[tableNumber] {
+			isLocal = isLocal || bytes.Compare(table.Smallest.UserKey, []byte{byte(keys.FirstColumn)}) < 0
+			end := table.Largest.UserKey
+			if !table.Largest.IsExclusiveSentinel() {
+				end = slices.Concat(end, []byte{0})
+			}
+			bounds = append(bounds, pebble.KeyRange{Start: table.Smallest.UserKey, End: end})
+		}
+		isWAL := name == e.inventory.wal.Load().getName()
+		if (isWAL || isLocal || len(tables[tableNumber]) > 0) && !slices.Contains(m.current.Load().names, name) {
+			m.store.logger.Error("a metadata file is damaged", "file", name, "error", causes[name])
+		}
+		switch {
+		case isWAL:
+			if _, err := e.db.AsyncFlush(); err != nil {
+				return nil, err
+			}
+		case isLocal:
+			damage.names, damage.localCause = append(damage.names, name), fmt.Errorf("%w: file %s: %w", errCorrupt, name, causes[name])
+		case len(tables[tableNumber]) > 0:
+			damage.names = append(damage.names, name)
+		default:
+			e.damage.removeFile(name)
+		}
+	}
+	damage.bounds = mergeReplicatedBounds(bounds)
+	return damage, nil
+}
+
+// mergeReplicatedBounds drops the bounds of local records, and unites those that overlap: Pebble has to read
+// a table that it excises only in part.
+func mergeReplicatedBounds(bounds []pebble.KeyRange) (merged []pebble.KeyRange) {
+	slices.SortFunc(bounds, func(left, right pebble.KeyRange) int { return bytes.Compare(left.Start, right.Start) })
+	for _, bound := range bounds {
+		switch last := len(merged) - 1; {
+		case bytes.Compare(bound.Start, []byte{byte(keys.FirstColumn)}) < 0:
+		case last < 0 || bytes.Compare(merged[last].End, bound.Start) < 0:
+			merged = append(merged, bound)
+		case bytes.Compare(merged[last].End, bound.End) < 0:
+			merged[last].End = bound.End
+		}
+	}
+	return merged
+}
+
+// canDiscard reports whether other stores can restore the replicas that overlap damage or, if it is nil,
+// replace the whole store.
+func (m *damageMonitor) canDiscard(damage *damageMap) bool {
+	for _, entry := range m.store.registry.listRoutes() {
+		if damage != nil && len(damage.intersectSpan(entry.span)) == 0 {
+			continue
+		}
+		r, isSafe := entry.replica, false
+		r.updateUnderMutex(func() {
+			isSafe = r.hasIntactSource() && (damage != nil || !slices.ContainsFunc(r.members, func(other *member) bool {
+				return other.isListed && other.peer.isFailed()
+			}))
+		})
+		if !isSafe {
+			return false
+		}
+	}
+	return true
+}
+
+// takeDiscardTurn announces the intent to discard, and reports whether the store may do so now.
+func (m *damageMonitor) takeDiscardTurn() bool {
+	s, tick := m.store, m.store.getTick()
+	mustWait := slices.ContainsFunc(s.transport.listPeers(), func(p *peer) bool {
+		return p.storeID < s.storeID && p.isDiscarding.Load() && p.referenceCount.Load() > 0 && !p.isSilent()
+	})
+	if mustWait || m.discardTick.Load() == 0 {
+		m.discardTick.Store(tick)
+	}
+	return tick >= m.discardTick.Load()+discardDelayTicks
+}
+
+// exciseTables deletes all records within the damaged bounds, after their replicas are durably invalid.
+func (m *damageMonitor) exciseTables(damage *damageMap) error {
+	s := m.store
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	// A split may add a replica until its left side is invalid.
+	for hasChanged := true; hasChanged && !s.isStopped(); {
+		routes := s.registry.routes.Load()
+		for _, entry := range s.registry.listRoutes() {
+			if r := entry.replica; len(damage.intersectSpan(entry.span)) > 0 {
+				r.updateUnderMutex(r.invalidateRecords)
+			}
+		}
+		hasChanged = routes != s.registry.routes.Load()
+	}
+	if err := s.db.LogData(nil, pebble.Sync); err != nil || s.isStopped() {
+		return err
+	}
+	m.discardTick.Store(0)
+	for _, bound := range damage.bounds {
+		// If a further table is damaged, the next attempt includes it.
+		if err := s.db.Excise(s.ctx, bound); err != nil && !isCorruption(err) && !errors.Is(err, context.Canceled) {
+			return fmt.Errorf("excise damaged tables: %w", err)
+		}
+	}
+	s.logger.Warn("discarded damaged tables; snapshots repair their replicas", "files", damage.names)
+	remaining, err := m.locateDamage()
+	if err == nil {
+		m.current.Store(remaining)
+	}
+	return err
+}
+
+// DescribeIntegrity reports the store's damage and repairs.
+func (s *Store) DescribeIntegrity() *pb.IntegrityStatus {
+	names := s.monitor.current.Load().names
+	result := &pb.IntegrityStatus{
+		DamagedFiles: names[:min(len(names), maxReportedCount)],
+		RepairCount:  s.monitor.repairCount.Load(), ChecksumMismatchCount: s.monitor.mismatchCount.Load(),
+	}
+	for _, entry := range s.registry.listRoutes() {
+		current := entry.replica.getStatus()
+		if current.condition != conditionIntact {
+			result.DamagedReplicaCount++
+		}
+		if current.isDiverged && len(result.DivergedRangeIds) < maxReportedCount {
+			result.DivergedRangeIds = append(result.DivergedRangeIds, entry.replica.rangeID)
+		}
+	}
+	return result
+}

@@ -1,0 +1,276 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	conditionIntact  = pb.ReplicaCondition_REPLICA_CONDITION_INTACT
+	conditionSuspect = pb.ReplicaCondition_REPLICA_CONDITION_SUSPECT
+	conditionBlocked = pb.ReplicaCondition_REPLICA_CONDITION_BLOCKED
+	conditionInvalid = pb.ReplicaCondition_REPLICA_CONDITION_INVALID
+
+	// conditionExpiryTicks is how long a member's report holds. A replica repeats it until it is intact.
+	conditionExpiryTicks = 15
+	// readRetryTicks is how long a replica waits for its repair before it retries a failed entry or scan.
+	readRetryTicks = 50
+)
+
+// repairState is the volatile part of a replica's condition; pb.AppliedRecord has the rest.
+//
+// A damaged replica, which is blocked or invalid, stays a full Raft member: it votes, appends and applies
+// control entries, so it costs no quorum. It skips commands and keeps its whole log, so that it can
+// continue from any snapshot of its generation. It opens no view, sends no snapshot, proposes nothing,
+// and leads only to pass its log on.
+type repairState struct {
+	isSuspect bool
+	// damageVersion is the last damageMap for which the replica has queued a scan.
+	damageVersion uint64
+	// rescanTick, if not 0, is when a failed scan is repeated.
+	rescanTick  uint64
+	blockedTick uint64
+}
+
+// skippingMachine is the state machine of a damaged replica.
+type skippingMachine struct{ state []byte }
+
+func (skippingMachine) Apply(*pebble.Batch, keys.RangeKey, []byte, bool) ([]byte, error) {
+	return nil, nil
+}
+
+func (m skippingMachine) EncodeState() []byte { return m.state }
+
+func (skippingMachine) Split(*pebble.Batch, keys.RangeKey) error { return nil }
+
+func (skippingMachine) Optimize(*pebble.DB) error { return nil }
+
+func (r *replica) getCondition() pb.ReplicaCondition {
+	switch {
+	case r.applied.IsDamaged && r.applied.Intact != nil && r.applied.IntactGeneration == r.record.Range.Generation:
+		return conditionBlocked
+	case r.applied.IsDamaged:
+		return conditionInvalid
+	case r.repair.isSuspect:
+		return conditionSuspect
+	default:
+		return conditionIntact
+	}
+}
+
+func (r *replica) getMemberCondition(m *member) pb.ReplicaCondition {
+	switch {
+	case m.peer == nil:
+		return r.getCondition()
+	case m.condition == conditionIntact || r.store.getTick() > m.conditionTick+conditionExpiryTicks:
+		return conditionIntact
+	default:
+		return m.condition
+	}
+}
+
+// isFitSuccessor reports whether m is intact, or at least in a better condition than this replica.
+func (r *replica) isFitSuccessor(m *member) bool {
+	condition := r.getMemberCondition(m)
+	return condition == conditionIntact || condition < r.getCondition()
+}
+
+// hasIntactSource reports whether another member can send a current snapshot, and none waits for one.
+func (r *replica) hasIntactSource() bool {
+	hasSource := false
+	for _, m := range r.members {
+		if !m.isListed || m.peer == nil || m.peer.isFailed() {
+			continue
+		}
+		condition := r.getMemberCondition(m)
+		if condition == conditionInvalid && r.getCondition() != conditionInvalid {
+			return false
+		}
+		isCurrent := r.isLeader() && r.isKeepingUp(m) || m.replicaID == r.leaderID && r.hasUsableLeader()
+		hasSource = hasSource || condition == conditionIntact && isCurrent
+	}
+	return hasSource
+}
+
+// applyOrSkipEntries is applyEntries that confines a failed read to this replica.
+func (r *replica) applyOrSkipEntries(entries []*raftpb.Entry) error {
+	cause := r.applyEntries(entries)
+	if cause == nil || !pebble.IsCorruptionError(cause) || r.applied.IsDamaged {
+		return cause
+	}
+	if batch := r.applying.batch; batch != nil {
+		r.applying.batch = nil
+		_ = batch.Close() // It was never committed.
+	}
+	intact := &pb.AppliedRecord{}
+	if isFound, err := getRecord(r.store.db, makeLocalKey(prefixApplied, r.rangeID), intact); err != nil || !isFound {
+		return fmt.Errorf("%w: the applied record is unreadable after: %w", errCorrupt, cause)
+	}
+	r.store.logger.Error("a replica cannot read its records and stops serving", "range", r.rangeID, "error", cause)
+	r.applied, r.repair.blockedTick = intact.CloneVT(), r.store.getTick()
+	if err := r.markDamaged(intact); err != nil {
+		return err
+	}
+	return r.applyEntries(entries[intact.Index+1-entries[0].GetIndex():])
+}
+
+// invalidateRecords makes the replica wait for a snapshot.
+func (r *replica) invalidateRecords() {
+	if err := r.markDamaged(nil); err != nil {
+		r.store.failStore(fmt.Errorf("invalidate range %x: %w", r.rangeID, err))
+	}
+}
+
+// markDamaged makes the replica blocked at intact or, if that is nil, invalid.
+func (r *replica) markDamaged(intact *pb.AppliedRecord) error {
+	r.applied.IsDamaged, r.applied.Intact, r.applied.IntactGeneration = true, intact, r.record.Range.Generation
+	r.applied.IsDiverged, r.comparison = false, comparisonState{}
+	if err := r.resetMachine(); err != nil {
+		return err
+	}
+	r.publishStatus()
+	r.abortProposedEntries()
+	r.requests.requeueReads()
+	if notify := r.store.options.OnLeadershipChange; notify != nil && r.isLeader() {
+		notify(r.span, false)
+	}
+	r.sendIntegrityReports()
+	return r.commitAppliedState(r.store.db.NewBatch(), pebble.NoSync)
+}
+
+// continueRepair runs in each step of the monitor while the replica needs it.
+func (r *replica) continueRepair() {
+	previous := r.getCondition()
+	r.updateSuspicion()
+	if previous == conditionBlocked && r.store.getTick() >= r.repair.blockedTick+readRetryTicks {
+		r.retryApply()
+	}
+	if previous != conditionIntact || r.getCondition() != conditionIntact || r.isAwaitingChecksums() {
+		r.sendIntegrityReports()
+	}
+	r.needsMonitoring.Store(r.hasImpairedMember() || r.isAwaitingChecksums())
+}
+
+// updateSuspicion makes a replica suspect while it overlaps a damaged table, until a scan has read its part.
+func (r *replica) updateSuspicion() {
+	s, damage := r.store, r.store.monitor.current.Load()
+	parts := damage.intersectSpan(r.span)
+	if len(parts) == 0 || r.applied.IsDamaged {
+		r.repair.isSuspect, r.repair.damageVersion = false, 0
+		return
+	}
+	if r.repair.damageVersion == damage.version && (r.repair.rescanTick == 0 || s.getTick() < r.repair.rescanTick) {
+		return
+	}
+	r.repair.isSuspect, r.repair.damageVersion, r.repair.rescanTick = true, damage.version, 0
+	s.scanQueue.pushItem(func() {
+		if len(s.monitor.current.Load().bounds) == 0 {
+			return
+		}
+		_, err := s.digestRecords(s.db, nil, parts)
+		r.updateUnderMutex(func() {
+			if r.repair.damageVersion != damage.version {
+				return
+			}
+			if r.repair.isSuspect = err != nil; r.repair.isSuspect {
+				r.repair.rescanTick = s.getTick() + readRetryTicks
+			}
+		})
+	})
+}
+
+// retryApply returns a blocked replica to its last intact state. A read error may be transient, and may
+// have blocked every replica of the range.
+func (r *replica) retryApply() {
+	if r.finishLogWrites(); r.store.isStopped() {
+		return
+	}
+	r.detachRaftNode()
+	err := r.resetRaftNode(r.record, r.applied.Intact, r.log.logState)
+	if err == nil {
+		err = r.commitAppliedState(r.store.db.NewBatch(), pebble.NoSync)
+	}
+	if err != nil {
+		r.store.failStore(fmt.Errorf("retry the entries of range %x: %w", r.rangeID, err))
+	}
+	r.updateSuspicion()
+}
+
+// yieldLeadership precedes a leader's work on requests. It leaves a damaged leader none.
+func (r *replica) yieldLeadership() {
+	if r.getCondition() == conditionIntact {
+		return
+	}
+	if target := r.chooseSuccessor(0); target != nil {
+		r.beginTransfer(target)
+	}
+	if r.applied.IsDamaged {
+		r.redirectQueuedRequests(r.store.getTick())
+	}
+}
+
+// needsRepairSnapshot is false while a damaged table would make the new records unreadable too.
+func (r *replica) needsRepairSnapshot() bool {
+	return r.applied.IsDamaged && len(r.store.monitor.current.Load().intersectSpan(r.span)) == 0
+}
+
+// canRepairFrom reports whether the replica needs a snapshot although its log has the snapshot's last entry.
+// It then applies the later entries again, none of which may have changed the descriptor.
+func (r *replica) canRepairFrom(header *pb.SnapshotHeader) bool {
+	return r.needsRepairSnapshot() && !header.OnlyIfMissing &&
+		header.Applied.Index >= r.applied.TruncatedIndex && header.Record.Range.Generation == r.record.Range.Generation
+}
+
+// recordReplacement runs when a snapshot has replaced the records, before the applied record follows.
+func (r *replica) recordReplacement() {
+	r.snapshotCount++
+	if r.comparison = (comparisonState{}); r.applied.IsDamaged {
+		r.store.monitor.repairCount.Add(1)
+		r.store.logger.Info("repaired a replica from a snapshot", "range", r.rangeID)
+	}
+}
+
+func (r *replica) sendIntegrityReports() {
+	r.needsMonitoring.Store(true)
+	for _, m := range r.members {
+		if m.isListed && m.peer != nil && !m.peer.isSilent() {
+			r.sendIntegrityReport(m, r.isAwaitingChecksums() && r.comparison.checksums[m.replicaID] == "")
+		}
+	}
+}
+
+func (r *replica) sendIntegrityReport(recipient *member, needsChecksum bool) {
+	report := &pb.IntegrityReport{
+		RangeId: r.rangeID, ReplicaId: r.replicaID, Condition: r.getCondition(), NeedsSnapshot: r.needsRepairSnapshot(),
+		ChecksumIndex: r.comparison.index, Checksum: []byte(r.comparison.checksums[r.replicaID]), NeedsChecksum: needsChecksum,
+	}
+	recipient.peer.addToOutbox(func(outbox *pb.RaftBatch) { outbox.IntegrityReports = append(outbox.IntegrityReports, report) })
+}
+
+func (r *replica) handleIntegrityReport(report *pb.IntegrityReport) {
+	sender := r.findMember(report.ReplicaId)
+	if sender == nil || !sender.isListed || sender.peer == nil {
+		return
+	}
+	sender.condition, sender.conditionTick = report.Condition, r.store.getTick()
+	if report.Condition != conditionIntact {
+		r.needsMonitoring.Store(true) // The next wakeup publishes the expiry of the report.
+	}
+	if report.NeedsSnapshot && r.isLeader() {
+		r.requestSnapshot(sender, false)
+	}
+	r.recordChecksum(report.ReplicaId, report.ChecksumIndex, string(report.Checksum))
+	if report.NeedsChecksum && r.comparison.checksums[r.replicaID] != "" {
+		r.sendIntegrityReport(sender, false)
+	}
+}
+
+func (r *replica) hasImpairedMember() bool {
+	return slices.ContainsFunc(r.members, func(m *member) bool { return r.getMemberCondition(m) != conditionIntact })
+}
