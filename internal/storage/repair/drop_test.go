@@ -3,6 +3,7 @@ package repair_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -148,10 +149,10 @@ func TestDropFencesASwapThatIsStillInFlight(t *testing.T) {
 	c := newCluster(t, 4)
 	c.openVolume(1, 2)
 	chunks := c.storeChunks(3, smallSize)
-	var delayedSwap *pb.Volume
+	var delayedSwap atomic.Pointer[pb.Volume]
 	c.runLocked(func() {
 		c.beforePut = func(record *pb.Volume) error {
-			delayedSwap = record
+			delayedSwap.Store(record)
 			return object.ServiceUnavailable
 		}
 	})
@@ -160,7 +161,7 @@ func TestDropFencesASwapThatIsStillInFlight(t *testing.T) {
 	c.runLocked(func() { c.beforePut = nil })
 
 	require.NoError(t, c.dropStaleMember(3))
-	require.ErrorIs(t, c.PutVolume(t.Context(), delayedSwap), object.Conflict)
+	require.ErrorIs(t, c.PutVolume(t.Context(), delayedSwap.Load()), object.Conflict)
 	c.requireComplete(chunks...)
 }
 
