@@ -28,7 +28,7 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string) (result Confirma
 		return result, err
 	}
 	probes := c.probeCluster(ctx)
-	targets := slices.DeleteFunc(slices.Clone(probes), func(target probe) bool { return target.err != nil })
+	targets := slices.DeleteFunc(slices.Clone(probes), probe.isSilent)
 	if node != "" {
 		target, err := c.findMetadataNode(ctx, probes, node)
 		if err != nil {

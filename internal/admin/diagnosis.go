@@ -17,9 +17,10 @@ const contactWindow = 3 * time.Second
 
 const (
 	remedyStartNodes = "Start or reconnect the named metadata nodes with their original data directories. Do not erase or restart the others."
-	remedyNewCluster = "A new cluster needs `rangestore init`. If these nodes have held a cluster, start them with their original data directories instead."
-	remedyConfirm    = "Start the nodes that they wait for, with their original data directories. Only if one cannot return, and no metadata disk " +
-		"was restored from an image or a copy, run `rangestore node confirm-disk --all`."
+	remedyNewCluster = "A new cluster needs `rangestore init`. If these nodes have held a cluster, " +
+		"start them with their original data directories instead."
+	remedyConfirm = "Start the nodes that they wait for, with their original data directories. Only if one cannot return, " +
+		"and no metadata disk was restored from an image or a copy, run `rangestore node confirm-disk --all`."
 )
 
 // listForeignContacts describes the contacts of the probed nodes with clusters that they do not belong to.
@@ -33,14 +34,15 @@ func listForeignContacts(probes []probe) (contacts []string) {
 	return contacts
 }
 
+func (p probe) isSilent() bool { return p.err != nil }
+
 func hasInitializedNode(probes []probe) bool {
 	return slices.ContainsFunc(probes, func(result probe) bool { return result.status.GetIsInitialized() })
 }
 
 // isNewCluster reports whether every node answers, is empty, and has heard from no cluster.
 func isNewCluster(probes []probe) bool {
-	hasSilentNode := slices.ContainsFunc(probes, func(result probe) bool { return result.err != nil })
-	return !hasSilentNode && !hasInitializedNode(probes) && len(listForeignContacts(probes)) == 0
+	return !slices.ContainsFunc(probes, probe.isSilent) && !hasInitializedNode(probes) && len(listForeignContacts(probes)) == 0
 }
 
 func describeMissingController(probes []probe) error {
@@ -48,7 +50,8 @@ func describeMissingController(probes []probe) error {
 	case isNewCluster(probes):
 		return errors.New("the metadata nodes belong to no cluster; a new cluster needs `rangestore init`")
 	case hasInitializedNode(probes):
-		return fmt.Errorf("no controller answered within %s: the system range has no quorum; `rangestore status` names the cause", controllerTimeout)
+		return fmt.Errorf("no controller answered within %s: the system range has no quorum; `rangestore status` names the cause",
+			controllerTimeout)
 	default:
 		return errors.New("the metadata nodes that answer are empty, but others may hold a cluster; `rangestore status` names the cause")
 	}
@@ -78,7 +81,7 @@ func (c *Client) refuseSecondCluster(ctx context.Context) error {
 				strings.Join(contacts, "\n"))
 		}
 		if clock.WaitForDuration(ctx, reconnectInterval) != nil {
-			return fmt.Errorf("contact the metadata nodes: %w", probes[slices.IndexFunc(probes, func(result probe) bool { return result.err != nil })].err)
+			return fmt.Errorf("contact the metadata nodes: %w", probes[slices.IndexFunc(probes, probe.isSilent)].err)
 		}
 	}
 }

@@ -80,7 +80,8 @@ func (d *directory) listNewerDescriptors(reports []*pb.RangeReport) (descriptors
 		// A range keeps its ID and its start key through splits.
 		reported := report.GetLocation().GetRange()
 		known, _ := d.entries.Get(string(reported.GetStartKey()))
-		if current := known.GetLocation().GetRange(); current.GetRangeId() == reported.GetRangeId() && current.GetGeneration() > reported.GetGeneration() {
+		current := known.GetLocation().GetRange()
+		if current.GetRangeId() == reported.GetRangeId() && current.GetGeneration() > reported.GetGeneration() {
 			descriptors = append(descriptors, current)
 		}
 	}

@@ -19,9 +19,11 @@ func TestOutdatedReportIsAnsweredWithTheCurrentDescriptor(t *testing.T) {
 	var d directory
 	span, splitKey := keys.SpaceObject.GetSpan(), keys.MakeObjectKey(7, "")
 	makeReport := func(rangeID, generation uint64, start, end []byte) *pb.RangeReport {
-		return &pb.RangeReport{Location: &pb.RangeLocation{Range: &pb.RangeDescriptor{RangeId: rangeID, Generation: generation, StartKey: start, EndKey: end}}}
+		descriptor := &pb.RangeDescriptor{RangeId: rangeID, Generation: generation, StartKey: start, EndKey: end}
+		return &pb.RangeReport{Location: &pb.RangeLocation{Range: descriptor}}
 	}
-	outdated, left, right := makeReport(1, 1, span.Start, span.End), makeReport(1, 5, span.Start, splitKey), makeReport(2, 5, splitKey, span.End)
+	outdated := makeReport(1, 1, span.Start, span.End)
+	left, right := makeReport(1, 5, span.Start, splitKey), makeReport(2, 5, splitKey, span.End)
 	require.Empty(t, d.listNewerDescriptors([]*pb.RangeReport{outdated}))
 	d.mergeReports([]*pb.RangeReport{left, right}, 1)
 	otherRange := makeReport(3, 1, splitKey, span.End)
@@ -37,8 +39,10 @@ func TestRangeChangeCarriesItsTimeout(t *testing.T) {
 		nodes = append(nodes, &pb.NodeStatus{IsLive: true, HasReported: true, Report: &pb.NodeReport{StoreId: storeID, Address: address}})
 	}
 	nodes[0].State = pb.NodeState_NODE_STATE_DRAINING
-	topology := rangeplanner.NewTopology(nodes, []*pb.RangeReport{{Location: &pb.RangeLocation{Range: descriptor, LeaderStoreId: 1}}}, &pb.Settings{})
-	current := &term{Controller: &Controller{clock: &clock.Local{}, logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(), ranges: rangeplanner.New()}
+	reports := []*pb.RangeReport{{Location: &pb.RangeLocation{Range: descriptor, LeaderStoreId: 1}}}
+	topology := rangeplanner.NewTopology(nodes, reports, &pb.Settings{})
+	controller := &Controller{clock: &clock.Local{}, logger: slog.New(slog.DiscardHandler)}
+	current := &term{Controller: controller, ctx: t.Context(), ranges: rangeplanner.New()}
 	var sentTimeout time.Duration
 	current.changeRange = func(_ context.Context, _ string, request *pb.ChangeRangeRequest) error {
 		sentTimeout = time.Duration(request.TimeoutUs) * time.Microsecond

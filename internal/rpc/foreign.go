@@ -52,7 +52,8 @@ func (c *Credentials) ListForeignClusters(maxAge time.Duration) (clusters []*pb.
 	defer c.foreign.mutex.Unlock()
 	for _, clusterID := range slices.Sorted(maps.Keys(c.foreign.contactTimes)) {
 		contactTimes := c.foreign.contactTimes[clusterID]
-		peers := slices.DeleteFunc(slices.Sorted(maps.Keys(contactTimes)), func(peer string) bool { return time.Since(contactTimes[peer]) > maxAge })
+		isExpired := func(peer string) bool { return time.Since(contactTimes[peer]) > maxAge }
+		peers := slices.DeleteFunc(slices.Sorted(maps.Keys(contactTimes)), isExpired)
 		if len(peers) > 0 && clusterID != c.clusterID.Load() {
 			clusters = append(clusters, &pb.ForeignCluster{ClusterId: clusterID, Peers: peers})
 		}

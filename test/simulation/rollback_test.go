@@ -291,6 +291,8 @@ func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
 	newer := r.restartWithDisks(restored, images)
 	r.confirmDisks(restored...)
 	r.waitForCheck(codeRolledBack)
+	_, err := r.admin.ConfirmDisks(t.Context(), "")
+	require.ErrorContains(t, err, "some were restored")
 	r.requireRefusal(newest)
 
 	// The return of the replica with the newer disk changes nothing, and does not harm it.

@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// makeProbes describes one range with a replica on each node. states has a letter per node: running,
+// waiting in recovery, empty, empty and contacted by a cluster, or silent.
+func makeProbes(states string, roles ...pb.ReplicaRole) (probes []probe) {
+	descriptor := &pb.RangeDescriptor{RangeId: 1}
+	for index, state := range states {
+		address := fmt.Sprint("node-", index)
+		replica := &pb.ReplicaDescriptor{StoreId: uint64(index + 1), Address: address}
+		if len(roles) > 0 {
+			replica.Role = roles[index]
+		}
+		descriptor.Replicas = append(descriptor.Replicas, replica)
+		result := probe{address: address, status: &pb.LocalStatus{Name: address}}
+		switch state {
+		case 'r', 'w':
+			result.status.IsInitialized, result.status.StoreId = true, replica.StoreId
+			result.status.Replicas = []*pb.RangeReport{{Location: &pb.RangeLocation{Range: descriptor}, IsRecovering: state == 'w'}}
+			if state == 'w' {
+				result.status.RecoveringCount = 1
+			}
+		case 'c':
+			result.status.ForeignClusters = []*pb.ForeignCluster{{ClusterId: 7}}
+		case 's':
+			result.status, result.err = nil, describeSilence(address)
+		}
+		probes = append(probes, result)
+	}
+	return probes
+}
+
+func TestCommandsAreAdvisedOnlyWhereTheyHelp(t *testing.T) {
+	const voter = pb.ReplicaRole_REPLICA_ROLE_VOTER
+	const incoming, outgoing = pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER, pb.ReplicaRole_REPLICA_ROLE_OUTGOING_VOTER
+	for _, test := range []struct {
+		states          string
+		roles           []pb.ReplicaRole
+		expectedCommand string
+	}{
+		{"eee", nil, "rangestore init"},
+		{"ees", nil, ""},
+		{"eec", nil, ""},
+		{"eer", nil, ""},
+		{"wee", nil, ""},
+		{"www", nil, ""},
+		{"wws", nil, "confirm-disk"},
+		{"wre", nil, "confirm-disk"},
+		{"wwwss", nil, "confirm-disk"},
+		{"wwsss", nil, ""},
+		{"wwsr", []pb.ReplicaRole{voter, voter, outgoing, incoming}, "confirm-disk"},
+		{"wwwss", []pb.ReplicaRole{voter, outgoing, outgoing, incoming, incoming}, ""},
+	} {
+		probes := makeProbes(test.states, test.roles...)
+		text := fmt.Sprint(diagnoseProbes(probes).Checks, describeMissingController(probes))
+		for _, command := range []string{"rangestore init", "confirm-disk"} {
+			if command == test.expectedCommand {
+				require.Contains(t, text, command, test.states)
+			} else {
+				require.NotContains(t, text, command, test.states)
+			}
+		}
+	}
+}
