@@ -242,6 +242,9 @@ type IntegrityReport struct {
 	Checksum      []byte `protobuf:"bytes,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The sender lacks the recipient's checksum.
 	NeedsChecksum bool `protobuf:"varint,7,opt,name=needs_checksum,json=needsChecksum,proto3" json:"needs_checksum,omitempty"`
+	// The sender can discard its records once the recipient has read all of its own, which is_scanned reports.
+	NeedsScan     bool `protobuf:"varint,8,opt,name=needs_scan,json=needsScan,proto3" json:"needs_scan,omitempty"`
+	IsScanned     bool `protobuf:"varint,9,opt,name=is_scanned,json=isScanned,proto3" json:"is_scanned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,13 +328,27 @@ func (x *IntegrityReport) GetNeedsChecksum() bool {
 	return false
 }
 
+func (x *IntegrityReport) GetNeedsScan() bool {
+	if x != nil {
+		return x.NeedsScan
+	}
+	return false
+}
+
+func (x *IntegrityReport) GetIsScanned() bool {
+	if x != nil {
+		return x.IsScanned
+	}
+	return false
+}
+
 // IntegrityStatus is the part of a heartbeat that describes the damage in a store.
 type IntegrityStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	DamagedFiles []string               `protobuf:"bytes,1,rep,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`
 	// Replicas that are not intact.
 	DamagedReplicaCount uint32 `protobuf:"varint,2,opt,name=damaged_replica_count,json=damagedReplicaCount,proto3" json:"damaged_replica_count,omitempty"`
-	// Ranges whose checksums differ without a majority.
+	// Ranges that the store leads, and whose checksums differ without a majority.
 	DivergedRangeIds []uint64 `protobuf:"varint,3,rep,packed,name=diverged_range_ids,json=divergedRangeIds,proto3" json:"diverged_range_ids,omitempty"`
 	// Counts since the node started.
 	RepairCount           uint64 `protobuf:"varint,4,opt,name=repair_count,json=repairCount,proto3" json:"repair_count,omitempty"`
@@ -427,7 +444,7 @@ const file_integrity_proto_rawDesc = "" +
 	"\n" +
 	"next_table\x18\x02 \x01(\x04R\tnextTable\x12\x1b\n" +
 	"\tend_table\x18\x03 \x01(\x04R\bendTable\x12%\n" +
-	"\x0edamaged_tables\x18\x04 \x03(\x04R\rdamagedTables\"\x98\x02\n" +
+	"\x0edamaged_tables\x18\x04 \x03(\x04R\rdamagedTables\"\xd6\x02\n" +
 	"\x0fIntegrityReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
 	"\n" +
@@ -436,7 +453,11 @@ const file_integrity_proto_rawDesc = "" +
 	"\x0eneeds_snapshot\x18\x04 \x01(\bR\rneedsSnapshot\x12%\n" +
 	"\x0echecksum_index\x18\x05 \x01(\x04R\rchecksumIndex\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\fR\bchecksum\x12%\n" +
-	"\x0eneeds_checksum\x18\a \x01(\bR\rneedsChecksum\"\xf3\x01\n" +
+	"\x0eneeds_checksum\x18\a \x01(\bR\rneedsChecksum\x12\x1d\n" +
+	"\n" +
+	"needs_scan\x18\b \x01(\bR\tneedsScan\x12\x1d\n" +
+	"\n" +
+	"is_scanned\x18\t \x01(\bR\tisScanned\"\xf3\x01\n" +
 	"\x0fIntegrityStatus\x12#\n" +
 	"\rdamaged_files\x18\x01 \x03(\tR\fdamagedFiles\x122\n" +
 	"\x15damaged_replica_count\x18\x02 \x01(\rR\x13damagedReplicaCount\x12,\n" +

@@ -87,6 +87,8 @@ func (m *IntegrityReport) CloneVT() *IntegrityReport {
 	r.NeedsSnapshot = m.NeedsSnapshot
 	r.ChecksumIndex = m.ChecksumIndex
 	r.NeedsChecksum = m.NeedsChecksum
+	r.NeedsScan = m.NeedsScan
+	r.IsScanned = m.IsScanned
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -237,6 +239,12 @@ func (this *IntegrityReport) EqualVT(that *IntegrityReport) bool {
 		return false
 	}
 	if this.NeedsChecksum != that.NeedsChecksum {
+		return false
+	}
+	if this.NeedsScan != that.NeedsScan {
+		return false
+	}
+	if this.IsScanned != that.IsScanned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -475,6 +483,26 @@ func (m *IntegrityReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsScanned {
+		i--
+		if m.IsScanned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.NeedsScan {
+		i--
+		if m.NeedsScan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.NeedsChecksum {
 		i--
 		if m.NeedsChecksum {
@@ -688,6 +716,12 @@ func (m *IntegrityReport) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NeedsChecksum {
+		n += 2
+	}
+	if m.NeedsScan {
+		n += 2
+	}
+	if m.IsScanned {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1354,6 +1388,46 @@ func (m *IntegrityReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsChecksum = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsScan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsScan = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsScanned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsScanned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2217,6 +2291,46 @@ func (m *IntegrityReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsChecksum = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsScan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsScan = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsScanned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsScanned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

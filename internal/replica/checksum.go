@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -36,6 +37,8 @@ type comparisonState struct {
 	// deadlineTick is set while this replica has a checksum that no majority has confirmed.
 	deadlineTick uint64
 	isConfirmed  bool
+	// idleTick keeps the next entry from superseding this one while the replicas still digest it.
+	idleTick uint64
 }
 
 // isChecksumDue divides time into intervals whose phase depends on the range, so that ranges are due in turn.
@@ -45,37 +48,33 @@ func isChecksumDue(rangeID uint64, checkedAtUs, nowUs int64, interval time.Durat
 	return (checkedAtUs+phase)/length != (nowUs+phase)/length
 }
 
-// startDueChecksum proposes a checksum entry for the range that has waited longest, among those that are
-// due and that this store leads. It wakes no other replica.
+// startDueChecksum proposes a checksum entry for the next range that is due and that this store leads. It
+// wakes no other replica.
 func (s *Store) startDueChecksum() {
 	scrubInterval := time.Duration(s.scrubInterval.Load())
 	if scrubInterval == 0 || s.scanCount.Load() >= maxLeaderScanCount {
 		return
 	}
-	var oldest *replica
-	now, oldestTime := s.options.Clock.GetWall().UnixMicro(), int64(math.MaxInt64)
-	for _, entry := range s.registry.listRoutes() {
-		current, interval := entry.replica.getStatus(), scrubInterval
+	now, routes := s.options.Clock.GetWall().UnixMicro(), s.registry.listRoutes()
+	for range routes {
+		s.monitor.checksumCursor = (s.monitor.checksumCursor + 1) % len(routes)
+		r := routes[s.monitor.checksumCursor].replica
+		current, interval := r.getStatus(), scrubInterval
 		if current.isDiverged {
 			interval = min(interval, recheckInterval)
 		}
-		checkedAt := current.checkedAtUs
-		if checkedAt == 0 {
-			checkedAt = s.openedAtUs
+		if current.isLeader && isChecksumDue(r.rangeID, cmp.Or(current.checkedAtUs, s.openedAtUs), now, interval) {
+			r.postCall(func() { r.proposeChecksum(now) })
+			return
 		}
-		if current.isLeader && checkedAt < oldestTime && current.condition == conditionIntact &&
-			isChecksumDue(entry.replica.rangeID, checkedAt, now, interval) {
-			oldest, oldestTime = entry.replica, checkedAt
-		}
-	}
-	if oldest != nil {
-		oldest.postCall(func() { oldest.proposeChecksum(now) })
 	}
 }
 
+// proposeChecksum leaves the range due if it cannot propose now.
 func (r *replica) proposeChecksum(nowUs int64) {
-	if r.isLeader() && r.leadership.transfer == nil && r.controlIndex <= r.applied.Index && r.hasLiveQuorum() {
-		_ = r.node.Propose(binary.AppendUvarint([]byte{entryKindChecksum}, uint64(nowUs))) // The range stays due after a refusal.
+	isIdle := r.leadership.transfer == nil && r.controlIndex <= r.applied.Index && r.store.getTick() >= r.comparison.idleTick
+	if r.isLeader() && r.isServing() && isIdle && r.hasLiveQuorum() {
+		_ = r.node.Propose(binary.AppendUvarint([]byte{entryKindChecksum}, uint64(nowUs)))
 	}
 }
 
@@ -99,7 +98,8 @@ func (r *replica) applyChecksum(entry *raftpb.Entry) error {
 	bounds := getColumnBounds(r.span)
 	view := s.db.NewEventuallyFileOnlySnapshot(slices.Clone(bounds))
 	s.scanCount.Add(1)
-	snapshotCount := r.snapshotCount
+	snapshotCount, startTick := r.snapshotCount, s.getTick()
+	r.comparison.idleTick = math.MaxUint64
 	s.scanQueue.pushItem(func() {
 		defer s.scanCount.Add(-1)
 		checksum, err := s.digestRecords(view, header, bounds)
@@ -107,8 +107,12 @@ func (r *replica) applyChecksum(entry *raftpb.Entry) error {
 			s.failStore(err)
 		}
 		r.updateUnderMutex(func() {
+			if index != r.comparison.index {
+				return
+			}
+			r.comparison.idleTick = 2*s.getTick() - startTick
 			// The monitor handles a failed read. A snapshot may have replaced the digested records.
-			if err == nil && snapshotCount == r.snapshotCount && !r.applied.IsDamaged && index == r.comparison.index {
+			if err == nil && snapshotCount == r.snapshotCount && !r.applied.IsDamaged {
 				r.comparison.deadlineTick = s.getTick() + comparisonTimeoutTicks
 				r.comparison.checksums[r.replicaID] = checksum
 				r.sendIntegrityReports()

@@ -23,10 +23,12 @@ func (c *testCluster) startComparisons() {
 func (c *testCluster) waitForDivergedCount(expected int, nodes ...*testNode) {
 	c.t.Helper()
 	waitUntil(c.t, func() error {
+		var rangeIDs []uint64
 		for _, node := range nodes {
-			if rangeIDs := node.getStore().DescribeIntegrity().DivergedRangeIds; len(rangeIDs) != expected {
-				return fmt.Errorf("store %d reports the diverged ranges %v", node.index, rangeIDs)
-			}
+			rangeIDs = append(rangeIDs, node.getStore().DescribeIntegrity().DivergedRangeIds...)
+		}
+		if len(rangeIDs) != expected {
+			return fmt.Errorf("the stores report the diverged ranges %v", rangeIDs)
 		}
 		return nil
 	})

@@ -110,6 +110,8 @@ type damageMonitor struct {
 	current atomic.Pointer[damageMap]
 	// discardTick is the tick since which discarding has been safe, or 0.
 	discardTick atomic.Uint64
+	// checksumCursor is the route at which the search for a due range continues.
+	checksumCursor int
 	// Counts since the store was opened.
 	repairCount, mismatchCount atomic.Uint64
 }
@@ -271,7 +273,7 @@ func (m *damageMonitor) exciseTables(damage *damageMap) error {
 	if err := s.db.LogData(nil, pebble.Sync); err != nil || s.isStopped() {
 		return err
 	}
-	m.discardTick.Store(0)
+	defer m.discardTick.Store(0)
 	for _, bound := range damage.bounds {
 		// If a further table is damaged, the next attempt includes it.
 		if err := s.db.Excise(s.ctx, bound); err != nil && !isCorruption(err) && !errors.Is(err, context.Canceled) {
@@ -298,7 +300,7 @@ func (s *Store) DescribeIntegrity() *pb.IntegrityStatus {
 		if current.condition != conditionIntact {
 			result.DamagedReplicaCount++
 		}
-		if current.isDiverged && len(result.DivergedRangeIds) < maxReportedCount {
+		if current.isDiverged && current.isLeader && len(result.DivergedRangeIds) < maxReportedCount {
 			result.DivergedRangeIds = append(result.DivergedRangeIds, entry.replica.rangeID)
 		}
 	}

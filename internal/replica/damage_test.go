@@ -258,6 +258,30 @@ func TestDamagedStoreKeepsTheQuorumWhileAnotherIsDead(t *testing.T) {
 	c.waitForConvergence()
 }
 
+// Each live store has the last readable copy of the range that is damaged on the other, which does not know that yet.
+func TestLastReadableCopyIsNotDiscarded(t *testing.T) {
+	c := startDamageCluster(t, newMemoryFS)
+	c.nodes[2].stopStore()
+	c.flipVersionBit(c.nodes[0], 0)
+	c.flipVersionBit(c.nodes[1], 2)
+	s := c.nodes[0].getStore()
+	s.SetScrubInterval(time.Hour)
+	startTick := s.getTick()
+	waitUntil(t, func() error {
+		if len(c.nodes[1].getStore().DescribeIntegrity().DamagedFiles) == 0 || s.getTick() < startTick+3*discardDelayTicks {
+			return errors.New("the second store has not found its damage, or the first has not waited")
+		}
+		return nil
+	})
+	records, err := dumpRecords(s, keys.Span{Start: makeTestKey(200), End: makeTestKey(300)})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(records), 2*damageKeyCount)
+	c.checkKeys()
+	c.nodes[2].startStore()
+	c.waitForRepair(c.nodes[:2]...)
+	c.waitForConvergence()
+}
+
 func TestTransientReadErrorOnAllReplicasLosesNothing(t *testing.T) {
 	c, key := startDamageCluster(t, newMemoryFS), makeTestKey(1)
 	for index, node := range c.nodes {

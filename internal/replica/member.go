@@ -21,9 +21,9 @@ type member struct {
 	// snapshotIndex, if not 0, keeps the log from being truncated past a snapshot in progress.
 	snapshotIndex    uint64
 	isSnapshotQueued bool
-	// condition is from the member's last integrity report, at conditionTick.
-	condition     pb.ReplicaCondition
-	conditionTick uint64
+	// integrity is the member's last report, from integrityTick, or nil.
+	integrity     *pb.IntegrityReport
+	integrityTick uint64
 	follower
 }
 

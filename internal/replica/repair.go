@@ -17,8 +17,9 @@ const (
 	conditionBlocked = pb.ReplicaCondition_REPLICA_CONDITION_BLOCKED
 	conditionInvalid = pb.ReplicaCondition_REPLICA_CONDITION_INVALID
 
-	// conditionExpiryTicks is how long a member's report holds. A replica repeats it until it is intact.
-	conditionExpiryTicks = 15
+	// reportExpiryTicks is how long a member's report holds. A replica repeats it until it is intact.
+	reportExpiryTicks = 15
+	scanExpiryTicks   = 24 * 3600 * ticksPerSecond
 	// readRetryTicks is how long a replica waits for its repair before it retries a failed entry or scan.
 	readRetryTicks = 50
 )
@@ -36,6 +37,9 @@ type repairState struct {
 	// rescanTick, if not 0, is when a failed scan is repeated.
 	rescanTick  uint64
 	blockedTick uint64
+	// These belong to scanAllRecords.
+	isScanQueued   bool
+	scanExpiryTick uint64
 }
 
 // skippingMachine is the state machine of a damaged replica.
@@ -64,15 +68,19 @@ func (r *replica) getCondition() pb.ReplicaCondition {
 	}
 }
 
-func (r *replica) getMemberCondition(m *member) pb.ReplicaCondition {
-	switch {
-	case m.peer == nil:
-		return r.getCondition()
-	case m.condition == conditionIntact || r.store.getTick() > m.conditionTick+conditionExpiryTicks:
-		return conditionIntact
-	default:
-		return m.condition
+// getIntegrityReport returns nil once the member's last report has expired.
+func (r *replica) getIntegrityReport(m *member) *pb.IntegrityReport {
+	if m.integrity == nil || r.store.getTick() > m.integrityTick+reportExpiryTicks {
+		return nil
 	}
+	return m.integrity
+}
+
+func (r *replica) getMemberCondition(m *member) pb.ReplicaCondition {
+	if m.peer == nil {
+		return r.getCondition()
+	}
+	return r.getIntegrityReport(m).GetCondition()
 }
 
 // isFitSuccessor reports whether m is intact, or at least in a better condition than this replica.
@@ -81,21 +89,55 @@ func (r *replica) isFitSuccessor(m *member) bool {
 	return condition == conditionIntact || condition < r.getCondition()
 }
 
-// hasIntactSource reports whether another member can send a current snapshot, and none waits for one.
-func (r *replica) hasIntactSource() bool {
-	hasSource := false
-	for _, m := range r.members {
-		if !m.isListed || m.peer == nil || m.peer.isFailed() {
-			continue
+// listIntactVoters returns the other live voters that know of no damage in their records.
+func (r *replica) listIntactVoters() (voters []*member) {
+	for _, listed := range r.record.Range.Replicas {
+		m := r.findMember(listed.ReplicaId)
+		if m.peer != nil && !m.peer.isFailed() && listed.Role != roleLearner && r.getMemberCondition(m) == conditionIntact {
+			voters = append(voters, m)
 		}
-		condition := r.getMemberCondition(m)
-		if condition == conditionInvalid && r.getCondition() != conditionInvalid {
-			return false
-		}
-		isCurrent := r.isLeader() && r.isKeepingUp(m) || m.replicaID == r.leaderID && r.hasUsableLeader()
-		hasSource = hasSource || condition == conditionIntact && isCurrent
 	}
-	return hasSource
+	return voters
+}
+
+// hasIntactSource reports whether another voter can send a current snapshot, and no member waits for one.
+// A sole intact voter must have read its records, because it may have damage that it has not found.
+func (r *replica) hasIntactSource() bool {
+	if slices.ContainsFunc(r.members, func(m *member) bool { return r.getIntegrityReport(m).GetNeedsSnapshot() }) {
+		return false
+	}
+	voters := r.listIntactVoters()
+	return slices.ContainsFunc(voters, func(m *member) bool {
+		isCurrent := r.isLeader() && r.isKeepingUp(m) || m.replicaID == r.leaderID && r.hasUsableLeader()
+		return isCurrent && (len(voters) > 1 || r.getIntegrityReport(m).GetIsScanned())
+	})
+}
+
+func (r *replica) overlapsDamage() bool {
+	return len(r.store.monitor.current.Load().intersectSpan(r.span)) > 0
+}
+
+func (r *replica) needsScanOfSource() bool {
+	return r.overlapsDamage() && len(r.listIntactVoters()) == 1
+}
+
+func (r *replica) isScanned() bool { return r.store.getTick() < r.repair.scanExpiryTick }
+
+// scanAllRecords reads the whole range in the background. The monitor handles a failed read.
+func (r *replica) scanAllRecords() {
+	if r.isScanned() || r.repair.isScanQueued || r.getCondition() != conditionIntact {
+		return
+	}
+	r.repair.isScanQueued = true
+	s, bounds := r.store, getColumnBounds(r.span)
+	s.scanQueue.pushItem(func() {
+		_, err := s.digestRecords(s.db, nil, bounds)
+		r.updateUnderMutex(func() {
+			if r.repair.isScanQueued = false; err == nil {
+				r.repair.scanExpiryTick = s.getTick() + scanExpiryTicks
+			}
+		})
+	})
 }
 
 // applyOrSkipEntries is applyEntries that confines a failed read to this replica.
@@ -151,7 +193,7 @@ func (r *replica) continueRepair() {
 	if previous == conditionBlocked && r.store.getTick() >= r.repair.blockedTick+readRetryTicks {
 		r.retryApply()
 	}
-	if previous != conditionIntact || r.getCondition() != conditionIntact || r.isAwaitingChecksums() {
+	if previous != conditionIntact || r.getCondition() != conditionIntact || r.isAwaitingChecksums() || r.needsScanOfSource() {
 		r.sendIntegrityReports()
 	}
 	r.needsMonitoring.Store(r.hasImpairedMember() || r.isAwaitingChecksums())
@@ -216,9 +258,7 @@ func (r *replica) yieldLeadership() {
 }
 
 // needsRepairSnapshot is false while a damaged table would make the new records unreadable too.
-func (r *replica) needsRepairSnapshot() bool {
-	return r.applied.IsDamaged && len(r.store.monitor.current.Load().intersectSpan(r.span)) == 0
-}
+func (r *replica) needsRepairSnapshot() bool { return r.applied.IsDamaged && !r.overlapsDamage() }
 
 // canRepairFrom reports whether the replica needs a snapshot although its log has the snapshot's last entry.
 // It then applies the later entries again, none of which may have changed the descriptor.
@@ -240,17 +280,22 @@ func (r *replica) sendIntegrityReports() {
 	r.needsMonitoring.Store(true)
 	for _, m := range r.members {
 		if m.isListed && m.peer != nil && !m.peer.isSilent() {
-			r.sendIntegrityReport(m, r.isAwaitingChecksums() && r.comparison.checksums[m.replicaID] == "")
+			report := r.makeIntegrityReport()
+			report.NeedsChecksum, report.NeedsScan = r.isAwaitingChecksums() && r.comparison.checksums[m.replicaID] == "", r.needsScanOfSource()
+			m.peer.sendIntegrityReport(report)
 		}
 	}
 }
 
-func (r *replica) sendIntegrityReport(recipient *member, needsChecksum bool) {
-	report := &pb.IntegrityReport{
+func (r *replica) makeIntegrityReport() *pb.IntegrityReport {
+	return &pb.IntegrityReport{
 		RangeId: r.rangeID, ReplicaId: r.replicaID, Condition: r.getCondition(), NeedsSnapshot: r.needsRepairSnapshot(),
-		ChecksumIndex: r.comparison.index, Checksum: []byte(r.comparison.checksums[r.replicaID]), NeedsChecksum: needsChecksum,
+		ChecksumIndex: r.comparison.index, Checksum: []byte(r.comparison.checksums[r.replicaID]), IsScanned: r.isScanned(),
 	}
-	recipient.peer.addToOutbox(func(outbox *pb.RaftBatch) { outbox.IntegrityReports = append(outbox.IntegrityReports, report) })
+}
+
+func (p *peer) sendIntegrityReport(report *pb.IntegrityReport) {
+	p.addToOutbox(func(outbox *pb.RaftBatch) { outbox.IntegrityReports = append(outbox.IntegrityReports, report) })
 }
 
 func (r *replica) handleIntegrityReport(report *pb.IntegrityReport) {
@@ -258,7 +303,7 @@ func (r *replica) handleIntegrityReport(report *pb.IntegrityReport) {
 	if sender == nil || !sender.isListed || sender.peer == nil {
 		return
 	}
-	sender.condition, sender.conditionTick = report.Condition, r.store.getTick()
+	sender.integrity, sender.integrityTick = report, r.store.getTick()
 	if report.Condition != conditionIntact {
 		r.needsMonitoring.Store(true) // The next wakeup publishes the expiry of the report.
 	}
@@ -266,8 +311,11 @@ func (r *replica) handleIntegrityReport(report *pb.IntegrityReport) {
 		r.requestSnapshot(sender, false)
 	}
 	r.recordChecksum(report.ReplicaId, report.ChecksumIndex, string(report.Checksum))
-	if report.NeedsChecksum && r.comparison.checksums[r.replicaID] != "" {
-		r.sendIntegrityReport(sender, false)
+	if report.NeedsScan {
+		r.scanAllRecords()
+	}
+	if report.NeedsChecksum && r.comparison.checksums[r.replicaID] != "" || report.NeedsScan && r.isScanned() {
+		sender.peer.sendIntegrityReport(r.makeIntegrityReport())
 	}
 }
 

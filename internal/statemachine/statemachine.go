@@ -16,8 +16,8 @@ import (
 type Factory func(span keys.Span, state []byte) (Machine, error)
 
 // Machine applies committed commands to one range. Its methods are never called concurrently. It
-// may cache records, because it is their only writer. Any error is a storage failure and is fatal
-// to the store; a rejected command is a result.
+// may cache records, because it is their only writer. An error that wraps Pebble's corruption error
+// suspends the replica, any other is fatal to the store, and a rejected command is a result.
 type Machine interface {
 	// Apply executes a command for key, which is inside the span, deterministically. batch is
 	// indexed, and holds the writes of earlier commands that are not committed yet. Apply may retain
