@@ -22,6 +22,8 @@ gateway. With the age set to 0 it fails within the first simulated seconds (by 0
 
 ## Wall
 
+The median below is now only the target of slewing; see `cluster-time-without-steps.md`.
+
 The plain median of the readings at hand fails when one voter is dead and another is wrong: of two readings, the
 lower is wrong for a clock set back and the upper for one set ahead. With five voters and three readings, two wrong
 clocks win. The controller instead lists the readings that could be the median of all voters and takes the one

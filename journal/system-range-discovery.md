@@ -6,7 +6,8 @@ With the system range moved off two of three `join` nodes, killing the controlle
 
 A client's cached descriptor was refreshed only by a redirect. A leader that keeps answering sends none, so every node still had the replicas
 from the time of the last leader change. When the leader died, the other cached replicas and the `join` nodes answered from their own stale
-caches. The fault needed an unchanged leader: a run in which the controller had moved once passed.
+caches. Every node lost its heartbeats, the system range's own replicas too. A heartbeat that is hedged during
+the move gets a redirect and hides the fault: 1 of 3 runs passed on the old build, and so did the first version of the test.
 
 ## Options
 
@@ -22,7 +23,7 @@ was rejected: another process may have the port by then.
 
 ## Related faults in the client
 
-- Five attempts to paused replicas used up the limit of attempts in flight, and a paused handler never times out. An attempt to a node that
-  has left the route is now canceled.
+- Five attempts to paused replicas used up the limit of attempts in flight, and a paused handler never times out. One of them is now canceled when
+  there is another address to try.
 - A cached generation above the current one, as after a restore of all metadata disks, masked every later hint. The controller's answer now
   replaces the route whatever its generation is.

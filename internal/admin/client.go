@@ -57,7 +57,8 @@ func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (
 	if err := metadata.BootstrapStores(ctx, c.Transport, c.joinAddresses); err != nil {
 		return nil, nil, err
 	}
-	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: &pb.Initialize{Settings: settings}}})
+	request := &pb.Initialize{Settings: settings, CallerWallUs: time.Now().UnixMicro()}
+	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: request}})
 	if err != nil || len(response.AccessKeys) == 0 {
 		return response.GetSettings(), nil, err
 	}

@@ -37,6 +37,9 @@ func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*
 	if err := t.waitForEvent(ctx, t.sampled); err != nil {
 		return nil, err
 	}
+	if err := t.compareInitialTime(request.GetCallerWallUs()); err != nil {
+		return nil, err
+	}
 	result, err := t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_Initialize{Initialize: command}})
 	if err != nil {
 		return nil, err

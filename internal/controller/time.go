@@ -119,8 +119,11 @@ func (t *term) commitFirstSample() (isCommitted bool) {
 		return false
 	}
 	if isAfterStop {
-		t.logger.Info("cluster time resumed from the wall clocks", "wall", formatWall(sample.WallUs),
-			"unverified_offset", toDuration(sample.UnverifiedOffsetUs).String())
+		offset := toDuration(sample.UnverifiedOffsetUs)
+		logger := t.logger.With("wall", formatWall(sample.WallUs), "unverified_offset", offset.String())
+		if logger.Info("cluster time resumed from the wall clocks"); offset > clock.MaxIgnoredOffset {
+			logger.Warn("new locks are lengthened by the unverified offset until `rangestore clock confirm`")
+		}
 	}
 	close(t.sampled)
 	return true
@@ -197,6 +200,18 @@ func (t *term) collectReadings(uptime int64) (readings []int64, voterCount int) 
 		}
 	}
 	return readings, voterCount
+}
+
+// compareInitialTime makes the time of a new cluster unverified as far as it is ahead of the host that runs init.
+func (t *term) compareInitialTime(callerWall int64) error {
+	t.timeline.mutex.Lock()
+	defer t.timeline.mutex.Unlock()
+	sample := extrapolateSample(t.timeline.latest, t.getUptime())
+	if callerWall == 0 || t.GetSettings() != nil || toDuration(getVerifiedWall(sample)-callerWall) <= clock.MaxIgnoredOffset {
+		return nil
+	}
+	sample.UnverifiedOffsetUs = sample.WallUs - callerWall
+	return t.commitSample(sample)
 }
 
 // confirmClock sets the cluster time to the voters' clocks and clears the unverified offset. It leaves

@@ -128,6 +128,20 @@ func TestConfirmationCorrectsAClockThatWasWrongAtInit(t *testing.T) {
 	}
 }
 
+func TestClocksAheadOfTheHostOfInitAreUnverified(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newUninitializedCluster(t)
+		// The second request repeats init on the existing cluster, which changes nothing.
+		for _, callerOffset := range []time.Duration{-time.Hour, -tenYears} {
+			time.Sleep(1500 * time.Millisecond)
+			request := &pb.Initialize{CallerWallUs: time.Now().Add(callerOffset).UnixMicro()}
+			c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: request}})
+			time.Sleep(time.Second)
+			requireLockExtension(t, c.nodes[1], time.Hour)
+		}
+	})
+}
+
 func TestSystemSuspendCountsAsAStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)

@@ -23,14 +23,17 @@ const (
 	minCatchUp = time.Second
 )
 
-func getVerifiedWall(sample interface {
+// wallTime is a *pb.TimeSample or a *pb.CarriedTime.
+type wallTime interface {
 	GetWallUs() int64
 	GetUnverifiedOffsetUs() int64
-},
-) int64 {
+}
+
+func getVerifiedWall(sample wallTime) int64 {
 	return sample.GetWallUs() - sample.GetUnverifiedOffsetUs()
 }
 
+// toDuration saturates, because a wrong clock can be centuries off.
 func toDuration(microseconds int64) time.Duration {
 	const limit = math.MaxInt64 / int64(time.Microsecond)
 	return time.Duration(min(max(microseconds, -limit), limit)) * time.Microsecond

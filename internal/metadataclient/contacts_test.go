@@ -3,6 +3,7 @@ package metadataclient
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,14 +34,15 @@ func startPausedNodes(t *testing.T, nodeCount int) (addresses []string) {
 }
 
 // startSoleLeader starts a node that leads every range at generation 5, and answers commands with NoSuchKey.
+// Its election lasts until a client has had time to start maxAttemptCount attempts elsewhere.
 func startSoleLeader(t *testing.T) string {
-	endpoint := rpctest.Start(t, "", nil)
+	endpoint, electedAt := rpctest.Start(t, "", nil), time.Now().Add(2*maxAttemptCount*hedgeDelay)
 	rpc.ExecuteRange.HandleAsync(endpoint.Server, func(request *pb.RangeRequest, _ buffer.Slice, reply rpc.Reply[*pb.RangeResponse]) {
 		body, err := (&pb.SystemResult{Error: &pb.Error{Code: string(object.NoSuchKey)}}).MarshalVT()
 		if request.Kind == pb.RequestKind_REQUEST_KIND_CONTROL {
 			body, err = (&pb.ControlResponse{Ranges: []*pb.RangeLocation{makeLocation(keys.SpaceVolume, 5, endpoint.Address)}}).MarshalVT()
 		}
-		reply.Send(&pb.RangeResponse{Body: body}, err)
+		reply.Send(&pb.RangeResponse{Body: body, IsRedirect: time.Now().Before(electedAt)}, err)
 	})
 	return endpoint.Address
 }

@@ -76,13 +76,14 @@ func (r *routedRequest) isInFlight(address string) bool {
 	return slices.ContainsFunc(r.attempts, func(started attempt) bool { return started.address == address })
 }
 
-// cancelObsoleteAttempt cancels the oldest attempt to a node that is not in cached, which may be nil.
-func (r *routedRequest) cancelObsoleteAttempt(cached *route) {
-	for index, started := range r.attempts {
-		if (cached == nil || cached.findReplica(started.address) < 0) && started.pending.Cancel() {
-			r.attempts = slices.Delete(r.attempts, index, index+1)
-			return
-		}
+// cancelOneAttempt cancels the oldest attempt to a node that is not in cached, which may be nil, or else the newest attempt.
+func (r *routedRequest) cancelOneAttempt(cached *route) {
+	index := slices.IndexFunc(r.attempts, func(started attempt) bool { return cached == nil || cached.findReplica(started.address) < 0 })
+	if index < 0 {
+		index = len(r.attempts) - 1
+	}
+	if r.attempts[index].pending.Cancel() {
+		r.attempts = slices.Delete(r.attempts, index, index+1)
 	}
 }
 
@@ -128,10 +129,11 @@ func (c *Client) startAttempt(ctx context.Context, r *routedRequest, request *pb
 	if r.failureCount%refreshPeriod == 0 && key.GetSpace() != keys.SpaceSystem && c.cache.findRoute(key) == nil {
 		c.waitForRoute(ctx, r, key)
 	}
-	if len(r.attempts) == maxAttemptCount {
-		r.cancelObsoleteAttempt(c.cache.findRoute(key))
+	address := c.chooseAddress(r, key)
+	if address != "" && len(r.attempts) == maxAttemptCount {
+		r.cancelOneAttempt(c.cache.findRoute(key))
 	}
-	if address := c.chooseAddress(r, key); address != "" && len(r.attempts) < maxAttemptCount {
+	if address != "" && len(r.attempts) < maxAttemptCount {
 		pending := rpc.ExecuteRange.Start(c.transport, address, request, buffer.Slice{}, func(response *pb.RangeResponse, _ buffer.Slice, err error) {
 			r.results <- attemptResult{address, response, err}
 		})

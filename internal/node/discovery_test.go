@@ -43,6 +43,8 @@ type discoveryCluster struct {
 	joinAddresses    []string
 	// blockedAddress receives no request from any node.
 	blockedAddress atomic.Value
+	// If soleRangeAddress is set, no other address receives a range request from any node.
+	soleRangeAddress atomic.Pointer[string]
 }
 
 func startDiscoveryCluster(t *testing.T, metadataCount int) (*discoveryCluster, *admin.Client) {
@@ -83,8 +85,9 @@ func (c *discoveryCluster) startNodes(nodes ...*discoveryNode) {
 	for _, started := range nodes {
 		options := node.Options{Name: started.name, ListenAddress: started.address, AdminAddress: started.adminAddress,
 			JoinAddresses: c.joinAddresses, Secret: []byte(discoverySecret), Clock: new(clock.Local), Logger: slog.New(slog.DiscardHandler),
-			ChooseFault: func(address string, _ rpc.MethodID) rpc.Fault {
-				return rpc.Fault{DropRequest: address == c.blockedAddress.Load()}
+			ChooseFault: func(address string, method rpc.MethodID) rpc.Fault {
+				sole := c.soleRangeAddress.Load()
+				return rpc.Fault{DropRequest: address == c.blockedAddress.Load() || method == rpc.ExecuteRange.ID && sole != nil && address != *sole}
 			}}
 		gatewayOptions := node.GatewayOptions{S3Address: started.s3Address, BufferSize: 128 << 20}
 		var err error
@@ -140,7 +143,7 @@ func (c *discoveryCluster) decommissionNodes(client *admin.Client, nodes ...*dis
 		require.NoError(c, client.SetNodeState(c.Context(), removed.name, pb.NodeState_NODE_STATE_DECOMMISSIONING))
 		c.waitForStatus(client, "decommission of "+removed.name, func(status *pb.ClusterStatus) bool {
 			return slices.ContainsFunc(status.Nodes, func(reported *pb.NodeStatus) bool {
-				return reported.Report.Name == removed.name && reported.State == pb.NodeState_NODE_STATE_DECOMMISSIONED
+				return reported.Report.Name == removed.name && reported.State == pb.NodeState_NODE_STATE_DECOMMISSIONED && reported.Report.ReplicaCount == 0
 			})
 		})
 	}
@@ -163,8 +166,14 @@ func TestControllerFailsAfterItsFollowersHaveMoved(t *testing.T) {
 	status, err := admin.GetStatus(t.Context(), client.Metadata)
 	require.NoError(t, err)
 	isController := func(candidate *discoveryNode) bool { return candidate.name == status.Controller }
+	controller := c.metadata[slices.IndexFunc(c.metadata, isController)]
+	// A hedged heartbeat would get a redirect from a follower.
+	c.soleRangeAddress.Store(&controller.address)
 	c.decommissionNodes(client, slices.DeleteFunc(slices.Clone(c.metadata[:joinNodeCount]), isController)[:2]...)
-	c.stopNodes(c.metadata[slices.IndexFunc(c.metadata, isController)])
+	// Close alone would answer with redirects for a moment, which a crash does not.
+	c.blockedAddress.Store(controller.address)
+	c.soleRangeAddress.Store(nil)
+	c.stopNodes(controller)
 	c.waitForHeartbeats(c.newAdminClient())
 }
 

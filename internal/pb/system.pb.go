@@ -1431,7 +1431,9 @@ type Initialize struct {
 	// Complete; see systemstate.GetDefaultSettings. Absent for the defaults.
 	Settings *Settings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Absent to generate one. It is granted every action on every bucket.
-	RootKey       *AccessKey `protobuf:"bytes,2,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`
+	RootKey *AccessKey `protobuf:"bytes,2,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`
+	// In a request only: the clock of the caller, or 0.
+	CallerWallUs  int64 `protobuf:"varint,40,opt,name=caller_wall_us,json=callerWallUs,proto3" json:"caller_wall_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1478,6 +1480,13 @@ func (x *Initialize) GetRootKey() *AccessKey {
 		return x.RootKey
 	}
 	return nil
+}
+
+func (x *Initialize) GetCallerWallUs() int64 {
+	if x != nil {
+		return x.CallerWallUs
+	}
+	return 0
 }
 
 type AccessKeyChange struct {
@@ -3387,11 +3396,12 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
 	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoiningB\v\n" +
-	"\toperation\"p\n" +
+	"\toperation\"\x96\x01\n" +
 	"\n" +
 	"Initialize\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.rangestore.SettingsR\bsettings\x120\n" +
-	"\broot_key\x18\x02 \x01(\v2\x15.rangestore.AccessKeyR\arootKey\"\xce\x01\n" +
+	"\broot_key\x18\x02 \x01(\v2\x15.rangestore.AccessKeyR\arootKey\x12$\n" +
+	"\x0ecaller_wall_us\x18( \x01(\x03R\fcallerWallUs\"\xce\x01\n" +
 	"\x0fAccessKeyChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06create\x18\x02 \x01(\v2\x15.rangestore.AccessKeyH\x00R\x06create\x12)\n" +

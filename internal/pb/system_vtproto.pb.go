@@ -485,6 +485,7 @@ func (m *Initialize) CloneVT() *Initialize {
 	r := new(Initialize)
 	r.Settings = m.Settings.CloneVT()
 	r.RootKey = m.RootKey.CloneVT()
+	r.CallerWallUs = m.CallerWallUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2073,6 +2074,9 @@ func (this *Initialize) EqualVT(that *Initialize) bool {
 		return false
 	}
 	if !this.RootKey.EqualVT(that.RootKey) {
+		return false
+	}
+	if this.CallerWallUs != that.CallerWallUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4534,6 +4538,13 @@ func (m *Initialize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallerWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallerWallUs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RootKey != nil {
 		size, err := m.RootKey.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6861,6 +6872,9 @@ func (m *Initialize) SizeVT() (n int) {
 	if m.RootKey != nil {
 		l = m.RootKey.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CallerWallUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallerWallUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10649,6 +10663,25 @@ func (m *Initialize) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerWallUs", wireType)
+			}
+			m.CallerWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallerWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17869,6 +17902,25 @@ func (m *Initialize) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerWallUs", wireType)
+			}
+			m.CallerWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallerWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
