@@ -6,8 +6,8 @@ With the system range moved off two of three `join` nodes, killing the controlle
 
 A client's cached descriptor was refreshed only by a redirect. A leader that keeps answering sends none, so every node still had the replicas
 from the time of the last leader change. When the leader died, the other cached replicas and the `join` nodes answered from their own stale
-caches. Every node lost its heartbeats, the system range's own replicas too. A heartbeat that is hedged during
-the move gets a redirect and hides the fault: 1 of 3 runs passed on the old build, and so did the first version of the test.
+caches. Every node lost its heartbeats, the system range's own replicas too. Any request that is retried at a follower during
+the move hides the fault: 1 of 3 runs passed on the old build, and so did a test whose single storage node made volume requests fail.
 
 ## Options
 

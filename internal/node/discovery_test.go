@@ -43,8 +43,6 @@ type discoveryCluster struct {
 	joinAddresses    []string
 	// blockedAddress receives no request from any node.
 	blockedAddress atomic.Value
-	// If soleRangeAddress is set, no other address receives a range request from any node.
-	soleRangeAddress atomic.Pointer[string]
 }
 
 func startDiscoveryCluster(t *testing.T, metadataCount int) (*discoveryCluster, *admin.Client) {
@@ -62,6 +60,9 @@ func startDiscoveryCluster(t *testing.T, metadataCount int) (*discoveryCluster, 
 		c.metadata = append(c.metadata, addNode(fmt.Sprint("metadata-", index), pb.NodeRole_NODE_ROLE_METADATA))
 	}
 	c.storage, c.gateway = addNode("storage", pb.NodeRole_NODE_ROLE_STORAGE), addNode("gateway", pb.NodeRole_NODE_ROLE_GATEWAY)
+	// With too few storage nodes, refused volume requests would go to the followers and refresh every cache.
+	addNode("storage-1", pb.NodeRole_NODE_ROLE_STORAGE)
+	addNode("storage-2", pb.NodeRole_NODE_ROLE_STORAGE)
 	for _, joinNode := range c.metadata[:joinNodeCount] {
 		c.joinAddresses = append(c.joinAddresses, joinNode.address)
 	}
@@ -85,9 +86,8 @@ func (c *discoveryCluster) startNodes(nodes ...*discoveryNode) {
 	for _, started := range nodes {
 		options := node.Options{Name: started.name, ListenAddress: started.address, AdminAddress: started.adminAddress,
 			JoinAddresses: c.joinAddresses, Secret: []byte(discoverySecret), Clock: new(clock.Local), Logger: slog.New(slog.DiscardHandler),
-			ChooseFault: func(address string, method rpc.MethodID) rpc.Fault {
-				sole := c.soleRangeAddress.Load()
-				return rpc.Fault{DropRequest: address == c.blockedAddress.Load() || method == rpc.ExecuteRange.ID && sole != nil && address != *sole}
+			ChooseFault: func(address string, _ rpc.MethodID) rpc.Fault {
+				return rpc.Fault{DropRequest: address == c.blockedAddress.Load()}
 			}}
 		gatewayOptions := node.GatewayOptions{S3Address: started.s3Address, BufferSize: 128 << 20}
 		var err error
@@ -167,12 +167,10 @@ func TestControllerFailsAfterItsFollowersHaveMoved(t *testing.T) {
 	require.NoError(t, err)
 	isController := func(candidate *discoveryNode) bool { return candidate.name == status.Controller }
 	controller := c.metadata[slices.IndexFunc(c.metadata, isController)]
-	// A hedged heartbeat would get a redirect from a follower.
-	c.soleRangeAddress.Store(&controller.address)
 	c.decommissionNodes(client, slices.DeleteFunc(slices.Clone(c.metadata[:joinNodeCount]), isController)[:2]...)
 	// Close alone would answer with redirects for a moment, which a crash does not.
 	c.blockedAddress.Store(controller.address)
-	c.soleRangeAddress.Store(nil)
+	time.Sleep(100 * time.Millisecond)
 	c.stopNodes(controller)
 	c.waitForHeartbeats(c.newAdminClient())
 }
