@@ -57,7 +57,7 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 		return nil, object.NewError(object.ServiceUnavailable, "none of the %d members answers, and %d are unreachable",
 			len(record.Members), r.members.unreachable.getCount())
 	}
-	if r.isInPlace() && r.members.present.hasSlot(r.slot) &&
+	if r.isInPlace() && r.members.present.hasSlot(r.slot) && !record.HasSkippedChunks &&
 		r.members.countEqualInventories(r.members.infos[r.slot]) == r.members.present.getCount() {
 		result.CompleteSlots, r.unchecked = uint64(r.members.present), r.findUncheckedSlots(ctx)
 	} else if err := r.completeTarget(ctx); err != nil {

@@ -198,6 +198,7 @@ func TestLostChunkDoesNotBlockTheRepairOfTheOthers(t *testing.T) {
 			c.flipShardBit(0, chunks[0], distance) // The failure of the last copy was transient.
 			c.waitUntilHealthy(planner)
 			c.requireComplete(chunks...)
+			require.False(t, c.getRecord().HasSkippedChunks)
 		})
 	}
 }
