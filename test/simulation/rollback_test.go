@@ -372,19 +372,25 @@ func TestUnwitnessedRollbackReusesNoIDAndErasesNoByte(t *testing.T) {
 	r.network.blockedMethod.Store(uint32(witness.SubmitClaims.ID))
 	r.stopMachines(r.storageMachines...)
 	images := r.copyDisks(r.metadataMachines...)
+	var lastCopiedID uint64
+	require.NoError(t, r.admin.Metadata.ScanVolumes(t.Context(), 0, func(volume *pb.Volume) { lastCopiedID = volume.Id }))
 	r.startMachines(r.storageMachines...)
 	forgotten := r.putVersion()
 	shardCount, volumeIDs := r.surveyStorage()
+	lastForgottenID := slices.Max(volumeIDs)
 	r.stopMachines(r.metadataMachines...)
-	r.network.blockedMethod.Store(0)
+	// The planner opens volumes before it has listed the members on the disks.
+	r.network.blockedMethod.Store(uint32(rpc.ListMembers.ID))
+	r.stopMachines(r.storageMachines...)
 	swapDisks(r.metadataMachines, images)
-	r.startMachines(r.metadataMachines...)
+	r.startMachines(r.listMachines()...)
 
 	require.NotEqual(t, forgotten.VersionID, r.putVersion().VersionID)
-	r.waitUntilHealthy()
-	require.NoError(t, r.admin.Metadata.ScanVolumes(t.Context(), 0, func(volume *pb.Volume) {
-		require.False(t, slices.Contains(volumeIDs, volume.Id) && len(volume.Members) > 0, "volume ID %d was issued twice", volume.Id)
-	}))
+	var added []*pb.Volume
+	require.NoError(t, r.admin.Metadata.ScanVolumes(t.Context(), lastCopiedID+1, func(volume *pb.Volume) { added = append(added, volume) }))
+	require.GreaterOrEqual(t, added[0].Id, lastForgottenID)
+	require.Empty(t, added[0].Members, "the first new record is a tombstone, above which the planner allocates")
+	r.network.blockedMethod.Store(0)
 	laterShardCount, _ := r.surveyStorage()
 	require.Equal(t, 2*shardCount, laterShardCount)
 }
