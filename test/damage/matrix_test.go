@@ -89,6 +89,7 @@ var regressionCells = []string{
 	"unflushed-wal:deleted:killed:read",
 	"record-table:EIO:first-block:killed:read",
 	"record-table:flipped-bit:first-block:running:scrub",
+	"record-table:older-copy:running:read",
 	"sealed-member:flipped-bit:deletion:stopped:read",
 	"sealed-member:ENODATA:shard:running:scrub",
 	"sealed-member:renamed-damaged-copy:running:scrub",

@@ -88,22 +88,42 @@ func (s *scenario) runScenario() {
 	}
 	s.injectDamage()
 
-	if !isScrubbedFirst {
-		s.moveLeadership(damagedNode)
-		s.verifyReads()
-		s.verifyRefusals()
-		s.waitForSweep()
-	}
-	s.writeBatch()
-	s.waitForScrub()
-	s.waitUntilHealthy()
-	for _, current := range s.targets {
-		if current.Role == roleMetadata && current.timing == timingRunning {
-			// So far the node may have answered from its memtables and caches.
-			s.restartNodes(damagedNode)
+	if isScrubbedFirst {
+		s.writeBatch()
+		s.waitForScrub()
+		// A storage node restarts only at the end, because its restart starts a comparison that would do the scrubber's work.
+		s.restartRunningTargets(roleMetadata)
+	} else {
+		s.verifyAsLeader()
+		if s.restartRunningTargets(roleMetadata, roleStorage) {
+			s.verifyAsLeader()
 		}
+		s.waitForScrub()
 	}
 	s.verifyAfterFurtherFailure()
+}
+
+// verifyAsLeader makes the first metadata node answer clients and the sweeper, and then writes.
+func (s *scenario) verifyAsLeader() {
+	s.moveLeadership(s.metadataNodes[0])
+	s.verifyReads()
+	s.verifyRefusals()
+	s.waitForSweep()
+	s.writeBatch()
+}
+
+// restartRunningTargets restarts the nodes that were damaged while they ran, and may have answered from memory and open descriptors.
+func (s *scenario) restartRunningTargets(roles ...role) (isRestarted bool) {
+	var nodes []*process
+	for _, t := range s.targets {
+		if t.timing == timingRunning && slices.Contains(roles, t.Role) {
+			nodes = append(nodes, t.process)
+		}
+	}
+	if len(nodes) > 0 {
+		s.restartNodes(nodes...)
+	}
+	return len(nodes) > 0
 }
 
 func (s *scenario) mustReadFiles(p *process) []file {
@@ -229,7 +249,7 @@ func (s *scenario) applyDamage(t *target, openVolumeIDs []uint64) error {
 	return err
 }
 
-// waitForScrub starts the scrubbers, and waits until they have passed the damage.
+// waitForScrub starts the scrubbers, and waits until they have passed the damage and the cluster is healthy.
 func (s *scenario) waitForScrub() {
 	s.waitUntil("the scrub interval is short", func() error {
 		_, err := s.admin.UpdateSettings(s.Context(), func(settings *pb.Settings) { settings.ScrubIntervalUs = scrubInterval.Microseconds() })
@@ -247,6 +267,7 @@ func (s *scenario) waitForScrub() {
 			})
 		}
 	}
+	s.waitUntilHealthy()
 }
 
 // waitForStorageScrub waits until each working disk has saved its scrub position twice, which it does at the end of each pass.
@@ -286,11 +307,7 @@ func (s *scenario) waitForSweep() {
 // verifyAfterFurtherFailure shows that the reported redundancy is real: the damaged nodes become the last that the guarantees require.
 func (s *scenario) verifyAfterFurtherFailure() {
 	s.stopNodes(syscall.SIGKILL, s.metadataNodes[1])
-	s.moveLeadership(s.metadataNodes[0])
-	s.verifyReads()
-	s.verifyRefusals()
-	s.waitForSweep()
-	s.writeBatch()
+	s.verifyAsLeader()
 
 	lostNodes := slices.Clone(s.storageNodes[1:])
 	for _, t := range s.targets {
