@@ -158,7 +158,7 @@ func (e *engine) readRecords(name string, walNumber uint64, visit func(content [
 		switch {
 		case errors.Is(err, io.EOF):
 			return size, info.Size()-reader.Offset() >= walTrailerSize, nil
-		case record.IsInvalidRecord(err):
+		case record.IsInvalidRecord(err), errors.Is(err, record.ErrInvalidChunk): // Pebble wraps the error of a single flipped bit.
 			return size, false, nil
 		case err != nil:
 			return size, false, err

@@ -83,10 +83,11 @@ func listCells() (cells []cell) {
 	return cells
 }
 
-// regressionCells have lost data or redundancy in an earlier release, and are part of every run.
+// regressionCells have once lost data or redundancy, and are part of every run.
 var regressionCells = []string{
 	"manifest:flipped-bit:last-flush:stopped:read",
 	"unflushed-wal:deleted:killed:read",
+	"wal:flipped-bit:first-record:killed:read",
 	"record-table:EIO:first-block:killed:read",
 	"record-table:flipped-bit:first-block:running:scrub",
 	"record-table:older-copy:running:read",
