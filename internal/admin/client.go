@@ -51,10 +51,14 @@ func (c *Client) sendChange(ctx context.Context, request *pb.ControlRequest) (*p
 // InitializeCluster creates the cluster if it does not exist, and returns its settings and its root
 // key, which is nil if it has been deleted.
 func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (*pb.Settings, *pb.AccessKey, error) {
+	if err := c.refuseSecondCluster(ctx); err != nil {
+		return nil, nil, err
+	}
 	if err := metadata.BootstrapStores(ctx, c.Transport, c.joinAddresses); err != nil {
 		return nil, nil, err
 	}
-	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: &pb.Initialize{Settings: settings}}})
+	request := &pb.Initialize{Settings: settings, CallerWallUs: time.Now().UnixMicro()}
+	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: request}})
 	if err != nil || len(response.AccessKeys) == 0 {
 		return response.GetSettings(), nil, err
 	}

@@ -60,6 +60,9 @@ func startDiscoveryCluster(t *testing.T, metadataCount int) (*discoveryCluster, 
 		c.metadata = append(c.metadata, addNode(fmt.Sprint("metadata-", index), pb.NodeRole_NODE_ROLE_METADATA))
 	}
 	c.storage, c.gateway = addNode("storage", pb.NodeRole_NODE_ROLE_STORAGE), addNode("gateway", pb.NodeRole_NODE_ROLE_GATEWAY)
+	// With too few storage nodes, refused volume requests would go to the followers and refresh every cache.
+	addNode("storage-1", pb.NodeRole_NODE_ROLE_STORAGE)
+	addNode("storage-2", pb.NodeRole_NODE_ROLE_STORAGE)
 	for _, joinNode := range c.metadata[:joinNodeCount] {
 		c.joinAddresses = append(c.joinAddresses, joinNode.address)
 	}
@@ -140,7 +143,7 @@ func (c *discoveryCluster) decommissionNodes(client *admin.Client, nodes ...*dis
 		require.NoError(c, client.SetNodeState(c.Context(), removed.name, pb.NodeState_NODE_STATE_DECOMMISSIONING))
 		c.waitForStatus(client, "decommission of "+removed.name, func(status *pb.ClusterStatus) bool {
 			return slices.ContainsFunc(status.Nodes, func(reported *pb.NodeStatus) bool {
-				return reported.Report.Name == removed.name && reported.State == pb.NodeState_NODE_STATE_DECOMMISSIONED
+				return reported.Report.Name == removed.name && reported.State == pb.NodeState_NODE_STATE_DECOMMISSIONED && reported.Report.ReplicaCount == 0
 			})
 		})
 	}
@@ -163,8 +166,12 @@ func TestControllerFailsAfterItsFollowersHaveMoved(t *testing.T) {
 	status, err := admin.GetStatus(t.Context(), client.Metadata)
 	require.NoError(t, err)
 	isController := func(candidate *discoveryNode) bool { return candidate.name == status.Controller }
+	controller := c.metadata[slices.IndexFunc(c.metadata, isController)]
 	c.decommissionNodes(client, slices.DeleteFunc(slices.Clone(c.metadata[:joinNodeCount]), isController)[:2]...)
-	c.stopNodes(c.metadata[slices.IndexFunc(c.metadata, isController)])
+	// Close alone would answer with redirects for a moment, which a crash does not.
+	c.blockedAddress.Store(controller.address)
+	time.Sleep(100 * time.Millisecond)
+	c.stopNodes(controller)
 	c.waitForHeartbeats(c.newAdminClient())
 }
 

@@ -71,16 +71,19 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	var disk atomic.Pointer[pb.DiskReport]
 	n.joinCluster(membership.Options{
 		ListRanges: store.ListReplicas, OnNewerRanges: store.LearnDescriptors,
-		OnConfig: func(config *pb.ClusterConfig) { store.SetRangeMaxSize(config.Settings.RangeMaxSize) },
+		OnConfig: func(config *pb.ClusterConfig) {
+			store.SetRangeMaxSize(config.Settings.RangeMaxSize)
+			store.SetScrubInterval(time.Duration(config.Settings.ScrubIntervalUs) * time.Microsecond)
+		},
 	}, func(report *pb.NodeReport) {
 		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), maintainer.GetReclaimBacklog()
-		report.Disks = []*pb.DiskReport{store.DescribeDisk()}
+		report.Disks, report.Integrity = []*pb.DiskReport{store.DescribeDisk()}, store.DescribeIntegrity()
 		disk.Store(report.Disks[0])
 	}, store.SetClusterID)
 	maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
 		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger})
-	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Client: n.client, Controller: n.metadata,
-		Cluster: n.member, Logger: logger})
+	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Server: n.server, Client: n.client,
+		Controller: n.metadata, Cluster: n.member, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
 		AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), OnFatal: n.reportFailure, CheckWitness: witnessed.CheckWitness})
 	startedController.Store(control)
@@ -88,7 +91,8 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger,
 		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
 		AuditLogger: logger.With("log", "audit"), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
-	admin.RegisterService(n.server, n.options.Name, store)
+	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
+		NodeName: n.options.Name, Store: store})
 	n.startWorker(witnessed.Run)
 	n.startWorker(control.Run)
 	n.startWorker(n.member.Run)
@@ -98,5 +102,6 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	})
 	n.startContactsFile(metadataContactsFile{cmp.Or(options.FS, vfs.Default), options.Directory})
 	n.startWorker(maintainer.Run)
+	n.startWorker(func(ctx context.Context) { n.pruneQuarantines(ctx, store) })
 	return nil
 }

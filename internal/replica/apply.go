@@ -21,6 +21,8 @@ const (
 	entryKindCommands byte = 1 + iota
 	// entryKindSize: a pb.RangeControl that corrects the size, and splits if it has a record.
 	entryKindSize
+	// entryKindChecksum: a varint wall time. Every replica digests its state.
+	entryKindChecksum
 )
 
 // The log is truncated in steps of at least this many entries or bytes.
@@ -78,9 +80,7 @@ func (r *replica) applyCommands(entry *raftpb.Entry) error {
 	if len(entry.Data) == 0 {
 		return nil
 	}
-	if r.applied.History != nil {
-		r.applied.Progress++
-	}
+	r.raiseProgress()
 	input := packed.Decoder{Data: entry.Data[1:]}
 	proposals := r.takeProposals(entry.GetTerm(), input.ReadVarint())
 	a.proposals = append(a.proposals, proposals...)
@@ -169,8 +169,11 @@ func decodeControl(entry *raftpb.Entry) (*pb.RangeControl, error) {
 	}
 }
 
-// applyControl applies a size correction, a split or a membership change in its own batch.
+// applyControl applies a checksum entry, a size correction, a split or a membership change in its own batch.
 func (r *replica) applyControl(entry *raftpb.Entry) error {
+	if isChecksumEntry(entry) {
+		return r.applyChecksum(entry)
+	}
 	control, err := decodeControl(entry)
 	if err != nil {
 		return err
@@ -186,8 +189,10 @@ func (r *replica) applyControl(entry *raftpb.Entry) error {
 		outcome = r.makeGenerationError(control.Generation)
 		err = r.commitAppliedState(r.store.db.NewBatch(), pebble.NoSync)
 	case entry.GetType() == raftpb.EntryConfChangeV2:
+		r.raiseProgress()
 		err = r.applyMembershipChange(control.Record)
 	case control.Record != nil:
+		r.raiseProgress()
 		err = r.applySplit(control)
 	default:
 		r.applied.Size = max(0, r.applied.Size+control.SizeCorrection)
@@ -241,7 +246,7 @@ func (r *replica) trimLog() error {
 	}
 	r.log.evictEntries(r.getEvictionIndex())
 	first := r.applied.TruncatedIndex + 1
-	if index < first {
+	if index < first || r.applied.IsDamaged {
 		return nil
 	}
 	count := index + 1 - first

@@ -105,12 +105,23 @@ func (s *Store) notifyHistoryChange() {
 	}
 }
 
+// raiseProgress counts an entry that only a serving leader proposes. Entries before the first era
+// do not count, because some replicas have applied them with a release that had no progress.
+func (r *replica) raiseProgress() {
+	if r.applied.History != nil {
+		r.applied.Progress++
+	}
+}
+
 func (r *replica) hasForgotten(mark *pb.Mark) bool {
 	return witness.IsConflict(&pb.Claim{StartKey: r.span.Start, EndKey: r.span.End, History: r.applied.History, Progress: r.applied.Progress}, mark)
 }
 
 // isServing reports whether a leader may accept reads, commands, splits and membership changes.
 func (r *replica) isServing() bool {
+	if r.applied.IsDamaged {
+		return false
+	}
 	return r.store.options.OnHistoryChange == nil || r.leadership.continuity.isProven && r.applied.History.GetForgottenMark() == nil
 }
 
@@ -201,7 +212,7 @@ func (r *replica) publishHistoryChange() {
 
 func (r *replica) proposeHistoryChange(change *pb.HistoryChange) (isProposed bool) {
 	c := &r.leadership.continuity
-	if !r.isLeader() || c.isChangePending || r.leadership.transfer != nil {
+	if !r.isLeader() || r.applied.IsDamaged || c.isChangePending || r.leadership.transfer != nil {
 		return false
 	}
 	data, err := change.MarshalVT()

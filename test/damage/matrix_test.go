@@ -83,12 +83,14 @@ func listCells() (cells []cell) {
 	return cells
 }
 
-// regressionCells have lost data or redundancy in an earlier release, and are part of every run.
+// regressionCells have once lost data or redundancy, and are part of every run.
 var regressionCells = []string{
 	"manifest:flipped-bit:last-flush:stopped:read",
 	"unflushed-wal:deleted:killed:read",
+	"wal:flipped-bit:first-record:killed:read",
 	"record-table:EIO:first-block:killed:read",
 	"record-table:flipped-bit:first-block:running:scrub",
+	"record-table:older-copy:running:read",
 	"sealed-member:flipped-bit:deletion:stopped:read",
 	"sealed-member:ENODATA:shard:running:scrub",
 	"sealed-member:renamed-damaged-copy:running:scrub",
