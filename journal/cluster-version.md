@@ -30,8 +30,8 @@ would have differed between replicas of a range that had never been written.
 
 `TestFormat1LogAppliesIdentically` replays 4,900 commands that the tests of 083dc37 generated, with the digest of all records after each.
 
-No record is rewritten (the user has 40 billion part records). The top bit of a part record's first byte announces a flags field. It costs
-0.3 bytes per further part after compression (48.0 to 48.3).
+No record is rewritten (the user has 40 billion part records). The top bit of a part record's first byte announces a flags field. Block compression
+removes it: 48.4 bytes per further part before and 48.3 after, and 192.4 against 192.8 per one-part version.
 
 ## Room for the features that follow
 

@@ -54,8 +54,6 @@ type Options struct {
 	// AnnounceContacts sends contacts to a node that sends no heartbeats. It may block, and may be nil.
 	AnnounceContacts func(ctx context.Context, target *pb.NodeReport, contacts *pb.Contacts)
 	Secret           clusterkey.Secret
-	// OnFatal receives an error after which the node cannot continue.
-	OnFatal func(error)
 }
 
 // volumePlanner is *volumeplanner.Planner.
@@ -71,11 +69,10 @@ type volumePlanner interface {
 
 // Controller exists in every metadata node, and is active while its store leads the system range.
 type Controller struct {
-	store   Store
-	clock   clock.Clock
-	logger  *slog.Logger
-	secret  clusterkey.Secret
-	onFatal func(error)
+	store  Store
+	clock  clock.Clock
+	logger *slog.Logger
+	secret clusterkey.Secret
 
 	proposeObject    func(context.Context, keys.RangeKey, *pb.Command) (*pb.Outcome, error)
 	queryObject      func(context.Context, keys.RangeKey, *pb.Query) (*pb.QueryResult, error)
@@ -92,7 +89,7 @@ type Controller struct {
 func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
-		secret: options.Secret, onFatal: options.OnFatal,
+		secret:        options.Secret,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query, checkWitness: options.CheckWitness,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)

@@ -26,7 +26,6 @@ func (t *term) prepareSystemRange(state *pb.SystemState) (err error) {
 		state = result.State
 	}
 	if t.clusterKey, err = t.secret.UnwrapKey(state.WrappedClusterKey); err != nil {
-		t.onFatal(err)
 		return err
 	}
 	if state.ClusterVersion >= clusterversion.Base {

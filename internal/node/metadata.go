@@ -55,6 +55,9 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	n.stopSteps = append(n.stopSteps, store.Close)
 	// No handler may outlive the store.
 	n.closeOnStop(n.server.Close)
+	if err := n.checkClusterKey(store); err != nil {
+		return err
+	}
 	n.drainSteps = append(n.drainSteps, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 		defer cancel()
@@ -85,7 +88,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Server: n.server, Client: n.client,
 		Controller: n.metadata, Cluster: n.member, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
-		AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), OnFatal: n.reportFailure, CheckWitness: witnessed.CheckWitness})
+		AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), CheckWitness: witnessed.CheckWitness})
 	startedController.Store(control)
 	control.NotifyLeadershipChange()
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger,
@@ -102,6 +105,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	})
 	n.startContactsFile(metadataContactsFile{cmp.Or(options.FS, vfs.Default), options.Directory})
 	n.startWorker(maintainer.Run)
+	n.startWorker(func(ctx context.Context) { n.purgeFormat1Secrets(ctx, store) })
 	n.startWorker(func(ctx context.Context) { n.pruneQuarantines(ctx, store) })
 	return nil
 }

@@ -26,11 +26,15 @@ func StartStorage(options Options, storageOptions StorageOptions, gatewayOptions
 
 func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOptions) error {
 	var service *storage.Service
-	n.joinCluster(membership.Options{},
+	n.joinCluster(membership.Options{OnConfig: func(config *pb.ClusterConfig) { service.SetClusterKey(config.WrappedClusterKey) }},
 		func(report *pb.NodeReport) { report.Disks = service.ListDisks() },
 		func(id uint64) error { return service.SetClusterID(id) })
 	service, err := storage.Open(storage.Options{Directories: options.Directories, FS: options.FS, Address: n.address, Server: n.server,
-		BootID: n.bootID, Clock: n.options.Clock, GetSettings: n.member.GetSettings, Logger: n.options.Logger})
+		BootID: n.bootID, Clock: n.options.Clock, GetSettings: n.member.GetSettings, Logger: n.options.Logger,
+		CheckClusterKey: func(wrapped []byte) error {
+			_, err := n.credentials.GetSecret().UnwrapKey(wrapped)
+			return err
+		}})
 	if err != nil {
 		return err
 	}

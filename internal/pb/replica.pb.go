@@ -28,6 +28,8 @@ type StoreRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Identity      *StoreIdentity         `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The store was migrated from format 1, and its files may still hold secrets as text.
+	NeedsPurge    bool `protobuf:"varint,3,opt,name=needs_purge,json=needsPurge,proto3" json:"needs_purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *StoreRecord) GetIdentity() *StoreIdentity {
 		return x.Identity
 	}
 	return nil
+}
+
+func (x *StoreRecord) GetNeedsPurge() bool {
+	if x != nil {
+		return x.NeedsPurge
+	}
+	return false
 }
 
 // RangeRecord is the replicated state that only splits and membership changes modify.
@@ -1213,10 +1222,12 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"rangestore\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\rwitness.proto\"k\n" +
+	"rangestore\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\rwitness.proto\"\x8c\x01\n" +
 	"\vStoreRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
-	"\bidentity\x18\x02 \x01(\v2\x19.rangestore.StoreIdentityR\bidentity\"l\n" +
+	"\bidentity\x18\x02 \x01(\v2\x19.rangestore.StoreIdentityR\bidentity\x12\x1f\n" +
+	"\vneeds_purge\x18\x03 \x01(\bR\n" +
+	"needsPurge\"l\n" +
 	"\vRangeRecord\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12*\n" +
 	"\x11creation_boot_ids\x18\x02 \x03(\x06R\x0fcreationBootIds\"\x85\x04\n" +

@@ -251,7 +251,7 @@ func (r *replica) trimLog() error {
 	}
 	count := index + 1 - first
 	size := int64(float64(r.log.size) * float64(count) / float64(r.log.getEntryCount()))
-	if count < minTruncationCount && size < minTruncationSize {
+	if count < minTruncationCount && size < minTruncationSize && first > r.purgeIndex {
 		return nil
 	}
 	term, err := r.log.Term(index)

@@ -86,7 +86,8 @@ func (s *Store) joinCluster(clusterID uint64, plan *pb.BootstrapPlan) error {
 // commitIdentity adds identity to batch, commits it durably and closes it.
 func (s *Store) commitIdentity(batch *pebble.Batch, identity *pb.StoreIdentity) error {
 	defer batch.Close()
-	if err := putRecord(batch, []byte{prefixStore}, &pb.StoreRecord{FormatVersion: formatVersion, Identity: identity}); err != nil {
+	record := &pb.StoreRecord{FormatVersion: formatVersion, Identity: identity, NeedsPurge: s.needsPurge.Load()}
+	if err := putRecord(batch, []byte{prefixStore}, record); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.Sync)

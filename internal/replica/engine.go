@@ -24,7 +24,7 @@ import (
 
 const (
 	// formatVersion covers the local records, the log entries and the directory layout.
-	formatVersion = 1
+	formatVersion = 2
 	pebbleFormat  = pebble.FormatTableFormatV6
 
 	pebbleDirectory   = "pebble"

@@ -69,6 +69,8 @@ type replica struct {
 	controlIndex uint64
 	// truncationIndex is how far the leader allows the log to be truncated.
 	truncationIndex uint64
+	// purgeIndex, if set, is the last entry that is truncated as soon as the leader allows it.
+	purgeIndex uint64
 	// isQuiescent is set while the leader sends no heartbeats.
 	isQuiescent       bool
 	owesAppliedReport bool

@@ -109,6 +109,8 @@ type Store struct {
 	rangeMaxSize atomic.Int64
 	// isDiskTrusted is set if the store was formatted in this boot, or the operator has confirmed the disk.
 	isDiskTrusted atomic.Bool
+	// needsPurge mirrors pb.StoreRecord.NeedsPurge.
+	needsPurge atomic.Bool
 	// isHandingOver keeps the replicas from seeking leadership.
 	isHandingOver atomic.Bool
 	// Memory in use, in bytes.
@@ -197,6 +199,8 @@ func (s *Store) loadRecords() error {
 			return err
 		}
 		s.isDiskTrusted.Store(true)
+	} else if err := s.migrateStoreRecord(record); err != nil {
+		return err
 	}
 	if identity.GetAddress() != s.options.Address {
 		return fmt.Errorf("the store has the address %q for life, and cannot start with %q", identity.GetAddress(), s.options.Address)

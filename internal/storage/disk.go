@@ -39,6 +39,9 @@ type disk struct {
 	scheduler *scheduler
 	space     atomic.Pointer[spaceSample]
 
+	clusterKey        atomic.Pointer[clusterKeyState]
+	clusterKeyChanged chan struct{}
+
 	monitorRoundCount atomic.Int64
 	// identityFileMutex serializes the writers of the identity files. identityMutex is never held during I/O.
 	identityFileMutex, identityMutex sync.Mutex
@@ -61,7 +64,7 @@ func isDiskError(err error) bool {
 func isDeviceError(err error) bool { return isDiskError(err) && !volumefile.IsOutOfSpace(err) }
 
 func openDisk(options Options, directory string) (_ *disk, err error) {
-	d := &disk{options: options, directory: directory, scheduler: newScheduler()}
+	d := &disk{options: options, directory: directory, scheduler: newScheduler(), clusterKeyChanged: make(chan struct{}, 1)}
 	if err := options.FS.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
@@ -73,6 +76,9 @@ func openDisk(options Options, directory string) (_ *disk, err error) {
 			err = errors.Join(err, d.lock.Close())
 		}
 	}()
+	if err := checkClusterKey(options, directory); err != nil {
+		return nil, err
+	}
 	if err := d.loadIdentity(); err != nil {
 		return nil, err
 	}

@@ -90,6 +90,7 @@ func (d *disk) runScrubber(ctx context.Context) {
 			state = scrubState{PassStart: now, IsRunning: true}
 		}
 		d.checkIdentity()
+		d.saveClusterKey()
 		// The rate lets a pass finish in half of the interval.
 		rate := max(minScrubRate, 2*float64(d.store.GetSummary().StoredBytes)/interval.Seconds())
 		throttle := func(ctx context.Context, size int64) error {

@@ -38,6 +38,8 @@ type Options struct {
 	Clock   clock.Clock
 	// GetSettings may return nil, which postpones scrubbing.
 	GetSettings func() *pb.Settings
+	// CheckClusterKey, if set, returns an error for a wrapped cluster key that the node cannot use.
+	CheckClusterKey func(wrapped []byte) error
 	// MaxMemberSize is 0 for the default of 8 GiB.
 	MaxMemberSize int64
 	// A disk fails if it hangs for OpenTimeout (default 20 s) at startup, or for StallTimeout (2 minutes) later.
@@ -136,6 +138,7 @@ func (s *Service) Run(ctx context.Context) {
 			s.workers.Go(func() { d.runWatchdog(ctx) })
 			s.workers.Go(func() { d.runReclaimer(ctx) })
 			s.workers.Go(func() { d.runScrubber(ctx) })
+			s.workers.Go(func() { d.runClusterKeyWriter(ctx) })
 		}
 	}
 	s.mutex.Unlock()

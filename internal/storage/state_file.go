@@ -17,7 +17,8 @@ import (
 // space and a JSON object.
 const (
 	stateCopyCount = 2
-	stateVersion   = 1
+	// Version 2 has the layout of version 1. It keeps the first release away from a disk that this one has written.
+	stateVersion = 2
 )
 
 var errStateDamaged = errors.New("no copy in the file is intact")
@@ -115,8 +116,8 @@ func readStateFile(fileSystem volumefile.FS, path string, state any) error {
 		if !bytes.Equal(line, formatStateLine(encoded)) || json.Unmarshal(encoded, &envelope) != nil {
 			continue
 		}
-		if envelope.Version != stateVersion {
-			return fmt.Errorf("file %q has format version %d, and this program reads version %d", path, envelope.Version, stateVersion)
+		if envelope.Version > stateVersion {
+			return fmt.Errorf("file %q has format version %d, and this program reads up to version %d", path, envelope.Version, stateVersion)
 		}
 		return json.Unmarshal(envelope.State, state)
 	}

@@ -155,8 +155,8 @@ func writeFixture(t *testing.T) {
 	require.NoError(t, os.WriteFile(fixtureVersionsPath, append(versions, '\n'), 0o644))
 }
 
-func extractFixture(t *testing.T) string {
-	archive, err := zip.OpenReader(fixturePath)
+func extractFixture(t *testing.T, path string) string {
+	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
 	directory := t.TempDir()
@@ -185,7 +185,7 @@ func TestFormatFixture(t *testing.T) {
 			offsetFile := filepath.Join(t.TempDir(), "offset")
 			require.NoError(t, os.WriteFile(offsetFile, []byte(offset.String()), 0o600))
 			t.Setenv("RANGESTORE_TEST_CLOCK_OFFSET_FILE", offsetFile)
-			cluster := devtest.Start(t, devtest.Options{Directory: extractFixture(t)})
+			cluster := devtest.Start(t, devtest.Options{Directory: extractFixture(t, fixturePath)})
 			client := cluster.NewS3Client(0, func(options *s3.Options) {
 				options.HTTPSignerV4 = offsetSigner{v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }), offset}
 			})
@@ -193,15 +193,15 @@ func TestFormatFixture(t *testing.T) {
 				_, err := client.HeadBucket(t.Context(), &s3.HeadBucketInput{Bucket: new(bucket)})
 				return err == nil
 			})
-			checkFixture(t, client)
+			checkFixture(t, client, decodeJSON[[]versionDescription](t, readFile(t, fixtureVersionsPath)))
 			cluster.RunCommand(t, "verify", bucket)
 		})
 	}
 }
 
-func checkFixture(t *testing.T, client *s3.Client) {
+func checkFixture(t *testing.T, client *s3.Client, expected []versionDescription) {
 	versions := describeVersions(t, client)
-	require.Equal(t, decodeJSON[[]versionDescription](t, readFile(t, fixtureVersionsPath)), versions)
+	require.Equal(t, expected, versions)
 	lockedCount := 0
 	for _, version := range versions {
 		if version.LockMode != "" || version.LegalHold == "ON" {
@@ -236,7 +236,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			directory := extractFixture(t)
+			directory := extractFixture(t, fixturePath)
 			raiseVersion(t, directory)
 			requireFailure(t, fmt.Sprintf("format version %d", newerVersion), "dev", "--demo", "--dir", directory, "--base-port", fmt.Sprint(reservePorts(t)))
 		})
