@@ -115,12 +115,14 @@ func (s *service) mergeVolumeAnswers(voters *replica.Voters, answers []replicaAn
 	isConfirmed := voters.IsMajority(storeIDs)
 	if len(storeIDs) < len(answers) {
 		// Unless the leader has applied an entry meanwhile, the answers are from the same log index.
-		if current, err := s.Store.GetVoters(voters.Range.StartKey); err == nil && current.AppliedIndex == voters.AppliedIndex {
+		current, err := s.Store.GetVoters(voters.Range.StartKey)
+		if err == nil && current.AppliedIndex == voters.AppliedIndex {
 			s.logDisagreement(voters, answers, "volume", len(answers)-len(storeIDs))
 		}
 	}
 	if !isConfirmed {
-		return nil, object.NewError(object.ServiceUnavailable, "no majority of range %x has the volume records of its leader", voters.Range.RangeId)
+		return nil, object.NewError(object.ServiceUnavailable, "no majority of range %x has the volume records of its leader",
+			voters.Range.RangeId)
 	}
 	return answers[0].result, nil
 }

@@ -19,7 +19,8 @@ const (
 // upload IDs are not issued again, and their chunks are not swept.
 func (t *transaction) resumeRange(request *pb.ResumeRange) {
 	t.state.Sequence += skippedSequenceCount
-	added := &pb.UptimeInterval{StartUs: max(request.GetQuarantine().GetStartUs(), t.state.FloorUptimeUs), EndUs: request.GetQuarantine().GetEndUs()}
+	requested := request.GetQuarantine()
+	added := &pb.UptimeInterval{StartUs: max(requested.GetStartUs(), t.state.FloorUptimeUs), EndUs: requested.GetEndUs()}
 	var intervals []*pb.UptimeInterval
 	for _, interval := range t.state.Quarantines {
 		if interval.EndUs < added.StartUs || added.EndUs < interval.StartUs {

@@ -114,7 +114,8 @@ func (r *replica) raiseProgress() {
 }
 
 func (r *replica) hasForgotten(mark *pb.Mark) bool {
-	return witness.IsConflict(&pb.Claim{StartKey: r.span.Start, EndKey: r.span.End, History: r.applied.History, Progress: r.applied.Progress}, mark)
+	claim := &pb.Claim{StartKey: r.span.Start, EndKey: r.span.End, History: r.applied.History, Progress: r.applied.Progress}
+	return witness.IsConflict(claim, mark)
 }
 
 // isServing reports whether a leader may accept reads, commands, splits and membership changes.
@@ -182,7 +183,8 @@ func (r *replica) checkContinuity() bool {
 		bootID := r.getAcknowledgedBoot(m)
 		return m.isListed && bootID != 0 && !r.isBootRecorded(bootID)
 	})
-	return hasNewBoot && !r.leadership.continuity.isChangePending && r.proposeHistoryChange(&pb.HistoryChange{BootIds: r.listAcknowledgedBoots()})
+	return hasNewBoot && !r.leadership.continuity.isChangePending &&
+		r.proposeHistoryChange(&pb.HistoryChange{BootIds: r.listAcknowledgedBoots()})
 }
 
 func (r *replica) proveContinuity() {

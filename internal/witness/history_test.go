@@ -31,7 +31,8 @@ func TestHistoryContainsOnlyItsOwnMarks(t *testing.T) {
 		{"a fork without commands outdates nothing", makeClaim(20, original), MakeMark(makeClaim(8, fork)), false},
 		{"other keys", makeClaim(1, first), &pb.Mark{StartKey: []byte("m"), EndKey: []byte("z"), Progress: 99}, false},
 		{"higher epoch", makeClaim(20, original), &pb.Mark{StartKey: []byte("a"), EndKey: []byte("b"), Epoch: 1}, true},
-		{"lower epoch", &pb.Claim{StartKey: []byte("a"), EndKey: []byte("b"), History: &pb.History{Epoch: 1}}, MakeMark(makeClaim(9, first)), false},
+		{"lower epoch", &pb.Claim{StartKey: []byte("a"), EndKey: []byte("b"), History: &pb.History{Epoch: 1}},
+			MakeMark(makeClaim(9, first)), false},
 	} {
 		require.Equal(t, test.isConflict, IsConflict(test.claim, test.mark), test.name)
 	}

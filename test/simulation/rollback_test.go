@@ -72,7 +72,8 @@ func (r *rollback) createBucket(name string) {
 // putVersion returns the request that reads the new version.
 func (r *rollback) putVersion() history.Request {
 	r.contentID++
-	request := history.Request{Kind: history.PutObject, Bucket: r.bucket, Key: "image", Content: history.Content{ID: r.contentID, Size: 64 << 10}}
+	request := history.Request{Kind: history.PutObject, Bucket: r.bucket, Key: "image",
+		Content: history.Content{ID: r.contentID, Size: 64 << 10}}
 	request.Kind, request.VersionID = history.GetObject, r.sendRequest(request).VersionID
 	return request
 }
@@ -142,7 +143,9 @@ func (r *rollback) listRangeMachines(key keys.RangeKey) []*machine {
 		LookupRanges: &pb.LookupRanges{Key: key, Limit: 1}}})
 	require.NoError(r, err)
 	return slices.DeleteFunc(slices.Clone(r.metadataMachines), func(m *machine) bool {
-		return !slices.ContainsFunc(response.Ranges[0].Range.Replicas, func(replica *pb.ReplicaDescriptor) bool { return replica.Address == m.address })
+		return !slices.ContainsFunc(response.Ranges[0].Range.Replicas, func(replica *pb.ReplicaDescriptor) bool {
+			return replica.Address == m.address
+		})
 	})
 }
 
@@ -436,7 +439,8 @@ func (r *rollback) surveyStorage() (shardCount uint64, volumeIDs []uint64) {
 		if node.Report.Role != pb.NodeRole_NODE_ROLE_STORAGE {
 			continue
 		}
-		page, err := rpc.ListMembers.Call(r.Context(), r.admin.Transport, node.Report.Address, &pb.ListMembersRequest{DiskId: node.Report.Disks[0].DiskId})
+		request := &pb.ListMembersRequest{DiskId: node.Report.Disks[0].DiskId}
+		page, err := rpc.ListMembers.Call(r.Context(), r.admin.Transport, node.Report.Address, request)
 		require.NoError(r, err)
 		for _, member := range page.Members {
 			if shardCount += member.ShardCount; member.ShardCount > 0 {

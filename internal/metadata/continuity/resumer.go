@@ -169,7 +169,7 @@ func (w *Worker) askWitnesses(ctx context.Context, nodes []*pb.Witness, claims [
 }
 
 // makeResumeCommand returns the command, if any, that makes the loss of unwitnessed commands harmless.
-func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolumeID uint64) (key keys.RangeKey, command []byte, err error) {
+func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolumeID uint64) (_ keys.RangeKey, command []byte, err error) {
 	span := witness.GetSpan(history.Range)
 	switch volumeKey := keys.MakeVolumeKey(highestVolumeID); {
 	case history.History == nil:
@@ -196,6 +196,7 @@ func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolume
 		StartUs: state.UptimeUs - settings.CommitFloorUs - quarantineMargin.Microseconds(),
 		EndUs:   max(state.UptimeUs, now.UptimeUs+now.ElapsedUs) + quarantineMargin.Microseconds(),
 	}
-	command, err = clusterversion.EncodeCommand(&pb.Command{Operation: &pb.Command_ResumeRange{ResumeRange: &pb.ResumeRange{Quarantine: quarantine}}})
+	operation := &pb.Command_ResumeRange{ResumeRange: &pb.ResumeRange{Quarantine: quarantine}}
+	command, err = clusterversion.EncodeCommand(&pb.Command{Operation: operation})
 	return span.Start, command, err
 }

@@ -25,7 +25,9 @@ func (r *resumer) checkTier(ctx context.Context, system *replica.RangeHistory, n
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *pb.NodeStatus) bool { return node.Report.Role != pb.NodeRole_NODE_ROLE_METADATA })
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *pb.NodeStatus) bool {
+		return node.Report.Role != pb.NodeRole_NODE_ROLE_METADATA
+	})
 	answers := make(chan *pb.RangeCheck, len(nodes))
 	for _, node := range nodes {
 		go func() {

@@ -123,7 +123,7 @@ func (w *Worker) CheckWitness(ctx context.Context, address string) error {
 			return nil
 		}
 	}
-	return object.NewError(object.ServiceUnavailable, "the system range has not confirmed the progress that storage node %s has witnessed", address)
+	return object.NewError(object.ServiceUnavailable, "the system range has not confirmed the marks of storage node %s", address)
 }
 
 func isSystemRange(history *replica.RangeHistory) bool {
