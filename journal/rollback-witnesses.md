@@ -38,6 +38,9 @@ The mark leaves as the batch is applied, through a token bucket with a burst of 
 metadata nodes, copy their directories, continue, PUT once, and send SIGKILL on the response. The copy was refused in 3 of 3 runs that killed the
 metadata nodes and in 3 of 3 that killed every node, and the newer disks served the version each time.
 
+In one 10 s profile of `rangestore bench` at 10,000 parts/s on that cluster, the witness code had 1.0% of a metadata node's CPU samples and 0.4%
+of a storage node's, without the transport's share.
+
 ## Wrong guesses
 
 - "Ranges that are not behind may resume." A copy younger than the last time sample left only one object range behind. The system range ran on,
