@@ -345,6 +345,7 @@ func (s *simulation) runTicks(count int, indexes ...int) {
 	for range count {
 		for _, index := range indexes {
 			s.nodes[index].runTick()
+			requireNoError(s.nodes[index].monitor.runStep())
 		}
 		s.deliverAll(indexes...)
 	}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+)
+
+// damageReplica blocks the replica on node 0, or invalidates it and deletes its records.
+func (m *modelRun) damageReplica(_ *simulatedNode, key keys.RangeKey) {
+	r := m.nodes[0].findReplica(key)
+	if r == nil {
+		return
+	}
+	r.updateUnderMutex(func() {
+		if !r.applied.IsDamaged && m.random.IntN(2) == 0 {
+			requireNoError(r.markDamaged(r.applied.CloneVT()))
+			return
+		}
+		r.invalidateRecords()
+		for _, bound := range getColumnBounds(r.span) {
+			requireNoError(r.store.db.DeleteRange(bound.Start, bound.End, pebble.NoSync))
+		}
+	})
+}
+
+// Node 0 is damaged again and again, during elections, splits, moves and crashes. Each schedule must be
+// safe throughout, and end with equal replicas.
+func TestModelCheckWithDamagedReplicas(t *testing.T) {
+	for offset := range *scheduleCount / 2 {
+		seed := *firstSeed + offset
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			m := &modelRun{simulation: newSimulation(seed, 4), voterCount: 3, victims: []int{0}, hasFixedVictim: true, coverage: &modelCoverage{}}
+			m.images, m.keys = make([][]*vfs.MemFS, len(m.nodes)), []keys.RangeKey{makeTestKey(0), makeTestKey(1), makeTestKey(2)}
+			events := []func(*simulatedNode, keys.RangeKey){
+				m.writeKey, m.writeKey, m.writeKey, m.readKey, m.damageReplica, m.damageReplica, m.startRandomCampaign, m.crashNodes,
+				m.advanceTicks, m.advanceTicks, m.dropOrDuplicateBatches, m.splitRange, m.changeVoters, m.transferLeadership,
+				(*simulatedNode).forceTruncation,
+			}
+			require.Nil(t, m.runScript(func() {
+				m.bootstrapRanges(m.voterCount, 1)
+				for range 80 {
+					m.runPhase(events[m.random.IntN(len(events))])
+				}
+				m.checkLiveness(m.keys...)
+			}))
+		})
+	}
+}
+
+// The snapshot has several chunks, so it is ingested, and writes continue while it is sent.
+func TestLargeReplicaIsRepairedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c, key := &damageCluster{testCluster: startTestCluster(t, 3, 1), t: t}, makeTestKey(0)
+	for index := range 20 {
+		c.appendToKey(makeTestKey(index), make([]byte, 300<<10))
+	}
+	node := c.waitForLeader(key)
+	r := node.getStore().registry.findByKey(key)
+	r.updateUnderMutex(r.invalidateRecords)
+	waitUntil(t, func() error {
+		if c.appendToKey(key, nil); node.getStore().DescribeIntegrity().RepairCount == 0 {
+			return fmt.Errorf("store %d has repaired no replica", node.index)
+		}
+		return nil
+	})
+	c.waitForConvergence()
+	node.crashStore(0, nil)
+	node.startStore()
+	c.waitForConvergence()
+}
