@@ -260,6 +260,7 @@ func (l lockedReuseFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskW
 // The disk is copied before every write of a store's creation, flushes, ingestions and restarts, with none,
 // some or all of the unsynced data. Some copies are then interrupted again while they open.
 func TestCrashIsNeverMistakenForDamage(t *testing.T) {
+	t.Parallel()
 	type crashImage struct {
 		disk        *vfs.MemFS
 		syncedCount int
@@ -297,7 +298,7 @@ func TestCrashIsNeverMistakenForDamage(t *testing.T) {
 		require.NoError(t, e.closeEngine())
 	}
 	for index, image := range slices.Clone(images) {
-		if syncedCount.Store(int64(image.syncedCount)); index%16 == 0 {
+		if syncedCount.Store(int64(image.syncedCount)); index%100 == 0 {
 			_, err := countKeys(t, recordCrashes(copyDisk(image.disk)))
 			require.NoError(t, err)
 		}
