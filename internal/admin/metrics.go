@@ -52,8 +52,10 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 			addGauge("node_reclaim_backlog", "Garbage records that await reclaiming.", float64(reported.Report.ReclaimBacklog), labels)
 			integrity := reported.Report.Integrity
 			addGauge("node_replicas_damaged", "Replicas that await repair.", float64(integrity.GetDamagedReplicaCount()), labels)
-			addGauge("node_replicas_repaired", "Damaged replicas repaired since the node started.", float64(integrity.GetRepairCount()), labels)
-			addGauge("node_checksum_mismatches", "Replicas that differed from the majority since the node started.", float64(integrity.GetChecksumMismatchCount()), labels)
+			addGauge("node_replicas_repaired", "Damaged replicas repaired since the node started.",
+				float64(integrity.GetRepairCount()), labels)
+			addGauge("node_checksum_mismatches", "Replicas that differed from the majority since the node started.",
+				float64(integrity.GetChecksumMismatchCount()), labels)
 		case pb.NodeRole_NODE_ROLE_STORAGE:
 			addGauge("node_stored_bytes", "Bytes of the shards on the node.", float64(node.StoredBytes), labels)
 		}

@@ -23,6 +23,7 @@ func (l *checkList) checkIntegrity(report *pb.NodeReport) {
 func HasAllRanges(status *pb.ClusterStatus) bool {
 	return !slices.ContainsFunc(status.Checks, func(check *pb.HealthCheck) bool {
 		isAboutRanges := strings.HasPrefix(check.Code, "ranges_") || strings.HasPrefix(check.Code, "replicas_")
-		return isAboutRanges && check.Code != checkRangesUnderReplicated && check.Code != checkRangesMisplaced || check.Code == checkControllerStarting
+		hasQuorum := check.Code == checkRangesUnderReplicated || check.Code == checkRangesMisplaced
+		return isAboutRanges && !hasQuorum || check.Code == checkControllerStarting
 	})
 }

@@ -83,7 +83,8 @@ func TestEqualReplicasRaiseNoAlarm(t *testing.T) {
 	db, recordKey := c.nodes[0].getStore().db, keys.AppendRecordKey(nil, keys.ColumnLive, key)
 	value, closer, err := db.Get(recordKey)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(db.DeleteRange(recordKey, keys.GetPrefixEnd(recordKey), nil), db.Set(recordKey, value, pebble.Sync), closer.Close()))
+	require.NoError(t, db.DeleteRange(recordKey, keys.GetPrefixEnd(recordKey), nil))
+	require.NoError(t, errors.Join(db.Set(recordKey, value, pebble.Sync), closer.Close()))
 	c.startComparisons()
 
 	var group sync.WaitGroup

@@ -63,7 +63,8 @@ func startDamageCluster(t *testing.T, newFS func() vfs.FS) *damageCluster {
 			node.fs = vfs.Default
 		}
 		node.fs, node.failures = errorfs.Wrap(node.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if fault := c.faults[index].Load(); fault != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, fault.name) {
+			fault := c.faults[index].Load()
+			if fault != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, fault.name) {
 				return fault.err
 			}
 			return nil
@@ -140,7 +141,8 @@ func (c *damageCluster) waitForRepair(nodes ...*testNode) {
 	c.t.Helper()
 	waitUntil(c.t, func() error {
 		for _, node := range nodes {
-			if status := node.getStore().DescribeIntegrity(); status.RepairCount == 0 || status.DamagedReplicaCount > 0 || len(status.DamagedFiles) > 0 {
+			status := node.getStore().DescribeIntegrity()
+			if status.RepairCount == 0 || status.DamagedReplicaCount > 0 || len(status.DamagedFiles) > 0 {
 				return fmt.Errorf("store %d reports %v", node.index, status)
 			}
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -53,7 +54,7 @@ func (e *engine) checkGaps(manifestName string, names []string, expected *pb.Inv
 	if err != nil {
 		return err
 	}
-	if manifest.number < expected.GetManifestNumber() || manifest.number == expected.GetManifestNumber() && manifest.size < expected.GetManifestSize() {
+	if cmp.Or(cmp.Compare(manifest.number, expected.GetManifestNumber()), cmp.Compare(manifest.size, expected.GetManifestSize())) < 0 {
 		return fmt.Errorf("%w: %s has %d valid bytes, expected %d in %s", errCorrupt,
 			manifestName, manifest.size, expected.GetManifestSize(), manifestKind.formatName(expected.GetManifestNumber()))
 	}
@@ -90,7 +91,8 @@ func (e *engine) checkWALs(manifest manifestSummary, numbers []uint64) error {
 		case !isLast && !wal.isClosed:
 			return fmt.Errorf("%w: the unflushed WAL %s is incomplete", errCorrupt, walKind.formatName(number))
 		case wal.firstSequence > maxSequence && number != manifest.minWALNumber:
-			return fmt.Errorf("%w: WAL %s begins at sequence number %d, expected at most %d", errCorrupt, walKind.formatName(number), wal.firstSequence, maxSequence)
+			return fmt.Errorf("%w: WAL %s begins at sequence number %d, expected at most %d", errCorrupt,
+				walKind.formatName(number), wal.firstSequence, maxSequence)
 		case wal.nextSequence != 0:
 			maxSequence = wal.nextSequence
 		}
