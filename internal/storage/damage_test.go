@@ -158,7 +158,8 @@ func TestDamagedIdentityFileIsRestored(t *testing.T) {
 				current, err := os.ReadFile(mainPath)
 				member := node.OpenMember(t, 0, 1, 0, false)
 				require.NoError(t, errors.Join(err, writeShard(t, node, member, 1, 10, false)))
-				for _, path := range []string{mainPath, filepath.Join(directory, fmt.Sprintf("members-%016x", member.DiskId), "disk-identity")} {
+				backupPath := filepath.Join(directory, fmt.Sprintf("members-%016x", member.DiskId), "disk-identity")
+				for _, path := range []string{mainPath, backupPath} {
 					if !isRunning {
 						node.Stop(t)
 					}

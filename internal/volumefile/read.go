@@ -61,7 +61,8 @@ func (m *Member) markDamaged(entries []entry) {
 	})
 	if lookupErr == nil && len(entries) > 0 {
 		err := m.commitMarks(nil, entries)
-		m.store.options.Logger.Warn("shards fail verification", "path", m.path, "count", len(entries), "first_chunk", entries[0].id, "record_error", err)
+		m.store.options.Logger.Warn("shards fail verification",
+			"path", m.path, "count", len(entries), "first_chunk", entries[0].id.String(), "record_error", err)
 	}
 }
 

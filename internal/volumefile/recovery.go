@@ -205,7 +205,9 @@ func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, l
 // replayLog applies the records after the footer. last is the trailer of the batch that ends at
 // lastEnd. The batches before that one were synced, and anything later may be torn. isComplete means
 // that the index at lastEnd matches that trailer.
-func (f *memberFile) replayLog(reader *sequentialReader, last trailer, lastEnd, size int64) (lostDigest uint64, isComplete bool, err error) {
+func (f *memberFile) replayLog(
+	reader *sequentialReader, last trailer, lastEnd, size int64,
+) (lostDigest uint64, isComplete bool, err error) {
 	if err := f.replayRecords(reader, max(BlockSize, f.footer.end), last.batchStart, true); err != nil {
 		return 0, false, err
 	}

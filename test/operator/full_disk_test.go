@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -15,7 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // mountSmallFileSystem mounts a tmpfs of 1 GiB at directory, or skips the test.
@@ -25,6 +29,16 @@ func mountSmallFileSystem(t *testing.T, directory string) {
 		t.Skipf("mount a tmpfs at %s: %v", directory, err)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+}
+
+// moveToSmallFileSystem restarts node on a tmpfs with a copy of its data directory.
+func moveToSmallFileSystem(t *testing.T, node *devcluster.Node) {
+	node.Kill()
+	image := node.DataDirectory + "-image"
+	require.NoError(t, os.Rename(node.DataDirectory, image))
+	mountSmallFileSystem(t, node.DataDirectory)
+	require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(image)))
+	require.NoError(t, node.Start())
 }
 
 // fillFileSystem grows the file at path until its file system has availableBytes left.
@@ -46,12 +60,7 @@ func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
 	directory := t.TempDir()
 	cluster := devtest.Start(t, devtest.Options{Directory: directory, MetadataNodeCount: 1, StorageNodeCount: 3})
 	node := cluster.GetNode("metadata-0")
-	node.Kill()
-	image := node.DataDirectory + "-image"
-	require.NoError(t, os.Rename(node.DataDirectory, image))
-	mountSmallFileSystem(t, node.DataDirectory)
-	require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(image)))
-	require.NoError(t, node.Start())
+	moveToSmallFileSystem(t, node)
 	cluster.WaitUntilHealthy(t)
 	client := cluster.NewS3Client(0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
 	createBucket(t, client)
@@ -94,4 +103,50 @@ func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
 	cluster.WaitUntilHealthy(t)
 	requireObject(t, client, "kept", "content")
 	require.NoError(t, putObject(t.Context(), client, "accepted", "content"))
+}
+
+func TestFullStorageDiskReportsDamageAndDeletionFreesSpace(t *testing.T) {
+	options := devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3}
+	options.ChangeSettings = func(settings *pb.Settings) {
+		settings.ScrubIntervalUs, settings.ReclaimDelayUs = time.Second.Microseconds(), time.Second.Microseconds()
+	}
+	cluster := devtest.Start(t, options)
+	node := cluster.GetNode("storage-1")
+	moveToSmallFileSystem(t, node)
+	cluster.WaitUntilHealthy(t)
+	client, content := cluster.NewS3Client(0), strings.Repeat("bytes that will be damaged ", 100)
+	createBucket(t, client)
+	require.NoError(t, putObject(t.Context(), client, "damaged", content))
+	body := bytes.NewReader(make([]byte, 4<<20))
+	large, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("large"), Body: body})
+	require.NoError(t, err)
+	cluster.WaitUntilHealthy(t)
+
+	filler := filepath.Join(node.DataDirectory, "filler")
+	waitUntil(t, "the node cannot write", func() bool {
+		fillFileSystem(t, filler, 0) // The node frees some blocks when it replaces a file.
+		return strings.Count(string(readFile(t, node.LogFile)), "saving the scrub position failed") > 1
+	})
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "members-*", "*.member"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		if offset := bytes.Index(readFile(t, path), []byte(content)); offset >= 0 {
+			overwriteBytes(t, path, int64(offset), []byte("X"))
+		}
+	}
+	waitUntil(t, "status reports the damage", func() bool {
+		return findCheck(runJSON[admin.Status](t, cluster, "status"), "data_under_replicated") != nil
+	})
+
+	fillFileSystem(t, filler, 0)
+	_, err = client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("large"), VersionId: large.VersionId})
+	require.NoError(t, err)
+	waitUntil(t, "the deletion frees space", func() bool {
+		var usage syscall.Statfs_t
+		require.NoError(t, syscall.Statfs(node.DataDirectory, &usage))
+		return int64(usage.Bavail)*usage.Bsize > 3<<20
+	})
+	require.NoError(t, os.Remove(filler))
+	cluster.WaitUntilHealthy(t)
+	requireObject(t, client, "damaged", content)
 }

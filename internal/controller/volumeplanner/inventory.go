@@ -227,7 +227,8 @@ func (p *Planner) dispatchStaleMembers() {
 		case isGone && p.now >= member.dueAt && !v.isBusy:
 			p.startRelease(v, member)
 		case p.now < member.dueAt, d.condition != conditionOnline, d.node.isSaturated(),
-			open != nil && open.record == nil, v != nil && (v.isBusy || v.isDegraded && (!isNamed || isUnchecked) && !p.needsUncheckedMember(v, d)):
+			open != nil && open.record == nil,
+			v != nil && (v.isBusy || v.isDegraded && (!isNamed || isUnchecked) && !p.needsUncheckedMember(v, d)):
 			p.staleMembers = append(p.staleMembers, member)
 		default:
 			p.startDrop(d, v, member)

@@ -215,9 +215,12 @@ func (p *rebuildPass) readShard(ctx context.Context, chunk *listedChunk, holders
 }
 
 // reconstructShard computes the shard of slot from those of the other holders.
-func (w *Worker) reconstructShard(ctx context.Context, record *pb.Volume, chunk *listedChunk, holders slotSet, slot int) (buffer.Slice, error) {
+func (w *Worker) reconstructShard(
+	ctx context.Context, record *pb.Volume, chunk *listedChunk, holders slotSet, slot int,
+) (buffer.Slice, error) {
 	// Vacating the other slots keeps the rebuild from waiting for members that cannot help.
-	sources := &pb.Volume{Id: record.Id, Generation: record.Generation, Code: record.Code, Members: make([]*pb.VolumeMember, len(record.Members))}
+	sources := &pb.Volume{Id: record.Id, Generation: record.Generation, Code: record.Code}
+	sources.Members = make([]*pb.VolumeMember, len(record.Members))
 	vacant := &pb.VolumeMember{}
 	for index, member := range record.Members {
 		if sources.Members[index] = vacant; holders.hasSlot(index) {

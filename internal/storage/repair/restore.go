@@ -30,12 +30,16 @@ type restorePass struct {
 // restoreChunks copies each needed chunk of a stale member to the present members that lack it. The error is
 // ShardDamaged if the stale member may still matter to one; that does not stop the others. After any error
 // the member must be kept.
-func (w *Worker) restoreChunks(ctx context.Context, members *survey, stale *pb.MemberID, info *pb.MemberInfo, isRepairTarget bool) (int, error) {
-	p := &restorePass{Worker: w, members: members, stale: stale, staleSlot: int(info.Slot), staleIndex: len(members.infos), isRepairTarget: isRepairTarget}
+func (w *Worker) restoreChunks(
+	ctx context.Context, members *survey, stale *pb.MemberID, info *pb.MemberInfo, isRepairTarget bool,
+) (restoredCount int, err error) {
+	p := &restorePass{
+		Worker: w, members: members, stale: stale, staleSlot: int(info.Slot), staleIndex: len(members.infos), isRepairTarget: isRepairTarget,
+	}
 	if members.countEqualInventories(info) >= p.getRequiredCount() {
 		return 0, nil
 	}
-	err := p.restoreAll(ctx, append(members.openCursors(), newCursor(w.address, stale, info)))
+	err = p.restoreAll(ctx, append(members.openCursors(), newCursor(w.address, stale, info)))
 	if err == nil {
 		err = p.keepErr
 	}
@@ -91,7 +95,8 @@ func (p *restorePass) restoreBatch(ctx context.Context, chunks []*listedChunk) e
 	for index, chunk := range chunks {
 		isReferenced := states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED
 		// The members were completed with every chunk that may still be committed, unless this one is unchecked.
-		mayBeCommitted := states[index] == pb.ChunkState_CHUNK_STATE_UNDECIDED && !chunk.isUnacknowledged && isUnchecked(p.members.record, p.stale.DiskId)
+		mayBeCommitted := states[index] == pb.ChunkState_CHUNK_STATE_UNDECIDED && !chunk.isUnacknowledged &&
+			isUnchecked(p.members.record, p.stale.DiskId)
 		isQuarantined := states[index] == pb.ChunkState_CHUNK_STATE_QUARANTINED
 		if !isReferenced && !mayBeCommitted && !isQuarantined {
 			continue

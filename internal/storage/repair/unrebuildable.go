@@ -95,7 +95,8 @@ func (p *rebuildPass) skipChunk(chunk *listedChunk, reason string) {
 		return
 	}
 	reference := chunk.header.Chunk
-	p.firstSkipCause = fmt.Sprintf("chunk %x/%d of %s has %d of %d required shards and %s", reference.GetWriteId(), reference.GetChunkIndex(),
+	p.firstSkipCause = fmt.Sprintf("chunk %x/%d of %s has %d of %d required shards and %s",
+		reference.GetWriteId(), reference.GetChunkIndex(),
 		keys.RangeKey(reference.GetOwner().GetRangeKey()), chunk.intact.getCount(), p.record.Code.GetDataCount(), reason)
 }
 

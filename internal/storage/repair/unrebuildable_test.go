@@ -230,9 +230,10 @@ func TestUndecodableChunkDoesNotBlockTheRepairOfTheOthers(t *testing.T) {
 	c.openVolume(2, 1)
 	chunks := c.storeChunks(3, codedSize)
 	undecodable := c.newChunk(codedSize)
+	header, shard := &pb.ShardHeader{Chunk: undecodable.reference, ChunkSize: codedSize}, buffer.Slice{Bytes: []byte("short")}
 	for index := range 3 {
-		request := &pb.WriteShardRequest{Member: c.getMemberID(index), Header: &pb.ShardHeader{Chunk: undecodable.reference, ChunkSize: codedSize}}
-		_, _, err := rpc.WriteShard.CallWithPayload(t.Context(), c.client, c.nodes[index].address, request, buffer.Slice{Bytes: []byte("short")})
+		request := &pb.WriteShardRequest{Member: c.getMemberID(index), Header: header}
+		_, _, err := rpc.WriteShard.CallWithPayload(t.Context(), c.client, c.nodes[index].address, request, shard)
 		require.NoError(t, err)
 	}
 	c.commitChunk(undecodable)
