@@ -22,6 +22,7 @@ One cluster takes a metadata cell and a storage cell, 10 to 20 s and about 7 s o
 - **No storage restart before the end of a `scrub` cell**, because the inventory comparison would do the scrubber's work.
 - **The right file.** A MANIFEST loses data only if its last record is a flush, so a cell repeats writes and restarts until its structure exists, and
   fails if it never does. Two live WAL files need a blocked flush and 64 MiB of log; DeleteObjects with 1,000 keys of 1,000 bytes writes that in 4 s.
+- **A rebuild from the damaged node.** Without it, the damaged deletion record passed on 083dc37: it blocks only a later repair.
 - **Evidence instead of sleeps**: saved scrub positions, the removal of the damaged table, swept volumes, and heartbeats newer than the wait.
 
 ## Findings beyond the known faults
@@ -30,6 +31,7 @@ One cluster takes a metadata cell and a storage cell, 10 to 20 s and about 7 s o
   tables often have equal block sizes. The substitute is now always the file of the closest size.
 - A damaged table of log entries made Raft panic.
 - An unreadable sector in `OPTIONS` failed every start.
+- After the first fixes, one flipped bit in the first record of a WAL failed every start: Pebble wraps that error, and its own predicate does not unwrap.
 - One disk with the identity file of another kept the whole storage node from starting.
 
 ## Not covered

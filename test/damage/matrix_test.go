@@ -91,7 +91,7 @@ var regressionCells = []string{
 	"record-table:EIO:first-block:killed:read",
 	"record-table:flipped-bit:first-block:running:scrub",
 	"record-table:older-copy:running:read",
-	"sealed-member:flipped-bit:deletion:stopped:read",
+	"sealed-member:flipped-bit:deletion:killed:read",
 	"sealed-member:ENODATA:shard:running:scrub",
 	"sealed-member:renamed-damaged-copy:running:scrub",
 }

@@ -324,8 +324,19 @@ func (s *scenario) verifyAfterFurtherFailure() {
 		}
 	}
 	// The first storage node restarts, so that it reads its files by their paths.
-	s.stopNodes(syscall.SIGKILL, slices.Concat(s.storageNodes[:1], lostNodes[:s.toleratedLossCount])...)
+	lostNodes = lostNodes[:s.toleratedLossCount]
+	s.stopNodes(syscall.SIGKILL, slices.Concat(s.storageNodes[:1], lostNodes)...)
 	s.startNodes(s.storageNodes[0])
+	s.verifyReads()
+
+	// What the damage has left behind must not block the repair of other disks.
+	for _, p := range lostNodes {
+		for _, directory := range p.DataDirectories {
+			require.NoError(s, os.RemoveAll(directory))
+		}
+	}
+	s.startNodes(append(lostNodes, s.metadataNodes[1])...)
+	s.waitUntilHealthy()
 	s.verifyReads()
 	for _, p := range s.listNodes() {
 		s.mustReadFiles(p)
