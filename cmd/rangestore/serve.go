@@ -19,6 +19,8 @@ const (
 	// minBufferSize holds one chunk in each direction.
 	minBufferSize = 16 << 20
 	minCacheSize  = 1 << 20
+	// defaultSpoolDirectory is on a disk by convention, whereas /tmp may be memory.
+	defaultSpoolDirectory = "/var/tmp"
 
 	drainTimeout            = 30 * time.Second
 	minRestartInterval      = 2 * time.Second
@@ -47,6 +49,7 @@ type gatewayFlags struct {
 	TLSKey     string   `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"Private key for HTTPS."`
 	Domain     []string `help:"Domain under which buckets are also addressed as host names."`
 	BufferSize byteSize `default:"256MiB" help:"Memory for request and response bodies."`
+	SpoolDir   string   `type:"path" placeholder:"DIR" help:"Directory for the encrypted bodies of slow uploads (default /var/tmp, then the data directories or $TMPDIR)."`
 	CacheSize  byteSize `default:"64MiB" help:"Memory for recently used small chunks."`
 }
 
@@ -68,9 +71,14 @@ func checkMinSize(flagName string, size, minimum byteSize) error {
 	return nil
 }
 
-func (f *gatewayFlags) getOptions() node.GatewayOptions {
+// getOptions uses otherDirectories for the spool if the default one is full or missing.
+func (f *gatewayFlags) getOptions(otherDirectories ...string) node.GatewayOptions {
+	spoolDirectories := append([]string{defaultSpoolDirectory}, otherDirectories...)
+	if f.SpoolDir != "" {
+		spoolDirectories = []string{f.SpoolDir}
+	}
 	return node.GatewayOptions{S3Address: f.S3Listen, CertificateFile: f.TLSCert, KeyFile: f.TLSKey, Domains: f.Domain,
-		BufferSize: int64(f.BufferSize), CacheSize: int64(f.CacheSize)}
+		BufferSize: int64(f.BufferSize), CacheSize: int64(f.CacheSize), SpoolDirectories: spoolDirectories}
 }
 
 type metadataCommand struct {
@@ -97,7 +105,7 @@ type storageCommand struct {
 
 func (c *storageCommand) Run(ctx context.Context) error {
 	return c.runNode(ctx, c.memberFlags, c.BufferSize+c.CacheSize, func(options node.Options) (*node.Node, error) {
-		return node.StartStorage(options, node.StorageOptions{Directories: c.DataDir}, c.getOptions())
+		return node.StartStorage(options, node.StorageOptions{Directories: c.DataDir}, c.getOptions(c.DataDir...))
 	})
 }
 
@@ -108,7 +116,7 @@ type gatewayCommand struct {
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
 	return c.runNode(ctx, memberFlags{}, c.BufferSize+c.CacheSize, func(options node.Options) (*node.Node, error) {
-		return node.StartGateway(options, c.getOptions())
+		return node.StartGateway(options, c.getOptions(os.TempDir()))
 	})
 }
 

@@ -6,12 +6,15 @@ import (
 	"crypto/md5"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volume"
@@ -43,7 +46,6 @@ type VerificationFailure struct {
 type verifier struct {
 	bucket  string
 	objects *gateway.Gateway
-	volumes *volume.Client
 
 	mutex      sync.Mutex
 	result     Verification
@@ -53,23 +55,36 @@ type verifier struct {
 // VerifyBucket reads every version of a bucket and compares each part with its recorded size and
 // MD5. It changes nothing. Calls of onProgress are not concurrent.
 func (c *Client) VerifyBucket(ctx context.Context, bucket string, onProgress func(Verification)) (Verification, error) {
+	key, err := c.getClusterKey(ctx)
+	if err != nil {
+		return Verification{}, err
+	}
 	logger := slog.New(slog.DiscardHandler)
 	volumes := volume.NewClient(volume.Options{Client: c.Transport, Metadata: c.Metadata, Logger: logger})
 	defer volumes.Close()
-	v := &verifier{bucket: bucket, volumes: volumes, onProgress: onProgress, result: Verification{Failures: []VerificationFailure{}},
-		objects: gateway.New(gateway.Options{Metadata: c.Metadata, Volumes: volumes, Logger: logger})}
+	v := &verifier{bucket: bucket, onProgress: onProgress, result: Verification{Failures: []VerificationFailure{}},
+		objects: gateway.New(gateway.Options{Metadata: c.Metadata, Volumes: volumes, GetKey: func() *clusterkey.Key { return key }, Logger: logger})}
 	if err := v.visitVersions(ctx, func(entry *pb.ListEntry) { v.result.TotalBytes += entry.Size }); err != nil {
 		return v.result, err
 	}
 	var workers errgroup.Group
 	workers.SetLimit(verifyConcurrency)
-	err := v.visitVersions(ctx, func(entry *pb.ListEntry) {
+	err = v.visitVersions(ctx, func(entry *pb.ListEntry) {
 		name := gateway.VersionName{ObjectName: gateway.ObjectName{Bucket: bucket, Key: string(entry.Key)},
 			VersionID: string(gateway.AppendVersionID(nil, entry.Sequence, entry.IsNull))}
 		workers.Go(func() error { v.recordVersion(name, v.verifyVersion(ctx, name)); return nil })
 	})
 	err = errors.Join(err, workers.Wait(), context.Cause(ctx))
 	return v.result, err
+}
+
+func (c *Client) getClusterKey(ctx context.Context) (*clusterkey.Key, error) {
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetWrappedClusterKey{GetWrappedClusterKey: &pb.Empty{}}}
+	result, err := c.Metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
+	if err != nil {
+		return nil, err
+	}
+	return c.Credentials.GetSecret().UnwrapKey(result.State.GetWrappedClusterKey())
 }
 
 func (v *verifier) visitVersions(ctx context.Context, visit func(*pb.ListEntry)) error {
@@ -135,7 +150,7 @@ func (v *verifier) verifyParts(ctx context.Context, name gateway.ObjectName, ver
 			return err
 		}
 		for _, part := range page.Parts {
-			if err := v.verifyPart(ctx, part); err != nil {
+			if err := v.verifyPart(ctx, name, part); err != nil {
 				return fmt.Errorf("part %d: %w", part.Number, err)
 			}
 			size, afterNumber = size+part.Size, part.Number
@@ -148,20 +163,15 @@ func (v *verifier) verifyParts(ctx context.Context, name gateway.ObjectName, ver
 	return nil
 }
 
-func (v *verifier) verifyPart(ctx context.Context, part *pb.Part) error {
-	digest := md5.New()
-	for index, volumeID := range part.VolumeIds {
-		size := int(min(object.ChunkSize, part.Size-int64(index)*object.ChunkSize))
-		address := volume.ChunkAddress{VolumeID: volumeID, WriteID: object.WriteID(part.WriteId), Index: uint32(index), Size: size}
-		pieces, err := v.volumes.ReadChunk(ctx, address, 0, size)
+func (v *verifier) verifyPart(ctx context.Context, name gateway.ObjectName, part *pb.Part) error {
+	digest, content := md5.New(), v.objects.OpenPart(ctx, name, part)
+	defer content.Close()
+	for remainingSize := part.Size; remainingSize > 0; remainingSize -= object.ChunkSize {
+		size, err := io.CopyN(digest, content, min(remainingSize, object.ChunkSize))
 		if err != nil {
 			return err
 		}
-		for _, piece := range pieces {
-			digest.Write(piece.Bytes)
-			piece.Release()
-		}
-		v.updateResult(func(result *Verification) { result.CheckedBytes += int64(size) })
+		v.updateResult(func(result *Verification) { result.CheckedBytes += size })
 	}
 	if actual := digest.Sum(nil); !bytes.Equal(actual, part.Md5) {
 		return fmt.Errorf("MD5 is %x, expected %x", actual, part.Md5)

@@ -13,9 +13,10 @@ import (
 const (
 	minClassBits = 10
 	maxClassBits = 26
+	maxSlackSize = 64 << 10
 )
 
-// pools[i] holds buffers with a capacity of 1<<i.
+// pools[i] holds buffers of class i.
 var pools [minLargeClassBits]sync.Pool
 
 // Buffer is pooled memory with a reference count.
@@ -33,17 +34,27 @@ func Get(size int) *Buffer {
 	if class >= minLargeClassBits {
 		pooled = largeBuffers.takeBuffer(class)
 	} else if pooled, _ = pools[class].Get().(*Buffer); pooled == nil {
-		pooled = &Buffer{memory: make([]byte, 1<<class)}
+		pooled = &Buffer{memory: make([]byte, getClassSize(class))}
 	}
 	pooled.Bytes = pooled.memory[:size]
 	pooled.referenceCount.Store(1)
 	return pooled
 }
 
-// GetCapacity returns the memory that a buffer of size bytes occupies.
+// GetCapacity returns the memory that a buffer of size bytes occupies, apart from its slack.
 func GetCapacity(size int) int { return 1 << selectClass(size) }
 
-func selectClass(size int) int { return max(minClassBits, bits.Len(uint(max(size, 1)-1))) }
+// getClassSize adds slack to a power of two, so that such a number of bytes still fits once it has cipher tags, or has
+// been extended to whole blocks.
+func getClassSize(class int) int { return 1<<class + min(1<<class/16, maxSlackSize) }
+
+func selectClass(size int) int {
+	class := max(minClassBits, bits.Len(uint(size))-1)
+	if size > getClassSize(class) {
+		class++
+	}
+	return class
+}
 
 func (b *Buffer) getClass() int { return selectClass(len(b.memory)) }
 

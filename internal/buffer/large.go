@@ -31,7 +31,7 @@ func (l *freeList) takeBuffer(class int) *Buffer {
 	last := len(l.stacks[class]) - 1
 	if last < 0 {
 		l.mutex.Unlock()
-		return &Buffer{memory: make([]byte, 1<<class)}
+		return &Buffer{memory: make([]byte, getClassSize(class))}
 	}
 	defer l.mutex.Unlock()
 	taken := l.stacks[class][last]
@@ -44,12 +44,12 @@ func (l *freeList) takeBuffer(class int) *Buffer {
 func (l *freeList) putBuffer(released *Buffer) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.freeBytes+len(released.memory) > maxFreeBytes {
+	class := released.getClass()
+	if l.freeBytes+1<<class > maxFreeBytes {
 		return
 	}
-	class := released.getClass()
 	l.stacks[class] = append(l.stacks[class], released)
-	l.freeBytes += len(released.memory)
+	l.freeBytes += 1 << class
 	if !l.hasTimer {
 		l.hasTimer = true
 		time.AfterFunc(trimInterval, l.trimStacks)

@@ -77,11 +77,35 @@ func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
 	if err != nil {
 		return nil, ErrWrongSecret
 	}
-	return &Key{accessSecrets: newSealer(key, "rangestore access secrets")}, nil
+	return &Key{accessSecrets: newSealer(key, "rangestore access secrets"), partKeys: deriveKey(key, "rangestore part keys", keySize)}, nil
 }
 
 // Key is the cluster key. It is safe for concurrent use.
-type Key struct{ accessSecrets sealer }
+type Key struct {
+	accessSecrets sealer
+	partKeys      []byte
+}
+
+// NewPartCipher returns AES-256-GCM under the HMAC-SHA-256 of writeID, so each write has its own key.
+func (k *Key) NewPartCipher(writeID []byte) cipher.AEAD {
+	hasher := hmac.New(sha256.New, k.partKeys)
+	hasher.Write(writeID)
+	return newCipher(hasher.Sum(nil))
+}
+
+// NewEphemeralCipher returns AES-256-GCM under a random key that exists only in the result.
+func NewEphemeralCipher() cipher.AEAD {
+	key := make([]byte, keySize)
+	rand.Read(key)
+	return newCipher(key)
+}
+
+func newCipher(key []byte) cipher.AEAD {
+	// Neither call fails with a key of keySize.
+	block, _ := aes.NewCipher(key)
+	aead, _ := cipher.NewGCM(block)
+	return aead
+}
 
 // SealAccessSecret encrypts the secret of an access key. Equal arguments give equal results.
 func (k *Key) SealAccessSecret(accessKeyID, secret string) []byte {
@@ -105,10 +129,7 @@ type sealer struct {
 
 func newSealer(source []byte, purpose string) sealer {
 	keys := deriveKey(source, purpose, 2*keySize)
-	// Neither call fails with a key of keySize.
-	block, _ := aes.NewCipher(keys[:keySize])
-	aead, _ := cipher.NewGCM(block)
-	return sealer{aead: aead, nonceKey: keys[keySize:]}
+	return sealer{aead: newCipher(keys[:keySize]), nonceKey: keys[keySize:]}
 }
 
 // sealValue returns the nonce and the ciphertext, which is bound to name.

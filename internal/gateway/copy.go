@@ -24,8 +24,10 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 	if err != nil {
 		return CopyObjectResult{}, err
 	}
-	outcome, err := g.copyOnce(ctx, &request.Caller, request.ObjectName, source, token, func() (*pb.Outcome, error) {
-		return g.copyObject(ctx, request, token)
+	outcome, err := g.joinCopy(ctx, request.ObjectName, token, source.OnStart, func(ctx context.Context, onStart func(string)) (*pb.Outcome, error) {
+		return g.copyOnce(ctx, &request.Caller, request.ObjectName, source, token, func() (*pb.Outcome, error) {
+			return g.copyObject(ctx, request, token, onStart)
+		})
 	})
 	if err != nil {
 		return CopyObjectResult{}, err
@@ -70,7 +72,9 @@ func (g *Gateway) copyOnce(
 	return outcome, err
 }
 
-func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, token *pb.RequestToken) (*pb.Outcome, error) {
+func (g *Gateway) copyObject(
+	ctx context.Context, request *CopyObjectRequest, token *pb.RequestToken, onStart func(string),
+) (*pb.Outcome, error) {
 	source, err := g.openCopySource(ctx, &request.Source, nil)
 	if err != nil {
 		return nil, err
@@ -86,10 +90,8 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, to
 	if request.ReplaceTags {
 		attributes.Tags = request.Attributes.GetTags()
 	}
-	body := Body{Reader: source.Body, Size: source.Length, ChecksumAlgorithm: request.ChecksumAlgorithm}
-	if body.ChecksumAlgorithm == checksum.None {
-		body.ChecksumAlgorithm = source.Version.Checksum.GetAlgorithm()
-	}
+	body := makeCopyBody(&source, onStart)
+	body.ChecksumAlgorithm = cmp.Or(request.ChecksumAlgorithm, source.Version.Checksum.GetAlgorithm())
 	outcome, err := g.putObject(ctx, &PutObjectRequest{
 		Caller: request.Caller, ObjectName: request.ObjectName, Attributes: attributes, Precondition: request.Precondition, Body: body,
 	}, token, source.VersionID)
@@ -109,13 +111,16 @@ func (g *Gateway) CopyPart(ctx context.Context, request *CopyPartRequest) (CopyP
 	if err != nil {
 		return CopyPartResult{}, err
 	}
-	outcome, err := g.copyOnce(ctx, &request.Caller, request.ObjectName, &request.Source, token, func() (*pb.Outcome, error) {
-		return g.copyPart(ctx, request, token)
+	source := &request.Source
+	outcome, err := g.joinCopy(ctx, request.ObjectName, token, source.OnStart, func(ctx context.Context, onStart func(string)) (*pb.Outcome, error) {
+		return g.copyOnce(ctx, &request.Caller, request.ObjectName, source, token, func() (*pb.Outcome, error) {
+			return g.copyPart(ctx, request, token, onStart)
+		})
 	})
 	return CopyPartResult{Part: outcome.GetPart(), SourceVersionID: outcome.GetSourceVersionId()}, err
 }
 
-func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, token *pb.RequestToken) (*pb.Outcome, error) {
+func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, token *pb.RequestToken, onStart func(string)) (*pb.Outcome, error) {
 	source, err := g.openCopySource(ctx, &request.Source, request.Range)
 	if err != nil {
 		return nil, err
@@ -131,7 +136,7 @@ func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, token 
 	}
 	part, outcome, err := g.uploadPart(ctx, &UploadPartRequest{
 		Caller: request.Caller, UploadName: request.UploadName, PartNumber: request.PartNumber,
-		Body: Body{Reader: source.Body, Size: source.Length},
+		Body: makeCopyBody(&source, onStart),
 	}, token, source.VersionID)
 	if err == nil && outcome.Part == nil {
 		// This attempt's own write has committed.
@@ -140,9 +145,9 @@ func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, token 
 	return outcome, err
 }
 
-// openCopySource is GetObject with the errors that S3 gives for the source of a copy.
+// openCopySource is openObject with the errors that S3 gives for the source of a copy.
 func (g *Gateway) openCopySource(ctx context.Context, source *CopySource, byteRange *pb.ByteRange) (ObjectResult, error) {
-	result, err := g.GetObject(ctx, &GetObjectRequest{VersionName: source.VersionName, Conditions: source.Conditions, Range: byteRange})
+	result, err := g.openObject(ctx, &GetObjectRequest{VersionName: source.VersionName, Conditions: source.Conditions, Range: byteRange})
 	switch {
 	case errors.Is(err, object.MethodNotAllowed):
 		err = object.NewError(object.InvalidRequest, "source version %s of key %q is a delete marker", source.VersionID, source.Key)
@@ -153,4 +158,29 @@ func (g *Gateway) openCopySource(ctx context.Context, source *CopySource, byteRa
 		err = object.NewError(object.InvalidRequest, "the copy source has %d bytes; the limit is %d", result.Length, int64(object.MaxPartSize))
 	}
 	return result, err
+}
+
+// copySourceReader is the body of a copy. It fetches only bytes of the chunk whose buffer the copy holds, so a copy that
+// waits for a write buffer holds no read buffer.
+type copySourceReader struct {
+	*ObjectReader
+	// onStart is nil once it has been called, and for a copy of one chunk.
+	onStart func()
+}
+
+func makeCopyBody(source *ObjectResult, onStart func(sourceVersionID string)) Body {
+	reader := &copySourceReader{ObjectReader: source.Body}
+	if source.Length > object.ChunkSize {
+		reader.onStart = func() { onStart(source.VersionID) }
+	}
+	return Body{Reader: reader, Size: source.Length}
+}
+
+// startChunk allows the next size bytes to be fetched.
+func (r *copySourceReader) startChunk(size int) {
+	r.fetchLimit = r.offset + int64(size)
+	if r.onStart != nil {
+		r.onStart()
+		r.onStart = nil
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
@@ -25,6 +26,14 @@ const testBucket = "bucket"
 
 var testName = ObjectName{Bucket: testBucket, Key: "key"}
 
+var testKey = createClusterKey()
+
+func createClusterKey() *clusterkey.Key {
+	secret, _ := clusterkey.ParseSecret([]byte("the secret of the test cluster"))
+	key, _ := secret.UnwrapKey(secret.CreateWrappedKey())
+	return key
+}
+
 // fakeCluster runs the real object state machine without Raft, and keeps chunks in memory.
 type fakeCluster struct {
 	t      testing.TB
@@ -32,6 +41,7 @@ type fakeCluster struct {
 	// The hooks may be nil.
 	afterPropose func() error
 	beforeQuery  func(key keys.RangeKey)
+	beforeWrite  func()
 	// staleSpans, unless nil, replaces the true spans in LookupRanges.
 	staleSpans []keys.Span
 
@@ -39,6 +49,8 @@ type fakeCluster struct {
 	buckets map[string]*pb.Bucket
 	mutex   sync.Mutex
 	chunks  map[volume.ChunkAddress]fakeChunk
+	// readSize counts the bytes that ReadChunk has returned.
+	readSize int
 }
 
 type fakeChunk struct {
@@ -56,11 +68,13 @@ func newFakeCluster(t testing.TB) (*fakeCluster, *Gateway) {
 
 // newGateway returns a gateway that must hold no reservation when the test ends.
 func (c *fakeCluster) newGateway(bufferSize int64) *Gateway {
-	g := New(Options{Metadata: c, Volumes: c, Cluster: c, BufferSize: bufferSize, Logger: slog.New(slog.DiscardHandler)})
+	g := New(Options{Metadata: c, Volumes: c, Cluster: c, GetKey: func() *clusterkey.Key { return testKey }, BufferSize: bufferSize,
+		SpoolDirectories: []string{c.t.TempDir()}, Logger: slog.New(slog.DiscardHandler)})
 	c.t.Cleanup(func() {
-		for _, pool := range []*memoryPool{g.budget.writes.small, g.budget.writes.large, g.budget.reads.small, g.budget.reads.large} {
-			require.True(c.t, pool.bytes.TryAcquire(pool.size), "a reservation was not released")
+		for _, pool := range g.budget.listPools() {
+			require.Empty(c.t, pool.shares, "a reservation from pool %s was not released", pool.name)
 		}
+		require.Zero(c.t, g.spool.GetSize(), "a spool file was not closed")
 	})
 	return g
 }
@@ -147,6 +161,9 @@ func (c *fakeCluster) LookupRanges(key keys.RangeKey, limit int) []keys.Span {
 func (*fakeCluster) CacheChunk(volume.ChunkAddress, []byte) {}
 
 func (c *fakeCluster) WriteChunk(_ context.Context, chunk *pb.ChunkReference, data *buffer.Buffer) (uint64, error) {
+	if c.beforeWrite != nil {
+		c.beforeWrite()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	address := volume.ChunkAddress{VolumeID: 1 + rand.Uint64N(1000), WriteID: object.WriteID(chunk.WriteId), Index: chunk.ChunkIndex, Size: len(data.Bytes)}
@@ -162,6 +179,7 @@ func (c *fakeCluster) ReadChunk(_ context.Context, address volume.ChunkAddress, 
 	if !found {
 		return nil, object.NewError(object.NotFound, "no chunk has address %v", address)
 	}
+	c.readSize += length
 	data := buffer.Get(length)
 	copy(data.Bytes, chunk.data[offset:])
 	data.Retain()
@@ -218,7 +236,7 @@ func requireContent(t testing.TB, g *Gateway, byteRange *pb.ByteRange, expected 
 	require.NoError(t, err)
 	defer result.Body.Close()
 	var actual bytes.Buffer
-	_, err = result.Body.WriteTo(&actual)
+	_, err = actual.ReadFrom(result.Body)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual.Bytes()), "expected %d bytes, read %d different ones", len(expected), actual.Len())
 }

@@ -9,11 +9,12 @@
 //     the sweeper would find them unreferenced.
 //  3. Every rejection of a mutation that depends on object state comes from apply. An unknown
 //     outcome is ServiceUnavailable.
-//  4. Object bytes are held only under a reservation from a fixed budget. A request waits only for
-//     its first reservation from a pool, and a copy reserves its read before its write, so waits
-//     cannot form a cycle.
+//  4. Object bytes are held only under a reservation from a fixed budget, apart from 16 KiB per transfer. While memory
+//     is scarce, a transfer that waits for its client holds none. Pools are waited for in the order writes, then reads or
+//     encrypted chunks, and never by a goroutine that holds memory of the same pool, so waits cannot form a cycle.
 //  5. A read delivers every selected byte or fails.
 //  6. A request never reaches a bucket through a grant on an earlier bucket of its name; see WithGrantVersion.
+//  7. Object bytes leave for a disk only encrypted, and return only if they are authentic or of format 1.
 //
 // Errors are *object.Error values, except that an error of a Body's reader is returned unchanged.
 package gateway
@@ -22,12 +23,15 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/spool"
 	"github.com/rangestore/rangestore/internal/volume"
 )
 
@@ -60,10 +64,14 @@ type Options struct {
 	Metadata Metadata
 	Volumes  Volumes
 	Cluster  Cluster
-	// BufferSize is the budget in bytes for bodies in transit, without parity shards. 0 selects
-	// DefaultBufferSize.
+	// GetKey returns the cluster key, or nil until the node has it.
+	GetKey func() *clusterkey.Key
+	// BufferSize is the budget in bytes for bodies in transit, without the encrypted chunks that are being stored and their
+	// parity shards. 0 selects DefaultBufferSize.
 	BufferSize int64
-	Logger     *slog.Logger
+	// SpoolDirectories hold the bodies of slow uploads, in order of preference.
+	SpoolDirectories []string
+	Logger           *slog.Logger
 	// Limiter and Admission may be nil.
 	Limiter   *admission.Limiter
 	Admission *admission.Metrics
@@ -78,18 +86,29 @@ type Gateway struct {
 	budget    budget
 	hasher    chunkHasher
 	bucketIDs bucketCache
+	getKey    func() *clusterkey.Key
+	spool     *spool.Spool
+	cohort    atomic.Pointer[cohort]
+	copies    copyTable
+	metrics   *Metrics
+	// spoolFailureMinute is the minute of the last message about the spool.
+	spoolFailureMinute atomic.Int64
 }
 
 // New returns a Gateway. It starts no goroutine.
 func New(options Options) *Gateway {
 	calls := admittedCalls{limiter: options.Limiter, metrics: options.Admission}
-	return &Gateway{
+	g := &Gateway{
 		metadata: &admittedMetadata{options.Metadata, calls},
 		volumes:  &admittedVolumes{options.Volumes, calls},
 		cluster:  options.Cluster,
 		logger:   options.Logger,
-		budget:   newBudget(options.BufferSize),
+		budget:   newBudget(options.BufferSize, options.Admission),
+		getKey:   options.GetKey,
+		spool:    spool.New(options.SpoolDirectories),
 	}
+	g.metrics = newMetrics(g)
+	return g
 }
 
 // getTime returns the current cluster time for a request that was signed at signedAt.

@@ -10,7 +10,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// initialPartCount bounds the part records that a read holds while it waits for memory.
+// initialPartCount bounds the part records that arrive with the version.
 const initialPartCount = 64
 
 // HeadObject describes a version and the selected bytes. It also serves the calls that read tags,
@@ -23,40 +23,32 @@ func (g *Gateway) HeadObject(ctx context.Context, request *GetObjectRequest) (Ob
 	return result, err
 }
 
-// GetObject is HeadObject with a Body, whose first bytes are already fetched. The Body has every
-// part record from one snapshot, so a later overwrite or deletion cannot change what it delivers.
+// GetObject is HeadObject with a Body, whose first bytes are already fetched. A later overwrite or deletion cannot
+// change what the Body delivers.
 func (g *Gateway) GetObject(ctx context.Context, request *GetObjectRequest) (ObjectResult, error) {
-	result, layout, err := g.lookUpVersion(ctx, request, initialPartCount)
-	if err != nil || result.IsNotModified {
+	result, err := g.openObject(ctx, request)
+	if err != nil || result.Length == 0 {
 		return result, err
 	}
-	size, isComplete := min(result.Length, maxFetchSize), coversSelection(layout)
-	if !isComplete {
-		size = maxFetchSize
-	}
-	memory, err := g.budget.reads.reserveMemory(ctx, size)
-	if err != nil {
-		return ObjectResult{}, err
-	}
-	if !isComplete {
-		if result, layout, err = g.lookUpVersion(ctx, request, object.MaxPartCount); err != nil || result.IsNotModified {
-			memory.releaseMemory()
-			return result, err
-		}
-	}
-	if result.Body, err = g.openReader(ctx, layout, memory); err != nil {
+	if _, err := result.Body.peekBytes(); err != nil {
+		result.Body.Close()
 		return ObjectResult{}, err
 	}
 	return result, nil
 }
 
-// coversSelection reports whether the parts of layout hold all of its selected bytes.
-func coversSelection(layout *pb.QueryResult) bool {
-	end := layout.FirstPartOffset
-	for _, part := range layout.Parts {
-		end += part.Size
+// openObject is GetObject with a Body that holds no memory yet.
+func (g *Gateway) openObject(ctx context.Context, request *GetObjectRequest) (ObjectResult, error) {
+	result, layout, err := g.lookUpVersion(ctx, request, initialPartCount)
+	if err == nil && !result.IsNotModified {
+		result.Body = g.newReader(ctx, request.ObjectName, layout)
 	}
-	return layout.Length == 0 || layout.FirstPartOffset <= layout.Offset && layout.Offset+layout.Length <= end
+	return result, err
+}
+
+// OpenPart returns the bytes of a part that ListVersionParts returned for name. The caller closes the result.
+func (g *Gateway) OpenPart(ctx context.Context, name ObjectName, part *pb.Part) *ObjectReader {
+	return g.newReader(ctx, name, &pb.QueryResult{Parts: []*pb.Part{part}, Length: part.Size})
 }
 
 func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, maxParts uint32) (ObjectResult, *pb.QueryResult, error) {

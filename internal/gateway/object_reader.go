@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
@@ -12,90 +13,136 @@ import (
 )
 
 const (
-	// maxFetchSize is also the memory that a long read holds for its whole duration.
 	maxFetchSize = 1 << 20
 	// The read-ahead is bounded in bytes and, for small parts, in fetches.
 	maxReadAheadSize = 16 << 20
 	maxFetchCount    = 64
+	// A page of part records covers about partPageSpan object bytes.
+	partPageSpan                     = 128 << 20
+	minPartPageSize, maxPartPageSize = 8, 512
+	// minFastSize is how much a slow client must take without a wait to get read-ahead again. It exceeds a send buffer.
+	minFastSize = 8 << 20
 )
 
-// ObjectReader streams the selected bytes of a version, and reads ahead within its reservation. It
-// is not safe for concurrent use.
+// ObjectReader streams the selected bytes of a version, and reads ahead with spare memory. It is not safe for concurrent use.
+//
+// The part records of a content ID never change, and are removed together once their chunks are, so it loads them in pages.
 type ObjectReader struct {
 	gateway *Gateway
 	ctx     context.Context
-	// cancel is nil if one fetch covers the selection.
-	cancel context.CancelFunc
+	// cancel is nil until a fetch runs on another goroutine.
+	cancel    context.CancelFunc
+	name      ObjectName
+	contentID []byte
 
-	// The next fetch starts at partOffset in parts[0]; unrequestedSize bytes remain from there.
-	parts           []*pb.Part
-	partOffset      int64
-	unrequestedSize int64
+	// Offsets count from the start of the object. offset is the next byte to deliver, fetches hold those up to
+	// fetchOffset, and offset <= fetchOffset <= min(fetchLimit, end).
+	offset, fetchOffset, fetchLimit, end int64
+	fetches                              []*fetch
+	hasFetched                           bool
 
-	// fetches holds the undelivered bytes in order; heldSize is their total length.
-	fetches  []*fetch
-	heldSize int64
-	// memory never falls below baseSize, which suffices for any one fetch.
-	memory   reservation
-	baseSize int64
-	err      error
+	// parts begins at partsOffset, at or before offset. parts[partIndex] begins at partOffset, at or before fetchOffset.
+	parts                   []*pb.Part
+	partsOffset, partOffset int64
+	partIndex               int
+	err                     error
 }
 
 // fetch is a read of consecutive bytes of one chunk.
 type fetch struct {
+	codec          chunkCodec
 	address        volume.ChunkAddress
 	offset, length int
-	// done is nil if the fetch ran on the reader's goroutine.
+	// done is nil if the fetch ran on the reader's goroutine. The fields below it are valid once it is closed.
 	done   chan struct{}
+	memory reservation
 	slices []buffer.Slice
 	err    error
 }
 
-// openReader takes over memory, and returns once the first bytes have arrived.
-func (g *Gateway) openReader(ctx context.Context, layout *pb.QueryResult, memory reservation) (*ObjectReader, error) {
-	if err := validateLayout(layout); err != nil {
-		memory.releaseMemory()
-		return nil, err
-	}
-	reader := &ObjectReader{
-		gateway: g, ctx: ctx, memory: memory, baseSize: memory.size,
-		parts: layout.Parts, partOffset: layout.Offset - layout.FirstPartOffset, unrequestedSize: layout.Length,
-	}
-	if _, err := reader.peekBytes(); err != nil && !errors.Is(err, io.EOF) {
-		reader.Close()
-		return nil, err
-	}
-	return reader, nil
+// Client is the receiver of a download. httpserver.ResponseWriter implements it.
+type Client interface {
+	// WriteWithin returns a short count and no error if the client takes longer than timeout.
+	WriteWithin(data []byte, timeout time.Duration) (int, error)
+	// WaitUntilWritable waits for the client, and estimates how many bytes can then be written without waiting.
+	WaitUntilWritable() (int, error)
 }
 
-func validateLayout(layout *pb.QueryResult) error {
-	if !coversSelection(layout) {
-		return object.NewError(object.InternalError, "%d part records do not cover %d bytes at offset %d", len(layout.Parts), layout.Length, layout.Offset)
+func (g *Gateway) newReader(ctx context.Context, name ObjectName, layout *pb.QueryResult) *ObjectReader {
+	end := layout.Offset + layout.Length
+	r := &ObjectReader{
+		gateway: g, ctx: ctx, name: name, contentID: layout.Version.GetContentId(),
+		offset: layout.Offset, fetchOffset: layout.Offset, fetchLimit: end, end: end,
 	}
-	for _, part := range layout.Parts {
-		if len(part.WriteId) != object.IDSize || int64(len(part.VolumeIds))*object.ChunkSize < part.Size {
-			return object.NewError(object.InternalError, "part %d of %d bytes has write ID %x and %d chunks", part.Number, part.Size, part.WriteId, len(part.VolumeIds))
+	if layout.Length > 0 {
+		r.err = r.setParts(layout.Parts, layout.FirstPartOffset)
+	}
+	return r
+}
+
+func (r *ObjectReader) setParts(parts []*pb.Part, partsOffset int64) error {
+	if len(parts) == 0 || partsOffset > r.offset {
+		return object.NewError(object.ServiceUnavailable, "no part record holds offset %d of key %q", r.offset, r.name.Key)
+	}
+	for _, part := range parts {
+		if err := validateChunks(part); err != nil {
+			return err
 		}
 	}
+	r.parts, r.partsOffset, r.partOffset, r.partIndex = parts, partsOffset, partsOffset, 0
 	return nil
 }
 
-// WriteTo writes all remaining bytes or returns an error. After an error the caller must abort the
-// response, so that the client cannot take it for complete.
-func (r *ObjectReader) WriteTo(writer io.Writer) (writtenSize int64, err error) {
-	for {
-		available, err := r.peekBytes()
-		if errors.Is(err, io.EOF) {
-			return writtenSize, nil
-		} else if err != nil {
-			return writtenSize, err
+// loadNextParts replaces parts, all of which have been delivered.
+func (r *ObjectReader) loadNextParts() error {
+	last := r.parts[len(r.parts)-1]
+	pageSize := min(max(min(r.end-r.offset, partPageSpan)/max(last.Size, 1)+1, minPartPageSize), maxPartPageSize)
+	page, err := r.gateway.listParts(r.ctx, r.name, &pb.GetParts{ContentId: r.contentID, AfterNumber: last.Number}, int(pageSize))
+	if err != nil {
+		return object.NewError(object.ServiceUnavailable, "read the part records after part %d: %v", last.Number, err)
+	}
+	return r.setParts(page.Parts, r.partOffset)
+}
+
+// SendTo writes all remaining bytes or returns an error. After an error the caller must abort the response, so that the
+// client cannot take it for complete.
+//
+// If the client is slow while memory is scarce, the reader drops its bytes. From then on it waits without any, and
+// fetches only what the client can take at once.
+func (r *ObjectReader) SendTo(client Client) (sentSize int64, err error) {
+	start, fastFrom := r.offset, r.offset
+	for r.offset < r.end && err == nil {
+		if r.offset == r.fetchLimit {
+			waitStart := time.Now()
+			writableSize, err := client.WaitUntilWritable()
+			if err != nil {
+				return r.offset - start, err
+			}
+			if time.Since(waitStart) > paceInterval {
+				fastFrom = r.offset
+			}
+			if r.fetchLimit = r.end; r.offset-fastFrom < minFastSize {
+				r.fetchLimit = r.offset + int64(min(max(writableSize, object.CipherBlockSize), maxFetchSize))
+			}
 		}
-		count, err := writer.Write(available)
-		r.discardBytes(count)
-		if writtenSize += int64(count); err != nil {
-			return writtenSize, err
+		var isBlocked bool
+		if isBlocked, err = r.sendAvailableBytes(client); isBlocked && r.fetches[0].memory.pool.isScarce() {
+			r.gateway.metrics.droppedBytes.Add(float64(r.fetchOffset - r.offset))
+			r.dropFetches()
+			r.fetchLimit, fastFrom = r.offset, r.offset
 		}
 	}
+	return r.offset - start, err
+}
+
+func (r *ObjectReader) sendAvailableBytes(client Client) (isBlocked bool, err error) {
+	available, err := r.peekBytes()
+	if err != nil {
+		return false, err
+	}
+	count, err := client.WriteWithin(available, paceInterval)
+	r.discardBytes(count)
+	return err == nil && count < len(available), err
 }
 
 // Read implements io.Reader. It returns io.EOF only after every selected byte.
@@ -117,29 +164,33 @@ func (r *ObjectReader) Close() {
 	if r.cancel != nil {
 		r.cancel()
 	}
+	r.dropFetches()
+	r.err = io.ErrClosedPipe
+}
+
+func (r *ObjectReader) dropFetches() {
 	for _, pending := range r.fetches {
 		pending.waitUntilDone()
-		for _, slice := range pending.slices {
-			slice.Release()
-		}
+		releaseSlices(pending.slices)
+		pending.memory.releaseMemory()
 	}
-	r.fetches, r.err = nil, io.ErrClosedPipe
-	r.memory.releaseMemory()
+	r.fetches, r.fetchOffset, r.partIndex, r.partOffset = nil, r.offset, 0, r.partsOffset
 }
 
 // peekBytes returns the next bytes, which stay valid until discardBytes.
 func (r *ObjectReader) peekBytes() ([]byte, error) {
+	if r.err == nil && r.offset == r.end {
+		return nil, io.EOF
+	}
+	if r.err == nil {
+		r.err = r.startFetches()
+	}
 	if r.err != nil {
 		return nil, r.err
 	}
-	r.startFetches()
-	if len(r.fetches) == 0 {
-		return nil, io.EOF
-	}
 	first := r.fetches[0]
-	first.waitUntilDone()
-	if first.err != nil {
-		if r.ctx.Err() == nil {
+	if first.waitUntilDone(); first.err != nil {
+		if r.ctx.Err() == nil && !errors.Is(first.err, object.SlowDown) {
 			r.gateway.logger.Error("cannot read chunk", "volume", first.address.VolumeID, "chunk_index", first.address.Index, "error", first.err)
 		}
 		r.err = convertVolumeError("read chunk", first.err)
@@ -151,65 +202,92 @@ func (r *ObjectReader) peekBytes() ([]byte, error) {
 func (r *ObjectReader) discardBytes(count int) {
 	first := r.fetches[0]
 	slice := &first.slices[0]
+	r.offset += int64(count)
 	if slice.Bytes = slice.Bytes[count:]; len(slice.Bytes) > 0 {
 		return
 	}
 	slice.Release()
-	if first.slices = first.slices[1:]; len(first.slices) > 0 {
-		return
+	if first.slices[0], first.slices = (buffer.Slice{}), first.slices[1:]; len(first.slices) == 0 {
+		first.memory.releaseMemory()
+		r.fetches = r.fetches[1:]
 	}
-	r.fetches = r.fetches[1:]
-	r.heldSize -= int64(first.length)
-	r.memory.shrinkReservation(max(r.baseSize, r.heldSize))
 }
 
-func (r *ObjectReader) startFetches() {
-	for r.unrequestedSize > 0 && len(r.fetches) < maxFetchCount {
-		for r.partOffset >= r.parts[0].Size {
-			r.partOffset -= r.parts[0].Size
-			r.parts = r.parts[1:]
+// startFetches leaves at least one fetch. Only that one waits for part records or memory.
+func (r *ObjectReader) startFetches() error {
+	limit := min(r.fetchLimit, r.end)
+	for r.fetchOffset < limit && r.fetchOffset-r.offset < maxReadAheadSize && len(r.fetches) < maxFetchCount {
+		for r.partIndex < len(r.parts) && r.fetchOffset >= r.partOffset+r.parts[r.partIndex].Size {
+			r.partOffset, r.partIndex = r.partOffset+r.parts[r.partIndex].Size, r.partIndex+1
 		}
-		part := r.parts[0]
-		index, offset := r.partOffset/object.ChunkSize, r.partOffset%object.ChunkSize
-		chunkSize := min(object.ChunkSize, part.Size-index*object.ChunkSize)
-		length := min(chunkSize-offset, r.unrequestedSize, maxFetchSize)
-		if r.heldSize+length > maxReadAheadSize || !r.memory.tryGrowReservation(r.heldSize+length) {
-			return
-		}
-		next := &fetch{
-			address: volume.ChunkAddress{VolumeID: part.VolumeIds[index], WriteID: object.WriteID(part.WriteId), Index: uint32(index), Size: int(chunkSize)},
-			offset:  int(offset), length: int(length),
-		}
-		r.fetches = append(r.fetches, next)
-		r.heldSize += length
-		r.partOffset += length
-		r.unrequestedSize -= length
-		if r.cancel == nil {
-			if r.unrequestedSize == 0 {
-				next.readChunk(r.ctx, r.gateway.volumes)
-				return
+		if r.partIndex == len(r.parts) && len(r.fetches) > 0 {
+			return nil
+		} else if r.partIndex == len(r.parts) {
+			if err := r.loadNextParts(); err != nil {
+				return err
 			}
+			continue
+		}
+		next, err := r.prepareFetch(limit - r.fetchOffset)
+		if next == nil {
+			return err
+		}
+		r.fetches, r.fetchOffset, r.hasFetched = append(r.fetches, next), r.fetchOffset+int64(next.length), true
+		if len(r.fetches) == 1 && r.fetchOffset == limit {
+			next.runFetch(r.ctx, r.gateway.volumes)
+			return nil
+		}
+		if r.cancel == nil {
 			r.ctx, r.cancel = context.WithCancel(r.ctx)
 		}
 		next.done = make(chan struct{})
-		go func() {
-			next.readChunk(r.ctx, r.gateway.volumes)
+		go func(ctx context.Context) {
+			next.runFetch(ctx, r.gateway.volumes)
 			close(next.done)
-		}()
+		}(r.ctx)
 	}
+	return nil
 }
 
-func (f *fetch) readChunk(ctx context.Context, volumes Volumes) {
-	if f.slices, f.err = volumes.ReadChunk(ctx, f.address, f.offset, f.length); f.err != nil {
-		return
+// prepareFetch returns the fetch of at most maxLength bytes at fetchOffset, or nil if it has no memory.
+func (r *ObjectReader) prepareFetch(maxLength int64) (*fetch, error) {
+	part := r.parts[r.partIndex]
+	index, size, offset := locateChunk(part, r.fetchOffset-r.partOffset)
+	length := int(min(int64(size-offset), maxLength))
+	if length > maxFetchSize {
+		length = alignToBlock(offset+maxFetchSize) - offset
 	}
-	length := 0
-	for _, slice := range f.slices {
-		length += len(slice.Bytes)
+	// Until it is decrypted, a fetch holds whole blocks in both forms.
+	blocksSize := min(size, alignToBlock(offset+length+object.CipherBlockSize-1)) - alignToBlock(offset)
+	request := memoryRequest{bucket: r.name.Bucket, size: blocksSize, bufferCount: 2, isContinuation: r.hasFetched}
+	memory, hasMemory, err := r.reserveMemory(r.gateway.budget.reads.selectPool(length), request)
+	if !hasMemory {
+		return nil, err
 	}
-	if length != f.length {
-		f.err = object.NewError(object.ShardDamaged, "expected %d bytes at offset %d, received %d", f.length, f.offset, length)
+	codec := chunkCodec{index: uint32(index), size: size}
+	if codec.aead, err = r.gateway.newPartCipher(part); err != nil {
+		memory.releaseMemory()
+		return nil, err
 	}
+	return &fetch{codec: codec, address: codec.makeAddress(part.WriteId, part.VolumeIds[index]), offset: offset, length: length, memory: memory}, nil
+}
+
+func (r *ObjectReader) reserveMemory(pool *memoryPool, request memoryRequest) (memory reservation, hasMemory bool, err error) {
+	if len(r.fetches) > 0 {
+		memory, hasMemory = pool.tryReserveSpareMemory(request)
+		return memory, hasMemory, nil
+	}
+	memory, err = pool.reserveMemory(r.ctx, request)
+	return memory, err == nil, err
+}
+
+// runFetch reads and decrypts the bytes.
+func (f *fetch) runFetch(ctx context.Context, volumes Volumes) {
+	storedOffset, storedLength := f.codec.mapRange(f.offset, f.length)
+	if f.slices, f.err = volumes.ReadChunk(ctx, f.address, storedOffset, storedLength); f.err == nil {
+		f.slices, f.err = f.codec.decodeRange(f.slices, f.offset, f.length)
+	}
+	f.memory.shrinkReservation(f.memory.size / 2)
 }
 
 func (f *fetch) waitUntilDone() {

@@ -2,15 +2,14 @@ package gateway
 
 import (
 	"context"
+	"crypto/cipher"
 	"errors"
-	"io"
+	"slices"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/volume"
 )
 
 // maxChunksInFlight bounds the chunks that one write holds.
@@ -27,69 +26,60 @@ type partWrite struct {
 	// command points to part, of which the caller sets only the number.
 	command pb.Command
 	part    pb.Part
-	// probe receives the byte that shows a body to be longer than declared.
-	probe [1]byte
+
+	reader bodyReader
+	// owner and aead belong to part.WriteId.
+	owner *pb.ChunkOwner
+	aead  cipher.AEAD
 }
 
 func (w *partWrite) storeAndCommitPart(ctx context.Context) (*pb.Outcome, error) {
-	switch size := w.body.Size; {
-	case size > object.MaxPartSize:
-		return nil, newTooLargeError(size)
-	case size == UnknownSize || size > object.ChunkSize:
-		return w.writeStream(ctx)
-	default:
-		return w.writeSingleChunk(ctx)
+	if w.body.Size > object.MaxPartSize {
+		return nil, newTooLargeError(w.body.Size)
 	}
-}
-
-func newTooLargeError(size int64) error {
-	return object.NewError(object.EntityTooLarge, "the body has at least %d bytes; the limit is %d", size, int64(object.MaxPartSize))
-}
-
-// writeSingleChunk keeps the bytes until the commit, so that it can store them again if they name a
-// stale bucket ID. A small body costs no goroutine and no timer.
-func (w *partWrite) writeSingleChunk(ctx context.Context) (outcome *pb.Outcome, err error) {
-	g := w.gateway
-	if _, err := g.resolveBucket(ctx, w.name.Bucket); err != nil {
+	if _, err := w.gateway.resolveBucket(ctx, w.name.Bucket); err != nil {
 		return nil, err
 	}
-	memory, err := g.budget.writes.reserveMemory(ctx, w.body.Size)
+	w.reader = bodyReader{gateway: w.gateway, bucket: w.name.Bucket, body: w.body}
+	defer w.reader.splits.leaveCohort()
+	first, err := w.reader.readChunk(ctx, reservation{})
 	if err != nil {
 		return nil, err
 	}
-	defer memory.releaseMemory()
-	data, _, err := w.readChunk()
-	if err != nil {
-		return nil, err
+	if w.reader.hasEnded {
+		defer first.releaseBuffer()
+		return w.commitSingleChunk(ctx, first)
 	}
-	defer data.Release()
+	return w.commitStream(ctx, first)
+}
 
+// commitSingleChunk keeps the bytes until the commit, so that it can store them again if they name a
+// stale bucket ID. A small body costs no goroutine.
+func (w *partWrite) commitSingleChunk(ctx context.Context, data reservedBuffer) (outcome *pb.Outcome, err error) {
+	g, isSmall := w.gateway, object.IsSmallChunk(len(data.Bytes))
+	w.part.Size = int64(len(data.Bytes))
 	digests := newDigester(w.body.ChecksumAlgorithm)
 	var hashing *hashTask
-	if len(data.Bytes) > maxSmallSize {
-		hashing = g.hasher.startTask(digests, data, nil)
-		defer hashing.waitUntilDone()
-	} else {
+	if isSmall {
 		digests.addChunk(data.Bytes)
 		if err := digests.finishPart(&w.body, &w.part); err != nil {
 			return nil, err
 		}
+	} else {
+		hashing = g.hasher.startTask(digests, data.Buffer, nil)
+		defer hashing.waitUntilDone()
 	}
 	err = g.runInBucket(ctx, w.name.Bucket, func(bucketID uint64) error {
-		owner, err := w.startAttempt(bucketID)
-		if err != nil {
+		if err := w.startAttempt(bucketID); err != nil {
 			return err
 		}
 		if len(data.Bytes) > 0 {
-			volumeID, err := w.writeChunk(ctx, owner, 0, data)
+			// The next update of an object with a precondition begins by reading it.
+			volumeID, err := w.storeChunk(ctx, 0, data.Bytes, w.command.Precondition != nil)
 			if err != nil {
 				return err
 			}
 			w.part.VolumeIds = []uint64{volumeID}
-			if w.command.Precondition != nil {
-				// The next update of this object begins by reading it.
-				g.volumes.CacheChunk(volume.ChunkAddress{VolumeID: volumeID, WriteID: object.WriteID(w.part.WriteId), Size: len(data.Bytes)}, data.Bytes)
-			}
 		}
 		if hashing != nil {
 			hashing.waitUntilDone()
@@ -97,38 +87,35 @@ func (w *partWrite) writeSingleChunk(ctx context.Context) (outcome *pb.Outcome, 
 				return err
 			}
 		}
-		outcome, err = g.proposeCommand(ctx, &w.caller, owner.RangeKey, &w.command)
+		outcome, err = g.proposeCommand(ctx, &w.caller, w.owner.RangeKey, &w.command)
 		return err
 	})
 	return outcome, err
 }
 
-// writeStream pipelines a body of any size. Its bytes cannot be stored twice, so it confirms the
+// commitStream takes over the first chunk of a longer body. Its bytes cannot be stored twice, so it confirms the
 // bucket ID first; NoSuchBucket at the commit then means that the bucket was deleted meanwhile.
-func (w *partWrite) writeStream(ctx context.Context) (*pb.Outcome, error) {
-	g := w.gateway
-	bucketID, err := g.confirmBucket(ctx, w.name)
-	if err != nil {
-		return nil, err
+func (w *partWrite) commitStream(ctx context.Context, first reservedBuffer) (*pb.Outcome, error) {
+	bucketID, err := w.gateway.confirmBucket(ctx, w.name)
+	if err == nil {
+		err = w.startAttempt(bucketID)
 	}
-	memory, err := g.budget.writes.reserveMemory(ctx, object.ChunkSize)
 	if err != nil {
-		return nil, err
-	}
-	defer memory.releaseMemory()
-	owner, err := w.startAttempt(bucketID)
-	if err != nil {
+		first.releaseBuffer()
 		return nil, err
 	}
 	digests := newDigester(w.body.ChecksumAlgorithm)
-	if err := w.writeChunks(ctx, owner, digests, &memory); err != nil {
+	if err := w.storeChunks(ctx, digests, first); err != nil {
 		return nil, err
 	}
-	memory.releaseMemory()
+	w.part.Size = w.reader.readSize
+	if sizes := w.part.ChunkSizes; !slices.ContainsFunc(sizes[:len(sizes)-1], func(size uint32) bool { return size < object.ChunkSize }) {
+		w.part.ChunkSizes = nil
+	}
 	if err := digests.finishPart(&w.body, &w.part); err != nil {
 		return nil, err
 	}
-	return g.proposeCommand(ctx, &w.caller, owner.RangeKey, &w.command)
+	return w.gateway.proposeCommand(ctx, &w.caller, w.owner.RangeKey, &w.command)
 }
 
 // confirmBucket returns an ID that the bucket had during this call. It asks the key's own range,
@@ -150,126 +137,114 @@ type chunkOutcome struct {
 	err      error
 }
 
-// writeChunks reads the body while earlier chunks are hashed and stored. It holds more than one
-// chunk only while tryGrowReservation succeeds.
-func (w *partWrite) writeChunks(ctx context.Context, owner *pb.ChunkOwner, digests digester, memory *reservation) error {
+// chunkPipeline is the chunks of one write that are being hashed and stored, in order.
+type chunkPipeline struct {
+	pending     []chan chunkOutcome
+	lastHashing *hashTask
+}
+
+// storeChunks takes over data, and reads the rest of the body while earlier chunks are hashed and stored.
+func (w *partWrite) storeChunks(ctx context.Context, digests digester, data reservedBuffer) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	var pending []chan chunkOutcome
+	var pipeline chunkPipeline
 	defer func() {
 		cancel()
-		for _, done := range pending {
+		for _, done := range pipeline.pending {
 			<-done
 		}
 	}()
-	awaitOldest := func() error {
-		outcome := <-pending[0]
-		pending = pending[1:]
-		w.part.VolumeIds = append(w.part.VolumeIds, outcome.volumeID)
-		memory.shrinkReservation(int64(max(len(pending), 1)) * object.ChunkSize)
-		return outcome.err
-	}
-
-	var previousHashing *hashTask
-	for index, isLast := uint32(0), false; !isLast; index++ {
-		for len(pending) > 0 && (len(pending[0]) > 0 || len(pending) == maxChunksInFlight ||
-			!memory.tryGrowReservation(int64(len(pending)+1)*object.ChunkSize)) {
-			if err := awaitOldest(); err != nil {
-				return err
-			}
+	for len(data.Bytes) > 0 {
+		if w.startChunk(ctx, &pipeline, digests, data); w.reader.hasEnded {
+			return w.collectChunks(&pipeline, 0)
 		}
-		data, reachedEnd, err := w.readChunk()
+		memory, err := w.waitForPipeline(&pipeline)
 		if err != nil {
 			return err
 		}
-		if isLast = reachedEnd; len(data.Bytes) == 0 {
-			data.Release()
-			break
-		}
-		hashing := w.gateway.hasher.startTask(digests, data, previousHashing)
-		done := make(chan chunkOutcome, 1)
-		previousHashing, pending = hashing, append(pending, done)
-		go func() {
-			volumeID, err := w.writeChunk(ctx, owner, index, data)
-			data.Release()
-			hashing.waitUntilDone()
-			done <- chunkOutcome{volumeID: volumeID, err: err}
-		}()
-	}
-	for len(pending) > 0 {
-		if err := awaitOldest(); err != nil {
+		if data, err = w.reader.readChunk(ctx, memory); err != nil {
 			return err
+		}
+	}
+	data.releaseBuffer()
+	return w.collectChunks(&pipeline, 0)
+}
+
+// startChunk releases data once it is hashed and stored, whatever the client does meanwhile.
+func (w *partWrite) startChunk(ctx context.Context, pipeline *chunkPipeline, digests digester, data reservedBuffer) {
+	index, done := uint32(len(w.part.ChunkSizes)), make(chan chunkOutcome, 1)
+	hashing := w.gateway.hasher.startTask(digests, data.Buffer, pipeline.lastHashing)
+	pipeline.lastHashing, pipeline.pending = hashing, append(pipeline.pending, done)
+	w.part.ChunkSizes = append(w.part.ChunkSizes, uint32(len(data.Bytes)))
+	go func() {
+		volumeID, err := w.storeChunk(ctx, index, data.Bytes, false)
+		hashing.waitUntilDone()
+		data.releaseBuffer()
+		done <- chunkOutcome{volumeID: volumeID, err: err}
+	}()
+}
+
+// collectChunks takes the outcomes that are ready, and waits until at most maxPendingCount remain.
+func (w *partWrite) collectChunks(pipeline *chunkPipeline, maxPendingCount int) error {
+	for len(pipeline.pending) > maxPendingCount || len(pipeline.pending) > 0 && len(pipeline.pending[0]) > 0 {
+		outcome := <-pipeline.pending[0]
+		pipeline.pending, w.part.VolumeIds = pipeline.pending[1:], append(w.part.VolumeIds, outcome.volumeID)
+		if outcome.err != nil {
+			return outcome.err
 		}
 	}
 	return nil
 }
 
-// startAttempt gives the part a new write ID, and returns the owner that its chunks must name.
-func (w *partWrite) startAttempt(bucketID uint64) (*pb.ChunkOwner, error) {
-	now, err := w.gateway.getTime(w.caller.SignedAt)
-	if err != nil {
-		return nil, err
+// waitForPipeline returns when the next chunk may be read: with spare memory for it, or if it needs none yet, or if
+// the write holds no other chunk.
+func (w *partWrite) waitForPipeline(pipeline *chunkPipeline) (reservation, error) {
+	request := w.reader.getMemoryRequest()
+	for maxPendingCount := maxChunksInFlight - 1; ; maxPendingCount = len(pipeline.pending) - 1 {
+		if err := w.collectChunks(pipeline, maxPendingCount); err != nil || len(pipeline.pending) == 0 || w.reader.isSlow {
+			return reservation{}, err
+		}
+		if memory, ok := w.gateway.budget.writes.selectPool(request.size).tryReserveSpareMemory(request); ok {
+			return memory, nil
+		}
 	}
-	writeID := object.NewWriteID(getLatestUptime(now))
-	w.part.WriteId = writeID[:]
-	owner := &pb.ChunkOwner{RangeKey: keys.MakeObjectKey(bucketID, w.name.Key), ContentId: w.contentID, PartNumber: w.part.Number}
-	if w.contentID == nil {
-		owner.ContentId = w.part.WriteId
-	}
-	return owner, nil
 }
 
-func (w *partWrite) writeChunk(ctx context.Context, owner *pb.ChunkOwner, index uint32, data *buffer.Buffer) (uint64, error) {
-	if len(data.Bytes) > maxSmallSize {
-		defer w.gateway.hasher.recordWrite(time.Now())
+// startAttempt gives the part a new write ID, and with it a new key.
+func (w *partWrite) startAttempt(bucketID uint64) error {
+	now, err := w.gateway.getTime(w.caller.SignedAt)
+	if err != nil {
+		return err
 	}
-	volumeID, err := w.gateway.volumes.WriteChunk(ctx, &pb.ChunkReference{Owner: owner, WriteId: w.part.WriteId, ChunkIndex: index}, data)
+	writeID := object.NewWriteID(getLatestUptime(now))
+	w.part.WriteId, w.part.Encryption = writeID[:], pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY
+	w.owner = &pb.ChunkOwner{RangeKey: keys.MakeObjectKey(bucketID, w.name.Key), ContentId: w.contentID, PartNumber: w.part.Number}
+	if w.contentID == nil {
+		w.owner.ContentId = w.part.WriteId
+	}
+	w.aead, err = w.gateway.newPartCipher(&w.part)
+	return err
+}
+
+// storeChunk encrypts content and makes it durable.
+func (w *partWrite) storeChunk(ctx context.Context, index uint32, content []byte, shouldCache bool) (uint64, error) {
+	g := w.gateway
+	if !object.IsSmallChunk(len(content)) {
+		defer g.hasher.recordWrite(time.Now())
+		memory, err := g.budget.encrypted.reserveMemory(ctx, memoryRequest{bucket: w.name.Bucket, size: len(content), isContinuation: true})
+		if err != nil {
+			return 0, err
+		}
+		defer memory.releaseMemory()
+	}
+	codec := chunkCodec{aead: w.aead, index: index, size: len(content)}
+	stored := codec.encodeChunk(content)
+	defer stored.Release()
+	volumeID, err := g.volumes.WriteChunk(ctx, &pb.ChunkReference{Owner: w.owner, WriteId: w.part.WriteId, ChunkIndex: index}, stored)
 	if err != nil {
 		return 0, convertVolumeError("store chunk", err)
 	}
+	if shouldCache {
+		g.volumes.CacheChunk(codec.makeAddress(w.part.WriteId, volumeID), stored.Bytes)
+	}
 	return volumeID, nil
-}
-
-// readChunk reads the next chunk, which may be empty, and adds its length to the part's size.
-// isLast means that the reader has returned io.EOF.
-func (w *partWrite) readChunk() (data *buffer.Buffer, isLast bool, err error) {
-	declaredSize := w.body.Size
-	chunkSize := int64(object.ChunkSize)
-	if declaredSize != UnknownSize {
-		chunkSize = min(chunkSize, declaredSize-w.part.Size)
-	}
-	data = buffer.Get(int(chunkSize))
-	count, isLast, err := fillBuffer(w.body.Reader, data.Bytes)
-	data.Bytes = data.Bytes[:count]
-	w.part.Size += int64(count)
-	excessCount := 0
-	if err == nil && !isLast && w.part.Size == declaredSize {
-		excessCount, isLast, err = fillBuffer(w.body.Reader, w.probe[:])
-	}
-	switch {
-	case err != nil:
-	case excessCount > 0:
-		err = object.NewError(object.IncompleteBody, "the body is longer than the declared %d bytes", declaredSize)
-	case isLast && w.part.Size < declaredSize:
-		err = object.NewError(object.IncompleteBody, "the body ended after %d of the declared %d bytes", w.part.Size, declaredSize)
-	case w.part.Size > object.MaxPartSize:
-		err = newTooLargeError(w.part.Size)
-	default:
-		return data, isLast, nil
-	}
-	data.Release()
-	return nil, false, err
-}
-
-// fillBuffer differs from io.ReadFull in that it keeps an error that accompanies the final bytes,
-// and in that it does not confuse the reader's io.ErrUnexpectedEOF with the end of the body.
-func fillBuffer(reader io.Reader, destination []byte) (count int, reachedEnd bool, err error) {
-	for count < len(destination) && err == nil {
-		var readCount int
-		readCount, err = reader.Read(destination[count:])
-		count += readCount
-	}
-	if err == io.EOF {
-		return count, true, nil
-	}
-	return count, false, err
 }

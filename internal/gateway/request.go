@@ -179,6 +179,9 @@ type CopySource struct {
 	Conditions ReadConditions
 	// Refusal, unless nil, is the result of a copy that has no recorded outcome: the caller may not read the source.
 	Refusal error
+	// OnStart, unless nil, is called once a copy of several chunks has passed its checks and got its first buffer. The call
+	// comes from any goroutine, before the copy returns, and must not block.
+	OnStart func(sourceVersionID string)
 }
 
 // CopyObjectRequest is the input of CopyObject.

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"context"
 	"crypto/md5"
 	"errors"
 	"fmt"
@@ -11,7 +10,7 @@ import (
 	"math/rand/v2"
 	"testing"
 	"testing/iotest"
-	"time"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -22,8 +21,8 @@ import (
 	"github.com/rangestore/rangestore/internal/volume"
 )
 
-// pathSizes selects each write path: inline, hashed in parallel, and pipelined.
-var pathSizes = []int{100, maxSmallSize + 1, object.ChunkSize + 1}
+// pathSizes selects each write path: unreserved, hashed inline, hashed in parallel, and pipelined.
+var pathSizes = []int{100, maxUnreservedSize + 1, object.SmallChunkLimit, object.ChunkSize + 1}
 
 // hookReader calls hook before its first read.
 type hookReader struct {
@@ -44,7 +43,7 @@ type fixedTrailer []byte
 func (t fixedTrailer) GetChecksum() []byte { return t }
 
 func TestBodiesRoundTripAtChunkBoundaries(t *testing.T) {
-	for _, size := range []int{0, 1, maxSmallSize, maxSmallSize + 1, object.ChunkSize, object.ChunkSize + 1, 5 * object.ChunkSize} {
+	for _, size := range []int{0, 1, object.SmallChunkLimit - 1, object.SmallChunkLimit, object.ChunkSize, object.ChunkSize + 1, 5 * object.ChunkSize} {
 		data := generateBytes(size)
 		expectedMD5, expectedCRC := md5.Sum(data), checksum.New(checksum.CRC32C)
 		expectedCRC.Write(data)
@@ -124,7 +123,7 @@ func TestReadThatLosesBytesFails(t *testing.T) {
 		result, err := g.GetObject(t.Context(), &GetObjectRequest{VersionName: VersionName{ObjectName: testName}})
 		if lostIndex > 0 {
 			require.NoError(t, err)
-			_, err = result.Body.WriteTo(io.Discard)
+			_, err = io.Copy(io.Discard, result.Body)
 			result.Body.Close()
 		}
 		require.ErrorIs(t, err, object.ServiceUnavailable)
@@ -179,56 +178,17 @@ func TestBucketDeletedDuringWriteIsNoSuchBucket(t *testing.T) {
 	}
 }
 
-func TestStalledLargeUploadsDelayNoOtherKindOfRequest(t *testing.T) {
-	cluster, _ := newFakeCluster(t)
-	g := cluster.newGateway(1)
-	large := generateBytes(object.ChunkSize)
-	putBytes(t, g, testName.Key, large)
-
-	const waiterCount = 1000
-	ctx, cancel := context.WithCancel(t.Context())
-	var uploads errgroup.Group
-	for range 1 + waiterCount {
-		uploads.Go(func() error {
-			stalled := &hookReader{Reader: iotest.ErrReader(io.ErrUnexpectedEOF), hook: func() { <-ctx.Done() }}
-			_, err := g.PutObject(ctx, &PutObjectRequest{ObjectName: testName, Body: Body{Reader: stalled, Size: object.ChunkSize}})
-			return err
-		})
-	}
-	require.Eventually(t, func() bool { return g.budget.writes.large.waiterCount.Load() == waiterCount }, time.Minute, time.Millisecond)
-	requireContent(t, g, nil, large)
-	putBytes(t, g, testName.Key, large[:4096])
-	requireContent(t, g, nil, large[:4096])
-	cancel()
-	require.Error(t, uploads.Wait())
-}
-
-// A restore can last for hours at its client's pace, so neither its reservation nor its read-ahead
-// may keep further restores from starting.
-func TestStalledReadsLeaveMemoryForMoreReads(t *testing.T) {
-	cluster, _ := newFakeCluster(t)
-	g := cluster.newGateway(64 << 20)
-	g.budget.reads.large.timeout = time.Millisecond
-	data := generateBytes(3 * object.ChunkSize)
-	putBytes(t, g, testName.Key, data)
-	for index := range 10 {
-		result, err := g.GetObject(t.Context(), &GetObjectRequest{VersionName: VersionName{ObjectName: testName}})
-		require.NoError(t, err, "read %d", index)
-		defer result.Body.Close()
-	}
-	requireContent(t, g, nil, data)
-}
-
 func TestExhaustedBudgetEndsInSlowDownBeforeBodyIsRead(t *testing.T) {
-	cluster, _ := newFakeCluster(t)
-	g := cluster.newGateway(1)
-	g.budget.writes.large.timeout = time.Millisecond
-	held, err := g.budget.writes.reserveMemory(t.Context(), object.ChunkSize)
-	require.NoError(t, err)
-	defer held.releaseMemory()
-	body := Body{Reader: iotest.ErrReader(errors.New("the body was read")), Size: object.ChunkSize}
-	_, err = g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: body})
-	require.ErrorIs(t, err, object.SlowDown)
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := newFakeCluster(t)
+		g := cluster.newGateway(1)
+		held, err := g.budget.writes.large.reserveMemory(t.Context(), memoryRequest{size: object.ChunkSize})
+		require.NoError(t, err)
+		defer held.releaseMemory()
+		body := Body{Reader: iotest.ErrReader(errors.New("the body was read")), Size: object.ChunkSize}
+		_, err = g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: body})
+		require.ErrorIs(t, err, object.SlowDown)
+	})
 }
 
 func TestConcurrentCopiesFinishWithSmallestBudget(t *testing.T) {

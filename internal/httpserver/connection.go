@@ -21,7 +21,7 @@ const readBufferSize = 8 << 10
 type connection struct {
 	server *Server
 	// socket is the TCP connection, and stream is either the same or TLS over it.
-	socket *rawsocket.Conn
+	socket *socket
 	stream net.Conn
 	reader *bufio.Reader
 	cancel context.CancelFunc
@@ -40,7 +40,7 @@ type connection struct {
 }
 
 func newConnection(server *Server, accepted net.Conn) *connection {
-	socket := rawsocket.Wrap(accepted)
+	socket := &socket{Conn: rawsocket.Wrap(accepted), timeout: server.options.Timeout}
 	c := &connection{server: server, socket: socket, stream: socket}
 	if server.options.TLS != nil {
 		c.stream = tls.Server(socket, server.options.TLS)
@@ -102,7 +102,12 @@ func (c *connection) serveRequest() bool {
 	c.body.startBody(c, framing.expectsContinue)
 	c.response.startResponse(c.request.Method == http.MethodHead, framing.closesConnection)
 	c.server.options.Handler(&c.response, &c.request)
-	if !c.response.flushOutput() {
+	isComplete := c.response.finishResponse()
+	if isDownload := isTimeout(c.response.err); isDownload || errors.Is(c.body.err, ErrBodyTimeout) {
+		c.server.options.Logger.Warn("ending a transfer below the minimum rate", "remote_address", c.request.RemoteAddress,
+			"method", c.request.Method, "path", c.request.Path, "is_download", isDownload, "min_bytes", progressSize, "per", timeout.String())
+	}
+	if !isComplete {
 		return false
 	}
 	if c.response.closesConnection {
@@ -116,7 +121,7 @@ func (c *connection) refuseRequest(err error) {
 	c.body = requestBody{}
 	c.response.startResponse(false, true)
 	c.server.options.RefuseRequest(&c.response, err)
-	if c.response.flushOutput() {
+	if c.response.finishResponse() {
 		c.closeGracefully()
 	}
 }
@@ -158,24 +163,27 @@ func (c *connection) Read(destination []byte) (int, error) {
 
 // writeBuffers sends head and then tail, in one system call if the socket takes them.
 func (c *connection) writeBuffers(head, tail []byte) error {
-	for len(head)+len(tail) > 0 {
-		_ = c.socket.SetWriteDeadline(time.Now().Add(c.server.options.Timeout))
-		var count int
-		var err error
-		switch {
-		case c.stream == c.socket:
-			count, err = c.socket.WritePair(head, tail)
-		case len(head) > 0:
-			count, err = c.stream.Write(head)
-		default:
-			// A TLS stream cannot continue after a timeout, so each piece gets its own deadline.
-			count, err = c.stream.Write(tail[:min(len(tail), progressSize)])
-		}
-		if err != nil && (count < progressSize || c.stream != c.socket || !isTimeout(err)) {
-			return err
-		}
-		headCount := min(count, len(head))
-		head, tail = head[headCount:], tail[count-headCount:]
+	_, err := c.writeUntil(head, tail, time.Time{})
+	return err
+}
+
+// writeUntil is writeBuffers that stops without an error at deadline, unless that is zero. It returns the count of bytes taken.
+func (c *connection) writeUntil(head, tail []byte, deadline time.Time) (takenCount int, err error) {
+	if c.stream == c.socket {
+		return c.socket.writeUntil(head, tail, deadline)
 	}
-	return nil
+	for {
+		if err := c.socket.flushUntil(deadline); err != nil || len(c.socket.unsent) > 0 || len(head)+len(tail) == 0 {
+			return takenCount, err
+		}
+		if len(head) == 0 {
+			head, tail = tail, nil
+		}
+		c.socket.defersWrites = true
+		count, err := c.stream.Write(head[:min(len(head), maxRecordSize)])
+		c.socket.defersWrites = false
+		if head, takenCount = head[count:], takenCount+count; err != nil {
+			return takenCount, err
+		}
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"io"
 	"net/url"
 	"strings"
+	"time"
 	"unicode"
 )
 
@@ -118,9 +119,13 @@ type Request struct {
 type ResponseWriter interface {
 	// AddHeader keeps the letter case of name. Control characters in value become spaces.
 	AddHeader(name, value string)
-	// WriteHeader ends the header. The body of a response to HEAD is discarded.
+	// WriteHeader ends the header. The body of a response to HEAD is discarded. With UnknownLength, each Write is sent at once.
 	WriteHeader(status int, contentLength int64)
 	io.Writer
+	// WriteWithin is a Write, for a body of known length, that returns a short count if the client takes longer than timeout.
+	WriteWithin(data []byte, timeout time.Duration) (int, error)
+	// WaitUntilWritable waits for the client, and estimates how many bytes can then be written without waiting.
+	WaitUntilWritable() (int, error)
 }
 
 // Handler answers one request.

@@ -2,9 +2,14 @@ package httpserver
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 )
+
+// UnknownLength is the content length of a response that ends when its handler returns.
+const UnknownLength = -1
 
 // maxBufferedSize is the size up to which a response is copied, so that it leaves in one write.
 const maxBufferedSize = 16 << 10
@@ -18,7 +23,9 @@ type response struct {
 	// output holds bytes that are not sent yet.
 	output []byte
 	// remainingSize is the number of body bytes still to be written, or -1 before WriteHeader.
-	remainingSize    int64
+	remainingSize int64
+	// A body of unknown length is chunked, or ends with the connection, since the client may speak HTTP/1.0.
+	hasUnknownLength bool
 	discardsBody     bool
 	closesConnection bool
 	err              error
@@ -26,7 +33,8 @@ type response struct {
 
 func (r *response) startResponse(discardsBody, closesConnection bool) {
 	r.fields, r.output, r.remainingSize, r.err = r.fields[:0], r.output[:0], -1, nil
-	r.discardsBody, r.closesConnection = discardsBody, closesConnection
+	r.discardsBody, r.closesConnection, r.hasUnknownLength = discardsBody, closesConnection, false
+	r.connection.socket.renewCredit()
 }
 
 func (r *response) AddHeader(name, value string) {
@@ -49,40 +57,77 @@ func (r *response) WriteHeader(status int, contentLength int64) {
 	r.output = strconv.AppendInt(append(r.output, "HTTP/1.1 "...), int64(status), 10)
 	r.output = append(append(append(r.output, ' '), http.StatusText(status)...), "\r\n"...)
 	r.output = append(r.output, r.fields...)
-	if status == http.StatusNoContent || status == http.StatusNotModified {
-		r.discardsBody = true
-	} else {
-		r.output = append(strconv.AppendInt(append(r.output, "Content-Length: "...), contentLength, 10), "\r\n"...)
-	}
 	if r.closesConnection = r.closesConnection || !c.body.canDiscardRest() || c.server.isStopping.Load(); r.closesConnection {
 		r.output = append(r.output, "Connection: close\r\n"...)
 	}
+	switch {
+	case status == http.StatusNoContent || status == http.StatusNotModified:
+		r.discardsBody = true
+	case contentLength != UnknownLength:
+		r.output = append(strconv.AppendInt(append(r.output, "Content-Length: "...), contentLength, 10), "\r\n"...)
+	case !r.closesConnection:
+		r.output = append(r.output, "Transfer-Encoding: chunked\r\n"...)
+	}
 	r.output = append(r.output, "\r\n"...)
-	if r.remainingSize = contentLength; r.discardsBody {
+	r.hasUnknownLength = contentLength == UnknownLength && !r.discardsBody
+	if r.remainingSize = contentLength; r.discardsBody || r.hasUnknownLength {
 		r.remainingSize = 0
 	}
 }
 
-func (r *response) Write(data []byte) (int, error) {
+func (r *response) Write(data []byte) (int, error) { return r.WriteWithin(data, 0) }
+
+// WriteWithin has no timeout if that is 0.
+func (r *response) WriteWithin(data []byte, timeout time.Duration) (int, error) {
+	count := len(data)
 	switch {
-	case r.discardsBody || r.err != nil:
-	case int64(len(data)) > r.remainingSize:
+	case r.discardsBody || r.err != nil || count == 0:
+	case r.hasUnknownLength && r.closesConnection:
+		r.output = append(r.output, data...)
+		r.flushOutput()
+	case r.hasUnknownLength:
+		r.output = fmt.Appendf(r.output, "%x\r\n%s\r\n", count, data)
+		r.flushOutput()
+	case int64(count) > r.remainingSize:
 		r.err = errBodyTooLong
-	case len(r.output)+len(data) <= maxBufferedSize:
-		r.remainingSize -= int64(len(data))
+	case len(r.output)+count <= maxBufferedSize:
+		r.remainingSize -= int64(count)
 		r.output = append(r.output, data...)
 	default:
-		r.remainingSize -= int64(len(data))
-		r.err = r.connection.writeBuffers(r.output, data)
-		r.output = r.output[:0]
+		var deadline time.Time
+		if timeout > 0 {
+			deadline = time.Now().Add(timeout)
+		}
+		count, r.err = r.connection.writeUntil(r.output, data, deadline)
+		outputCount := min(count, len(r.output))
+		r.output, count = append(r.output[:0], r.output[outputCount:]...), count-outputCount
+		r.remainingSize -= int64(count)
 	}
 	if r.err != nil {
 		return 0, r.err
 	}
-	return len(data), nil
+	return count, nil
 }
 
-// flushOutput sends the buffered bytes, and reports whether the client got a complete response.
-func (r *response) flushOutput() bool {
-	return r.err == nil && r.connection.writeBuffers(r.output, nil) == nil && r.remainingSize == 0
+func (r *response) WaitUntilWritable() (size int, _ error) {
+	if r.flushOutput(); r.err == nil {
+		size, r.err = r.connection.socket.waitUntilWritable()
+	}
+	return size, r.err
+}
+
+func (r *response) flushOutput() {
+	if r.err == nil {
+		r.err = r.connection.writeBuffers(r.output, nil)
+	}
+	r.output = r.output[:0]
+}
+
+// finishResponse sends the buffered bytes, and reports whether the client got a complete response.
+func (r *response) finishResponse() bool {
+	if r.hasUnknownLength && !r.closesConnection {
+		r.output = append(r.output, "0\r\n\r\n"...)
+	}
+	r.flushOutput()
+	return r.err == nil && r.remainingSize == 0
 }

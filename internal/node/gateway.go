@@ -18,6 +18,8 @@ type GatewayOptions struct {
 	Domains                  []string
 	// BufferSize bounds the memory for bodies in transit, and CacheSize that for recently used chunks.
 	BufferSize, CacheSize int64
+	// SpoolDirectories hold the bodies of slow uploads, in order of preference.
+	SpoolDirectories []string
 }
 
 // StartGateway starts a node that only serves S3.
@@ -39,8 +41,9 @@ func (n *Node) startVolumeClient(localAddress string, cacheSize int64) *volume.C
 
 func (n *Node) startS3Server(options GatewayOptions, volumes *volume.Client) error {
 	logger, limiter := n.options.Logger, admission.NewLimiter(n.admission)
-	objects := gateway.New(gateway.Options{Metadata: n.metadata, Volumes: volumes, Cluster: n.member, BufferSize: options.BufferSize,
-		Logger: logger, Limiter: limiter, Admission: n.admission})
+	objects := gateway.New(gateway.Options{Metadata: n.metadata, Volumes: volumes, Cluster: n.member, GetKey: n.clusterKey.Load,
+		BufferSize: options.BufferSize, SpoolDirectories: options.SpoolDirectories, Logger: logger, Limiter: limiter, Admission: n.admission})
+	n.metrics.MustRegister(objects.GetMetrics())
 	server, err := s3api.NewServer(s3api.Options{Gateway: objects, Cluster: n.member, Domains: options.Domains,
 		CertificateFile: options.CertificateFile, KeyFile: options.KeyFile, Logger: logger, AuditLogger: logger.With("log", "audit"), Metrics: n.metrics,
 		Limiter: limiter, Admission: n.admission})

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/metadataclient"
@@ -62,6 +64,8 @@ type Node struct {
 	member      *membership.Member
 	metrics     *prometheus.Registry
 	admission   *admission.Metrics
+	// clusterKey is nil until the first configuration has arrived.
+	clusterKey atomic.Pointer[clusterkey.Key]
 	// S3Address is the address of the S3 listener, if the node has one.
 	S3Address string
 
@@ -170,11 +174,21 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 		if config.ClusterVersion > clusterversion.Latest {
 			n.reportFailure(fmt.Errorf("%w: the cluster has version %d, and this build supports up to %d",
 				clusterversion.ErrUnsupported, config.ClusterVersion, clusterversion.Latest))
+		} else if err := n.unwrapClusterKey(config.WrappedClusterKey); err != nil {
+			n.reportFailure(err)
 		} else if onConfig != nil {
 			onConfig(config)
 		}
 	}
 	n.member = membership.New(options)
+}
+
+func (n *Node) unwrapClusterKey(wrapped []byte) error {
+	key, err := n.credentials.GetSecret().UnwrapKey(wrapped)
+	if err == nil {
+		n.clusterKey.Store(key)
+	}
+	return err
 }
 
 func (n *Node) startAdminServer() {

@@ -3,7 +3,7 @@
 // Invariants:
 //
 //  1. An Error keeps its Code across EncodeError and DecodeError; an error without one becomes InternalError.
-//  2. ChunkSize and the layout of a WriteID are part of the on-disk format.
+//  2. The sizes of a chunk and the layout of a WriteID are part of the on-disk format.
 package object
 
 import (

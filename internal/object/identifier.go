@@ -10,7 +10,6 @@ import (
 
 // Limits of the data model.
 const (
-	ChunkSize    = 8 << 20
 	MaxPartSize  = 5 << 30
 	MaxPartCount = 10_000
 	MaxKeySize   = 1024

@@ -130,6 +130,54 @@ func (LegalHold) EnumDescriptor() ([]byte, []int) {
 	return file_object_proto_rawDescGZIP(), []int{1}
 }
 
+// PartEncryption names the source of the key of a part's chunks.
+type PartEncryption int32
+
+const (
+	// The part was written in format 1.
+	PartEncryption_PART_ENCRYPTION_NONE        PartEncryption = 0
+	PartEncryption_PART_ENCRYPTION_CLUSTER_KEY PartEncryption = 1
+)
+
+// Enum value maps for PartEncryption.
+var (
+	PartEncryption_name = map[int32]string{
+		0: "PART_ENCRYPTION_NONE",
+		1: "PART_ENCRYPTION_CLUSTER_KEY",
+	}
+	PartEncryption_value = map[string]int32{
+		"PART_ENCRYPTION_NONE":        0,
+		"PART_ENCRYPTION_CLUSTER_KEY": 1,
+	}
+)
+
+func (x PartEncryption) Enum() *PartEncryption {
+	p := new(PartEncryption)
+	*p = x
+	return p
+}
+
+func (x PartEncryption) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PartEncryption) Descriptor() protoreflect.EnumDescriptor {
+	return file_object_proto_enumTypes[2].Descriptor()
+}
+
+func (PartEncryption) Type() protoreflect.EnumType {
+	return &file_object_proto_enumTypes[2]
+}
+
+func (x PartEncryption) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PartEncryption.Descriptor instead.
+func (PartEncryption) EnumDescriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{2}
+}
+
 type ListKind int32
 
 const (
@@ -163,11 +211,11 @@ func (x ListKind) String() string {
 }
 
 func (ListKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_object_proto_enumTypes[2].Descriptor()
+	return file_object_proto_enumTypes[3].Descriptor()
 }
 
 func (ListKind) Type() protoreflect.EnumType {
-	return &file_object_proto_enumTypes[2]
+	return &file_object_proto_enumTypes[3]
 }
 
 func (x ListKind) Number() protoreflect.EnumNumber {
@@ -176,7 +224,7 @@ func (x ListKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListKind.Descriptor instead.
 func (ListKind) EnumDescriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{2}
+	return file_object_proto_rawDescGZIP(), []int{3}
 }
 
 type ChunkState int32
@@ -219,11 +267,11 @@ func (x ChunkState) String() string {
 }
 
 func (ChunkState) Descriptor() protoreflect.EnumDescriptor {
-	return file_object_proto_enumTypes[3].Descriptor()
+	return file_object_proto_enumTypes[4].Descriptor()
 }
 
 func (ChunkState) Type() protoreflect.EnumType {
-	return &file_object_proto_enumTypes[3]
+	return &file_object_proto_enumTypes[4]
 }
 
 func (x ChunkState) Number() protoreflect.EnumNumber {
@@ -232,7 +280,7 @@ func (x ChunkState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChunkState.Descriptor instead.
 func (ChunkState) EnumDescriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{3}
+	return file_object_proto_rawDescGZIP(), []int{4}
 }
 
 type Checksum struct {
@@ -482,9 +530,12 @@ type Part struct {
 	// One per chunk; none for an empty part.
 	VolumeIds []uint64 `protobuf:"varint,6,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
 	// When the write began. Set only by GetParts with require_upload, and in an Outcome.
-	LastModifiedUs int64 `protobuf:"varint,7,opt,name=last_modified_us,json=lastModifiedUs,proto3" json:"last_modified_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LastModifiedUs int64          `protobuf:"varint,7,opt,name=last_modified_us,json=lastModifiedUs,proto3" json:"last_modified_us,omitempty"`
+	Encryption     PartEncryption `protobuf:"varint,8,opt,name=encryption,proto3,enum=rangestore.PartEncryption" json:"encryption,omitempty"`
+	// The object bytes in each chunk. Empty if every chunk but the last is full.
+	ChunkSizes    []uint32 `protobuf:"varint,9,rep,packed,name=chunk_sizes,json=chunkSizes,proto3" json:"chunk_sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
@@ -564,6 +615,20 @@ func (x *Part) GetLastModifiedUs() int64 {
 		return x.LastModifiedUs
 	}
 	return 0
+}
+
+func (x *Part) GetEncryption() PartEncryption {
+	if x != nil {
+		return x.Encryption
+	}
+	return PartEncryption_PART_ENCRYPTION_NONE
+}
+
+func (x *Part) GetChunkSizes() []uint32 {
+	if x != nil {
+		return x.ChunkSizes
+	}
+	return nil
 }
 
 // VersionID selects a version. The zero value selects the current one.
@@ -3503,7 +3568,7 @@ const file_object_proto_rawDesc = "" +
 	"\x04tags\x18\x02 \x03(\v2\x15.rangestore.AttributeR\x04tags\x123\n" +
 	"\tretention\x18\x03 \x01(\v2\x15.rangestore.RetentionR\tretention\x124\n" +
 	"\n" +
-	"legal_hold\x18\x04 \x01(\x0e2\x15.rangestore.LegalHoldR\tlegalHold\"\xda\x01\n" +
+	"legal_hold\x18\x04 \x01(\x0e2\x15.rangestore.LegalHoldR\tlegalHold\"\xb7\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x19\n" +
 	"\bwrite_id\x18\x02 \x01(\fR\awriteId\x12\x12\n" +
@@ -3512,7 +3577,12 @@ const file_object_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x06 \x03(\x04R\tvolumeIds\x12(\n" +
-	"\x10last_modified_us\x18\a \x01(\x03R\x0elastModifiedUs\"@\n" +
+	"\x10last_modified_us\x18\a \x01(\x03R\x0elastModifiedUs\x12:\n" +
+	"\n" +
+	"encryption\x18\b \x01(\x0e2\x1a.rangestore.PartEncryptionR\n" +
+	"encryption\x12\x1f\n" +
+	"\vchunk_sizes\x18\t \x03(\rR\n" +
+	"chunkSizes\"@\n" +
 	"\tVersionID\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_null\x18\x02 \x01(\bR\x06isNull\"\xec\x02\n" +
@@ -3759,7 +3829,10 @@ const file_object_proto_rawDesc = "" +
 	"\tLegalHold\x12\x14\n" +
 	"\x10LEGAL_HOLD_UNSET\x10\x00\x12\x12\n" +
 	"\x0eLEGAL_HOLD_OFF\x10\x01\x12\x11\n" +
-	"\rLEGAL_HOLD_ON\x10\x02*P\n" +
+	"\rLEGAL_HOLD_ON\x10\x02*K\n" +
+	"\x0ePartEncryption\x12\x18\n" +
+	"\x14PART_ENCRYPTION_NONE\x10\x00\x12\x1f\n" +
+	"\x1bPART_ENCRYPTION_CLUSTER_KEY\x10\x01*P\n" +
 	"\bListKind\x12\x15\n" +
 	"\x11LIST_KIND_OBJECTS\x10\x00\x12\x16\n" +
 	"\x12LIST_KIND_VERSIONS\x10\x01\x12\x15\n" +
@@ -3783,150 +3856,152 @@ func file_object_proto_rawDescGZIP() []byte {
 	return file_object_proto_rawDescData
 }
 
-var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
 	(LegalHold)(0),           // 1: rangestore.LegalHold
-	(ListKind)(0),            // 2: rangestore.ListKind
-	(ChunkState)(0),          // 3: rangestore.ChunkState
-	(*Checksum)(nil),         // 4: rangestore.Checksum
-	(*ETag)(nil),             // 5: rangestore.ETag
-	(*Retention)(nil),        // 6: rangestore.Retention
-	(*ObjectAttributes)(nil), // 7: rangestore.ObjectAttributes
-	(*Part)(nil),             // 8: rangestore.Part
-	(*VersionID)(nil),        // 9: rangestore.VersionID
-	(*Version)(nil),          // 10: rangestore.Version
-	(*RequestToken)(nil),     // 11: rangestore.RequestToken
-	(*Precondition)(nil),     // 12: rangestore.Precondition
-	(*Command)(nil),          // 13: rangestore.Command
-	(*PutObject)(nil),        // 14: rangestore.PutObject
-	(*CreateUpload)(nil),     // 15: rangestore.CreateUpload
-	(*CommitPart)(nil),       // 16: rangestore.CommitPart
-	(*PartRun)(nil),          // 17: rangestore.PartRun
-	(*CompleteUpload)(nil),   // 18: rangestore.CompleteUpload
-	(*AbortUpload)(nil),      // 19: rangestore.AbortUpload
-	(*DeleteObject)(nil),     // 20: rangestore.DeleteObject
-	(*PutRetention)(nil),     // 21: rangestore.PutRetention
-	(*PutLegalHold)(nil),     // 22: rangestore.PutLegalHold
-	(*PutTags)(nil),          // 23: rangestore.PutTags
-	(*AdvanceFloor)(nil),     // 24: rangestore.AdvanceFloor
-	(*GarbageID)(nil),        // 25: rangestore.GarbageID
-	(*RemoveGarbage)(nil),    // 26: rangestore.RemoveGarbage
-	(*ExpireRecords)(nil),    // 27: rangestore.ExpireRecords
-	(*ApplyLifecycle)(nil),   // 28: rangestore.ApplyLifecycle
-	(*Outcome)(nil),          // 29: rangestore.Outcome
-	(*TokenRecord)(nil),      // 30: rangestore.TokenRecord
-	(*TokenRecords)(nil),     // 31: rangestore.TokenRecords
-	(*ScanTokens)(nil),       // 32: rangestore.ScanTokens
-	(*TokenPage)(nil),        // 33: rangestore.TokenPage
-	(*Query)(nil),            // 34: rangestore.Query
-	(*ByteRange)(nil),        // 35: rangestore.ByteRange
-	(*GetObject)(nil),        // 36: rangestore.GetObject
-	(*GetParts)(nil),         // 37: rangestore.GetParts
-	(*Upload)(nil),           // 38: rangestore.Upload
-	(*List)(nil),             // 39: rangestore.List
-	(*ListEntry)(nil),        // 40: rangestore.ListEntry
-	(*ListResult)(nil),       // 41: rangestore.ListResult
-	(*ChunkOwner)(nil),       // 42: rangestore.ChunkOwner
-	(*ChunkReference)(nil),   // 43: rangestore.ChunkReference
-	(*CheckChunks)(nil),      // 44: rangestore.CheckChunks
-	(*CheckGarbage)(nil),     // 45: rangestore.CheckGarbage
-	(*QueryResult)(nil),      // 46: rangestore.QueryResult
-	(RetentionMode)(0),       // 47: rangestore.RetentionMode
-	(*Attribute)(nil),        // 48: rangestore.Attribute
-	(*CommandTime)(nil),      // 49: rangestore.CommandTime
-	(*Empty)(nil),            // 50: rangestore.Empty
-	(*BucketConfig)(nil),     // 51: rangestore.BucketConfig
-	(*Error)(nil),            // 52: rangestore.Error
-	(*ResumeRange)(nil),      // 53: rangestore.ResumeRange
-	(Versioning)(0),          // 54: rangestore.Versioning
+	(PartEncryption)(0),      // 2: rangestore.PartEncryption
+	(ListKind)(0),            // 3: rangestore.ListKind
+	(ChunkState)(0),          // 4: rangestore.ChunkState
+	(*Checksum)(nil),         // 5: rangestore.Checksum
+	(*ETag)(nil),             // 6: rangestore.ETag
+	(*Retention)(nil),        // 7: rangestore.Retention
+	(*ObjectAttributes)(nil), // 8: rangestore.ObjectAttributes
+	(*Part)(nil),             // 9: rangestore.Part
+	(*VersionID)(nil),        // 10: rangestore.VersionID
+	(*Version)(nil),          // 11: rangestore.Version
+	(*RequestToken)(nil),     // 12: rangestore.RequestToken
+	(*Precondition)(nil),     // 13: rangestore.Precondition
+	(*Command)(nil),          // 14: rangestore.Command
+	(*PutObject)(nil),        // 15: rangestore.PutObject
+	(*CreateUpload)(nil),     // 16: rangestore.CreateUpload
+	(*CommitPart)(nil),       // 17: rangestore.CommitPart
+	(*PartRun)(nil),          // 18: rangestore.PartRun
+	(*CompleteUpload)(nil),   // 19: rangestore.CompleteUpload
+	(*AbortUpload)(nil),      // 20: rangestore.AbortUpload
+	(*DeleteObject)(nil),     // 21: rangestore.DeleteObject
+	(*PutRetention)(nil),     // 22: rangestore.PutRetention
+	(*PutLegalHold)(nil),     // 23: rangestore.PutLegalHold
+	(*PutTags)(nil),          // 24: rangestore.PutTags
+	(*AdvanceFloor)(nil),     // 25: rangestore.AdvanceFloor
+	(*GarbageID)(nil),        // 26: rangestore.GarbageID
+	(*RemoveGarbage)(nil),    // 27: rangestore.RemoveGarbage
+	(*ExpireRecords)(nil),    // 28: rangestore.ExpireRecords
+	(*ApplyLifecycle)(nil),   // 29: rangestore.ApplyLifecycle
+	(*Outcome)(nil),          // 30: rangestore.Outcome
+	(*TokenRecord)(nil),      // 31: rangestore.TokenRecord
+	(*TokenRecords)(nil),     // 32: rangestore.TokenRecords
+	(*ScanTokens)(nil),       // 33: rangestore.ScanTokens
+	(*TokenPage)(nil),        // 34: rangestore.TokenPage
+	(*Query)(nil),            // 35: rangestore.Query
+	(*ByteRange)(nil),        // 36: rangestore.ByteRange
+	(*GetObject)(nil),        // 37: rangestore.GetObject
+	(*GetParts)(nil),         // 38: rangestore.GetParts
+	(*Upload)(nil),           // 39: rangestore.Upload
+	(*List)(nil),             // 40: rangestore.List
+	(*ListEntry)(nil),        // 41: rangestore.ListEntry
+	(*ListResult)(nil),       // 42: rangestore.ListResult
+	(*ChunkOwner)(nil),       // 43: rangestore.ChunkOwner
+	(*ChunkReference)(nil),   // 44: rangestore.ChunkReference
+	(*CheckChunks)(nil),      // 45: rangestore.CheckChunks
+	(*CheckGarbage)(nil),     // 46: rangestore.CheckGarbage
+	(*QueryResult)(nil),      // 47: rangestore.QueryResult
+	(RetentionMode)(0),       // 48: rangestore.RetentionMode
+	(*Attribute)(nil),        // 49: rangestore.Attribute
+	(*CommandTime)(nil),      // 50: rangestore.CommandTime
+	(*Empty)(nil),            // 51: rangestore.Empty
+	(*BucketConfig)(nil),     // 52: rangestore.BucketConfig
+	(*Error)(nil),            // 53: rangestore.Error
+	(*ResumeRange)(nil),      // 54: rangestore.ResumeRange
+	(Versioning)(0),          // 55: rangestore.Versioning
 }
 var file_object_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	47, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	48, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	48, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
-	6,  // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
+	48, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	49, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	49, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	7,  // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
 	1,  // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
-	4,  // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
-	9,  // 7: rangestore.Version.id:type_name -> rangestore.VersionID
-	5,  // 8: rangestore.Version.etag:type_name -> rangestore.ETag
-	7,  // 9: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
-	4,  // 10: rangestore.Version.checksum:type_name -> rangestore.Checksum
-	49, // 11: rangestore.Command.time:type_name -> rangestore.CommandTime
-	11, // 12: rangestore.Command.token:type_name -> rangestore.RequestToken
-	12, // 13: rangestore.Command.precondition:type_name -> rangestore.Precondition
-	14, // 14: rangestore.Command.put_object:type_name -> rangestore.PutObject
-	15, // 15: rangestore.Command.create_upload:type_name -> rangestore.CreateUpload
-	16, // 16: rangestore.Command.commit_part:type_name -> rangestore.CommitPart
-	18, // 17: rangestore.Command.complete_upload:type_name -> rangestore.CompleteUpload
-	19, // 18: rangestore.Command.abort_upload:type_name -> rangestore.AbortUpload
-	20, // 19: rangestore.Command.delete_object:type_name -> rangestore.DeleteObject
-	21, // 20: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
-	22, // 21: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
-	23, // 22: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	50, // 23: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	51, // 24: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
-	24, // 25: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
-	26, // 26: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
-	27, // 27: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
-	28, // 28: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	52, // 29: rangestore.Command.reject_request:type_name -> rangestore.Error
-	31, // 30: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	53, // 31: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
-	7,  // 32: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	8,  // 33: rangestore.PutObject.part:type_name -> rangestore.Part
-	7,  // 34: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	4,  // 35: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	8,  // 36: rangestore.CommitPart.part:type_name -> rangestore.Part
-	17, // 37: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	17, // 38: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	4,  // 39: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	9,  // 40: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	9,  // 41: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	6,  // 42: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	9,  // 43: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,  // 44: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	9,  // 45: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	48, // 46: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	25, // 47: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	52, // 48: rangestore.Outcome.error:type_name -> rangestore.Error
-	10, // 49: rangestore.Outcome.version:type_name -> rangestore.Version
-	54, // 50: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	8,  // 51: rangestore.Outcome.part:type_name -> rangestore.Part
-	30, // 52: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	30, // 53: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	36, // 54: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	37, // 55: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	39, // 56: rangestore.Query.list:type_name -> rangestore.List
-	44, // 57: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	32, // 58: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	45, // 59: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	11, // 60: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	9,  // 61: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	35, // 62: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	4,  // 63: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	2,  // 64: rangestore.List.kind:type_name -> rangestore.ListKind
-	9,  // 65: rangestore.List.after_version:type_name -> rangestore.VersionID
-	40, // 66: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	42, // 67: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	43, // 68: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	25, // 69: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	52, // 70: rangestore.QueryResult.error:type_name -> rangestore.Error
-	10, // 71: rangestore.QueryResult.version:type_name -> rangestore.Version
-	54, // 72: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	8,  // 73: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	38, // 74: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	41, // 75: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	3,  // 76: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	33, // 77: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	29, // 78: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	5,  // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
+	2,  // 7: rangestore.Part.encryption:type_name -> rangestore.PartEncryption
+	10, // 8: rangestore.Version.id:type_name -> rangestore.VersionID
+	6,  // 9: rangestore.Version.etag:type_name -> rangestore.ETag
+	8,  // 10: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
+	5,  // 11: rangestore.Version.checksum:type_name -> rangestore.Checksum
+	50, // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
+	12, // 13: rangestore.Command.token:type_name -> rangestore.RequestToken
+	13, // 14: rangestore.Command.precondition:type_name -> rangestore.Precondition
+	15, // 15: rangestore.Command.put_object:type_name -> rangestore.PutObject
+	16, // 16: rangestore.Command.create_upload:type_name -> rangestore.CreateUpload
+	17, // 17: rangestore.Command.commit_part:type_name -> rangestore.CommitPart
+	19, // 18: rangestore.Command.complete_upload:type_name -> rangestore.CompleteUpload
+	20, // 19: rangestore.Command.abort_upload:type_name -> rangestore.AbortUpload
+	21, // 20: rangestore.Command.delete_object:type_name -> rangestore.DeleteObject
+	22, // 21: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
+	23, // 22: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
+	24, // 23: rangestore.Command.put_tags:type_name -> rangestore.PutTags
+	51, // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	52, // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	25, // 26: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
+	27, // 27: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
+	28, // 28: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
+	29, // 29: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
+	53, // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
+	32, // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
+	54, // 32: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	8,  // 33: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	9,  // 34: rangestore.PutObject.part:type_name -> rangestore.Part
+	8,  // 35: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	5,  // 36: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	9,  // 37: rangestore.CommitPart.part:type_name -> rangestore.Part
+	18, // 38: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	18, // 39: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	5,  // 40: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	10, // 41: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	10, // 42: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	7,  // 43: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	10, // 44: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,  // 45: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	10, // 46: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	49, // 47: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	26, // 48: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	53, // 49: rangestore.Outcome.error:type_name -> rangestore.Error
+	11, // 50: rangestore.Outcome.version:type_name -> rangestore.Version
+	55, // 51: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	9,  // 52: rangestore.Outcome.part:type_name -> rangestore.Part
+	31, // 53: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	31, // 54: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	37, // 55: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	38, // 56: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	40, // 57: rangestore.Query.list:type_name -> rangestore.List
+	45, // 58: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	33, // 59: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	46, // 60: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	12, // 61: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	10, // 62: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	36, // 63: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	5,  // 64: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	3,  // 65: rangestore.List.kind:type_name -> rangestore.ListKind
+	10, // 66: rangestore.List.after_version:type_name -> rangestore.VersionID
+	41, // 67: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	43, // 68: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	44, // 69: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	26, // 70: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	53, // 71: rangestore.QueryResult.error:type_name -> rangestore.Error
+	11, // 72: rangestore.QueryResult.version:type_name -> rangestore.Version
+	55, // 73: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	9,  // 74: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	39, // 75: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	42, // 76: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,  // 77: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	34, // 78: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	30, // 79: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -3973,7 +4048,7 @@ func file_object_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -2965,6 +2965,7 @@ type SystemQuery struct {
 	//	*SystemQuery_ListBuckets
 	//	*SystemQuery_ScanVolumes
 	//	*SystemQuery_FindOutcome
+	//	*SystemQuery_GetWrappedClusterKey
 	Operation isSystemQuery_Operation `protobuf_oneof:"operation"`
 	// These two extend get_bucket.
 	IncludesTags      bool `protobuf:"varint,20,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
@@ -3046,6 +3047,15 @@ func (x *SystemQuery) GetFindOutcome() []byte {
 	return nil
 }
 
+func (x *SystemQuery) GetGetWrappedClusterKey() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemQuery_GetWrappedClusterKey); ok {
+			return x.GetWrappedClusterKey
+		}
+	}
+	return nil
+}
+
 func (x *SystemQuery) GetIncludesTags() bool {
 	if x != nil {
 		return x.IncludesTags
@@ -3084,6 +3094,11 @@ type SystemQuery_FindOutcome struct {
 	FindOutcome []byte `protobuf:"bytes,4,opt,name=find_outcome,json=findOutcome,proto3,oneof"`
 }
 
+type SystemQuery_GetWrappedClusterKey struct {
+	// System range: a state that has only wrapped_cluster_key.
+	GetWrappedClusterKey *Empty `protobuf:"bytes,100,opt,name=get_wrapped_cluster_key,json=getWrappedClusterKey,proto3,oneof"`
+}
+
 func (*SystemQuery_GetBucket) isSystemQuery_Operation() {}
 
 func (*SystemQuery_ListBuckets) isSystemQuery_Operation() {}
@@ -3091,6 +3106,8 @@ func (*SystemQuery_ListBuckets) isSystemQuery_Operation() {}
 func (*SystemQuery_ScanVolumes) isSystemQuery_Operation() {}
 
 func (*SystemQuery_FindOutcome) isSystemQuery_Operation() {}
+
+func (*SystemQuery_GetWrappedClusterKey) isSystemQuery_Operation() {}
 
 type ListBuckets struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3529,13 +3546,14 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
-	"\toperation\"\x97\x02\n" +
+	"\toperation\"\xe3\x02\n" +
 	"\vSystemQuery\x12\x1f\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\tH\x00R\tgetBucket\x12<\n" +
 	"\flist_buckets\x18\x02 \x01(\v2\x17.rangestore.ListBucketsH\x00R\vlistBuckets\x12#\n" +
 	"\fscan_volumes\x18\x03 \x01(\rH\x00R\vscanVolumes\x12#\n" +
-	"\ffind_outcome\x18\x04 \x01(\fH\x00R\vfindOutcome\x12#\n" +
+	"\ffind_outcome\x18\x04 \x01(\fH\x00R\vfindOutcome\x12J\n" +
+	"\x17get_wrapped_cluster_key\x18d \x01(\v2\x11.rangestore.EmptyH\x00R\x14getWrappedClusterKey\x12#\n" +
 	"\rincludes_tags\x18\x14 \x01(\bR\fincludesTags\x12-\n" +
 	"\x12includes_lifecycle\x18\x15 \x01(\bR\x11includesLifecycleB\v\n" +
 	"\toperation\"p\n" +
@@ -3723,18 +3741,19 @@ var file_system_proto_depIdxs = []int32{
 	26, // 77: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
 	27, // 78: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
 	31, // 79: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	46, // 80: rangestore.SystemResult.error:type_name -> rangestore.Error
-	48, // 81: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	53, // 82: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	23, // 83: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 84: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	24, // 85: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	25, // 86: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	43, // 80: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	46, // 81: rangestore.SystemResult.error:type_name -> rangestore.Error
+	48, // 82: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	53, // 83: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	23, // 84: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 85: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	24, // 86: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	25, // 87: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3796,6 +3815,7 @@ func file_system_proto_init() {
 		(*SystemQuery_ListBuckets)(nil),
 		(*SystemQuery_ScanVolumes)(nil),
 		(*SystemQuery_FindOutcome)(nil),
+		(*SystemQuery_GetWrappedClusterKey)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1119,6 +1119,15 @@ func (m *SystemQuery_FindOutcome) CloneVT() isSystemQuery_Operation {
 	return r
 }
 
+func (m *SystemQuery_GetWrappedClusterKey) CloneVT() isSystemQuery_Operation {
+	if m == nil {
+		return (*SystemQuery_GetWrappedClusterKey)(nil)
+	}
+	r := new(SystemQuery_GetWrappedClusterKey)
+	r.GetWrappedClusterKey = m.GetWrappedClusterKey.CloneVT()
+	return r
+}
+
 func (m *ListBuckets) CloneVT() *ListBuckets {
 	if m == nil {
 		return (*ListBuckets)(nil)
@@ -3208,6 +3217,31 @@ func (this *SystemQuery_FindOutcome) EqualVT(thatIface isSystemQuery_Operation) 
 	}
 	if string(this.FindOutcome) != string(that.FindOutcome) {
 		return false
+	}
+	return true
+}
+
+func (this *SystemQuery_GetWrappedClusterKey) EqualVT(thatIface isSystemQuery_Operation) bool {
+	that, ok := thatIface.(*SystemQuery_GetWrappedClusterKey)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GetWrappedClusterKey, that.GetWrappedClusterKey; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -6113,6 +6147,27 @@ func (m *SystemQuery_FindOutcome) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	dAtA[i] = 0x22
 	return len(dAtA) - i, nil
 }
+func (m *SystemQuery_GetWrappedClusterKey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemQuery_GetWrappedClusterKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetWrappedClusterKey != nil {
+		size, err := m.GetWrappedClusterKey.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ListBuckets) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7573,6 +7628,18 @@ func (m *SystemQuery_FindOutcome) SizeVT() (n int) {
 	_ = l
 	l = len(m.FindOutcome)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *SystemQuery_GetWrappedClusterKey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetWrappedClusterKey != nil {
+		l = m.GetWrappedClusterKey.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *ListBuckets) SizeVT() (n int) {
@@ -14279,6 +14346,47 @@ func (m *SystemQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesLifecycle = bool(v != 0)
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetWrappedClusterKey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemQuery_GetWrappedClusterKey); ok {
+				if err := oneof.GetWrappedClusterKey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemQuery_GetWrappedClusterKey{GetWrappedClusterKey: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21553,6 +21661,47 @@ func (m *SystemQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IncludesLifecycle = bool(v != 0)
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetWrappedClusterKey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemQuery_GetWrappedClusterKey); ok {
+				if err := oneof.GetWrappedClusterKey.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemQuery_GetWrappedClusterKey{GetWrappedClusterKey: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

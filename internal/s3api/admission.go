@@ -8,13 +8,8 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 )
 
-const (
-	// maxManifestSize is the largest conditional write that counts as a manifest update.
-	maxManifestSize = 1 << 20
-	// maxUnannouncedSize is the largest object body that is received before its request is admitted. Its
-	// one chunk write then admits it, which saves a second wait.
-	maxUnannouncedSize = 128 << 10
-)
+// maxManifestSize is the largest conditional write that counts as a manifest update.
+const maxManifestSize = 1 << 20
 
 // admitRequest labels an authorized request, so that nobody can use up the share of a bucket without
 // a grant on it. The gateway then admits each call that the request makes. A request of many calls
@@ -25,7 +20,8 @@ func (c *call) admitRequest() error {
 	switch isUpload := c.Method == http.MethodPut && c.key != ""; {
 	case c.operation.isCopy, c.operation.isDeletion && c.key == "", isUpload && size == gateway.UnknownSize:
 		size = object.ChunkSize
-	case !isUpload || size <= maxUnannouncedSize:
+	case !isUpload || object.IsSmallChunk(size):
+		// The one chunk write of a small body admits it, which saves a second wait.
 		return nil
 	}
 	_, err := c.server.limiter.AdmitCall(c.Context, admission.OperationTransfer, int(min(size, object.ChunkSize)))

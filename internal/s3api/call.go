@@ -38,7 +38,9 @@ type call struct {
 	auditDetails                         []any
 	document                             xmlWriter
 	hasResponded, holdsLargeDocumentSlot bool
-	queryStorage                         [8]httpserver.Field
+	// hasStartedDocument means that keepAlive has sent status 200 and the XML declaration.
+	hasStartedDocument bool
+	queryStorage       [8]httpserver.Field
 }
 
 func (c *call) startCall(server *Server, response httpserver.ResponseWriter, request *httpserver.Request) {
@@ -151,8 +153,12 @@ func (c *call) sendDocument() error {
 
 func (c *call) sendDocumentWithStatus(status int) {
 	body := c.document.finishDocument()
-	c.response.AddHeader("Content-Type", "application/xml")
-	c.sendHeader(status, int64(len(body)))
+	if c.hasStartedDocument {
+		body = body[len(xmlDeclaration):]
+	} else {
+		c.response.AddHeader("Content-Type", "application/xml")
+		c.sendHeader(status, int64(len(body)))
+	}
 	// A write fails only if the client is gone.
 	_, _ = c.response.Write(body)
 }

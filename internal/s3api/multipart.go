@@ -67,8 +67,10 @@ func (c *call) copyPart() error {
 			return object.NewError(object.InvalidArgument, "x-amz-copy-source-range must have the form bytes=FIRST-LAST, not %.64q.", text)
 		}
 	}
+	keepAlive := c.newKeepAlive()
+	request.Source.OnStart = keepAlive.startSending
 	result, err := c.server.gateway.CopyPart(c.Context, &request)
-	if err != nil {
+	if keepAlive.stopSending(); err != nil {
 		return err
 	}
 	c.addOptionalHeader("x-amz-copy-source-version-id", result.SourceVersionID)

@@ -51,7 +51,7 @@ func (c *call) getObject() error {
 	if result.Body == nil {
 		return nil
 	}
-	sentSize, err := result.Body.WriteTo(c.response)
+	sentSize, err := result.Body.SendTo(c.response)
 	c.server.metrics.sentBytes.Add(float64(sentSize))
 	return err
 }

@@ -54,8 +54,10 @@ func (c *call) copyObject() error {
 	if request.ChecksumAlgorithm, err = c.parseChecksumAlgorithm(); err != nil {
 		return err
 	}
+	keepAlive := c.newKeepAlive()
+	request.Source.OnStart = keepAlive.startSending
 	result, err := c.server.gateway.CopyObject(c.Context, &request)
-	if err != nil {
+	if keepAlive.stopSending(); err != nil {
 		return err
 	}
 	c.addOptionalHeader("x-amz-version-id", result.VersionID)
@@ -64,6 +66,9 @@ func (c *call) copyObject() error {
 	c.document.writeTime("LastModified", result.Version.LastModifiedUs)
 	c.document.writeText("ETag", formatVersionETag(result.Version))
 	c.document.writeVersionChecksum(result.Version)
+	if c.hasStartedDocument {
+		c.document.writeOptionalText("VersionId", result.VersionID)
+	}
 	return c.sendDocument()
 }
 

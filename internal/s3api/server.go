@@ -6,7 +6,7 @@
 //     request that is denied learns nothing about the bucket or object, not even that it exists.
 //  2. A query parameter, x-amz-* header or XML element that is not implemented is answered with 501.
 //  3. A request changes nothing unless its whole body has been received and verified.
-//  4. An error is never sent with status 200, and a failed download ends its connection.
+//  4. An error is sent with status 200 only by a long copy, as in S3. A failed download ends its connection.
 package s3api
 
 import (

@@ -33,6 +33,10 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 			rejection = object.NewError(object.NotFound, "request %x has no outcome", query.GetFindOutcome())
 		}
 		result.Error = outcome.GetError()
+	case query.GetGetWrappedClusterKey() != nil:
+		var state *pb.SystemState
+		state, err = ReadState(view)
+		result.State = &pb.SystemState{WrappedClusterKey: state.GetWrappedClusterKey()}
 	case list != nil:
 		result.Buckets, err = listBuckets(view, list)
 	default:

@@ -30,9 +30,6 @@ import (
 )
 
 const (
-	// smallChunkLimit is the size below which a chunk is replicated and cached, and a shard travels
-	// on rpc.LaneShard.
-	smallChunkLimit = 128 << 10
 	// maxLargeWriteBytes bounds the large chunks that one client has in flight. More would only
 	// lengthen the disks' queues.
 	maxLargeWriteBytes = 96 << 20
@@ -66,7 +63,7 @@ type ChunkAddress struct {
 	VolumeID uint64
 	WriteID  object.WriteID
 	Index    uint32
-	// Size is the length of the whole chunk.
+	// Size is the stored length of the whole chunk.
 	Size int
 }
 
@@ -126,7 +123,7 @@ func (c *Client) Close() {
 }
 
 func selectLane(size int) rpc.Lane {
-	if size < smallChunkLimit {
+	if object.IsSmallChunk(size) {
 		return rpc.LaneShard
 	}
 	return rpc.LaneBulk

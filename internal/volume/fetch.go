@@ -150,7 +150,7 @@ func (f *shardFetch) getColumnSize() int64 { return int64(f.columnEnd - f.column
 
 // admitHedge charges the hedge budget for a large read that may only be queued behind others.
 func (f *shardFetch) admitHedge(waited time.Duration) bool {
-	return f.getColumnSize() < smallChunkLimit || waited >= repairHedgeDelay ||
+	return object.IsSmallChunk(f.getColumnSize()) || waited >= repairHedgeDelay ||
 		slices.ContainsFunc(f.calls, func(call *shardCall) bool { return !call.isAnswered && f.record.disks[call.slot].isNodeStalled() }) ||
 		f.client.readHedges.takeCredit(f.getColumnSize()*int64(f.record.Code.DataCount))
 }
@@ -186,7 +186,7 @@ func (f *shardFetch) runFetch(ctx context.Context) ([]buffer.Slice, error) {
 	defer timer.Stop()
 	for {
 		if pieces, err := f.assemblePieces(); pieces != nil || err != nil {
-			if size := f.getColumnSize(); size >= smallChunkLimit {
+			if size := f.getColumnSize(); !object.IsSmallChunk(size) {
 				f.client.readHedges.addCredit(size * int64(len(f.pieces)))
 			}
 			return pieces, err

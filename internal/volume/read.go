@@ -23,13 +23,13 @@ const (
 // ReadChunk returns length bytes of a chunk from offset, in order. The caller releases the slices
 // and must not change their bytes. A chunk that is lost or reclaimed is object.InternalError.
 func (c *Client) ReadChunk(ctx context.Context, address ChunkAddress, offset, length int) ([]buffer.Slice, error) {
-	if offset < 0 || length < 0 || offset+length > address.Size || address.Size > object.ChunkSize {
+	if offset < 0 || length < 0 || offset+length > address.Size || address.Size > object.MaxStoredChunkSize {
 		return nil, object.NewError(object.InvalidArgument, "offset %d and length %d do not fit a chunk of %d bytes", offset, length, address.Size)
 	}
 	if length == 0 {
 		return nil, nil
 	}
-	if address.Size >= smallChunkLimit || c.options.CacheSize == 0 {
+	if !object.IsSmallChunk(address.Size) || c.options.CacheSize == 0 {
 		return c.reads.joinRead(ctx, readKey{address, offset, length}, c.readRange)
 	}
 	content, ok := c.chunks.getValue(address)
@@ -45,7 +45,7 @@ func (c *Client) ReadChunk(ctx context.Context, address ChunkAddress, offset, le
 
 // CacheChunk keeps a copy of a small chunk that has just been written.
 func (c *Client) CacheChunk(address ChunkAddress, content []byte) {
-	if address.Size < smallChunkLimit {
+	if object.IsSmallChunk(address.Size) {
 		c.chunks.putValue(address, slices.Clone(content))
 	}
 }
@@ -72,7 +72,7 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 		return nil, err
 	}
 	chunk := &pb.ChunkID{WriteId: key.address.WriteID[:], Index: key.address.Index}
-	prefersLocal := key.address.Size < smallChunkLimit || record.Code.DataCount == 1 && c.recordLargeRead(key)
+	prefersLocal := object.IsSmallChunk(key.address.Size) || record.Code.DataCount == 1 && c.recordLargeRead(key)
 	for startedAt := time.Now(); ; {
 		fetch := c.newFetch(record, chunk, false)
 		fetch.prefersLocal = prefersLocal
@@ -120,7 +120,7 @@ func (c *Client) RebuildShard(ctx context.Context, volume *pb.Volume, chunk *pb.
 	if err != nil {
 		return buffer.Slice{}, err
 	}
-	if slot < 0 || slot >= len(record.disks) || chunkSize < 0 || chunkSize > object.ChunkSize {
+	if slot < 0 || slot >= len(record.disks) || chunkSize < 0 || chunkSize > object.MaxStoredChunkSize {
 		return buffer.Slice{}, object.NewError(object.InvalidArgument, "slot %d or chunk size %d is out of range for volume %d", slot, chunkSize, volume.Id)
 	}
 	record.disks[slot] = nil

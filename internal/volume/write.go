@@ -40,14 +40,14 @@ type chunkWrite struct {
 	lastErr       error
 }
 
-// WriteChunk stores data, at most object.ChunkSize bytes, on every member of one volume, and returns
+// WriteChunk stores data, at most object.MaxStoredChunkSize bytes, on every member of one volume, and returns
 // that volume's ID. It retains data as long as it needs; the caller releases its own reference.
 func (c *Client) WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data *buffer.Buffer) (volumeID uint64, err error) {
 	size := int64(len(data.Bytes))
-	if size > object.ChunkSize {
-		return 0, object.NewError(object.InvalidArgument, "chunk has %d bytes, and the limit is %d", size, object.ChunkSize)
+	if size > object.MaxStoredChunkSize {
+		return 0, object.NewError(object.InvalidArgument, "chunk has %d bytes, and the limit is %d", size, object.MaxStoredChunkSize)
 	}
-	if size >= smallChunkLimit {
+	if !object.IsSmallChunk(size) {
 		if err := c.largeWrites.Acquire(ctx, size); err != nil {
 			return 0, err
 		}
@@ -60,7 +60,7 @@ func (c *Client) WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data 
 	c.writeCount.Add(1)
 	volumeID, err = w.runAttempts(ctx)
 	c.writeCount.Add(-1)
-	if size >= smallChunkLimit {
+	if !object.IsSmallChunk(size) {
 		if err == nil {
 			c.writeHedges.addCredit(size)
 		}
@@ -178,7 +178,7 @@ func (w *chunkWrite) isAttemptDue(now time.Time) bool {
 // admitAttempt charges the hedge budget for a large chunk that may still succeed elsewhere. The
 // slower the cluster, the more likely a stall is spurious, and the higher the charge.
 func (w *chunkWrite) admitAttempt() bool {
-	return len(w.running) == 0 || w.header.ChunkSize < smallChunkLimit ||
+	return len(w.running) == 0 || object.IsSmallChunk(w.header.ChunkSize) ||
 		w.client.writeHedges.takeCredit(int64(w.header.ChunkSize)*w.client.health.stallTicks.Load()/minStallTicks)
 }
 
@@ -188,7 +188,7 @@ func (w *chunkWrite) selectVolume(now time.Time) *openVolume {
 			slices.ContainsFunc(w.running, func(attempt *writeAttempt) bool { return attempt.volume == volume })
 	}
 	volumes := w.client.openVolumes.Load()
-	if w.header.ChunkSize >= smallChunkLimit && len(volumes.coded) > 0 {
+	if !object.IsSmallChunk(w.header.ChunkSize) && len(volumes.coded) > 0 {
 		if volume := chooseVolume(volumes.coded, w.turn, (*openVolume).getTransferCost, isExcluded); volume != nil {
 			w.client.codedOutageStart.Store(nil)
 			return volume
@@ -197,7 +197,7 @@ func (w *chunkWrite) selectVolume(now time.Time) *openVolume {
 			return nil
 		}
 	}
-	if w.header.ChunkSize < smallChunkLimit && w.client.writeCount.Load() <= maxSparseWriteCount {
+	if object.IsSmallChunk(w.header.ChunkSize) && w.client.writeCount.Load() <= maxSparseWriteCount {
 		return chooseVolume(volumes.replicated, w.turn, func(volume *openVolume) int64 { return volume.getSharedCost(now) }, isExcluded)
 	}
 	return chooseVolume(volumes.replicated, w.turn, (*openVolume).getTransferCost, isExcluded)

@@ -33,7 +33,7 @@ func runOnEachFS(t *testing.T, test func(*testing.T, Options)) {
 func TestRangesOfEverySizeReadBackOpenSealedAndReopened(t *testing.T) {
 	runOnEachFS(t, func(t *testing.T, options Options) {
 		var shards []testShard
-		for number, size := range []int{0, 1, 4096, checksumBlockSize, checksumBlockSize + 1, alignedPayloadSize - 1, alignedPayloadSize, 1<<20 + 5, object.ChunkSize} {
+		for number, size := range []int{0, 1, 4096, checksumBlockSize, checksumBlockSize + 1, alignedPayloadSize - 1, alignedPayloadSize, 1<<20 + 5, object.MaxStoredChunkSize} {
 			shards = append(shards, testShard{number, size})
 		}
 		random := rand.New(rand.NewPCG(1, 1))
@@ -187,7 +187,7 @@ func TestQueueLimitGivesSlowDown(t *testing.T) {
 
 func TestInvalidShardIsRefused(t *testing.T) {
 	member := createMember(t, newTestOptions(NewMemoryFS()))
-	require.ErrorIs(t, writeShards(member, false, testShard{1, object.ChunkSize + 1}), object.InvalidArgument)
+	require.ErrorIs(t, writeShards(member, false, testShard{1, object.MaxStoredChunkSize + 1}), object.InvalidArgument)
 	var err error
 	member.WriteShard(nil, buffer.Slice{}, false, func(result error) { err = result })
 	require.ErrorIs(t, err, object.InvalidArgument)

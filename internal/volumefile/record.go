@@ -21,7 +21,7 @@ const (
 	// (4) and descriptor size (2). The descriptor and one checksum per payload block complete its header.
 	fixedHeaderSize   = 14
 	maxDescriptorSize = 4096
-	maxPayloadSize    = object.ChunkSize
+	maxPayloadSize    = object.MaxStoredChunkSize
 	checksumBlockSize = 32 << 10
 	// A payload of at least this size starts on a block boundary, so that it is written without a copy.
 	alignedPayloadSize = 256 << 10

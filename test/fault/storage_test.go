@@ -6,7 +6,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -59,19 +61,38 @@ func (s *scenario) readWithoutCache(objects *workload.Objects) {
 	require.NoError(s, objects.GetClient().GetError())
 }
 
-// corruptObjects flips bits in known object bytes on nodes, reads all objects,
-// and waits until the original bytes are on disk again. The long run also flips
-// bits at random offsets, which hits parity shards and file metadata.
-func (s *scenario) corruptObjects(objects *workload.Objects, nodes []*cluster.Node) {
-	const sampleCount, patternSize, minCodedSize, maxChunkSize = 40, 24, 128 << 10, 8 << 20
-	// The bytes of a coded chunk are on one disk only, so their return proves a repair.
-	contents := slices.DeleteFunc(objects.ListContents(), func(content history.Content) bool { return content.Size < minCodedSize })
-	var patterns, corrupted [][]byte
-	for range sampleCount {
-		data := contents[s.random.IntN(len(contents))].Generate()
-		offset := s.random.IntN(min(len(data), maxChunkSize) - patternSize)
-		patterns = append(patterns, data[offset:offset+patternSize])
+// sampleCodedShards returns stored bytes of acknowledged objects. Each sequence is on one disk only, so its return proves
+// a repair. Objects with more shards than their chunks need are left out: the shards of an abandoned attempt are not repaired.
+func (s *scenario) sampleCodedShards() (patterns [][]byte) {
+	const sampleCount, patternSize, minShardSize, shardsPerChunk = 40, 24, 32 << 10, 4 + parityCount
+	keyPattern, samplesByKey := regexp.MustCompile(`object-\d+`), map[string][][]byte{}
+	for _, node := range s.cluster.ListNodes(cluster.Storage) {
+		require.NoError(s, node.VisitShards(func(descriptor, payload []byte) {
+			if key := string(keyPattern.Find(descriptor)); key != "" && len(payload) >= minShardSize {
+				offset := s.random.IntN(len(payload) - patternSize)
+				samplesByKey[key] = append(samplesByKey[key], bytes.Clone(payload[offset:offset+patternSize]))
+			}
+		}))
 	}
+	var samples [][]byte
+	for _, key := range slices.Sorted(maps.Keys(samplesByKey)) {
+		if count := len(samplesByKey[key]); count == shardsPerChunk || count == 2*shardsPerChunk {
+			samples = append(samples, samplesByKey[key]...)
+		}
+	}
+	require.NotEmpty(s, samples, "no object is erasure-coded")
+	for range sampleCount {
+		patterns = append(patterns, samples[s.random.IntN(len(samples))])
+	}
+	return patterns
+}
+
+// corruptObjects flips bits in known stored bytes on nodes, reads all objects,
+// and waits until the original bytes are on disk again. The long run also flips
+// bits at random offsets, which hits file metadata too.
+func (s *scenario) corruptObjects(objects *workload.Objects, nodes []*cluster.Node) {
+	patterns := s.sampleCodedShards()
+	var corrupted [][]byte
 	for _, node := range nodes {
 		found, err := node.CorruptPatterns(patterns)
 		require.NoError(s, err)

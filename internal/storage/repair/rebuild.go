@@ -18,8 +18,6 @@ const (
 	// maxRebuildCount is the number of chunks in progress for one member. Small shards need that many
 	// to share an fsync.
 	maxRebuildCount = 256
-	// bulkChunkSize is the size from which a chunk is read over the bulk connections.
-	bulkChunkSize = 128 << 10
 	// overloadDelay is the wait before a write that the disk refused as overloaded is repeated.
 	overloadDelay = 50 * time.Millisecond
 )
@@ -194,7 +192,7 @@ func (p *rebuildPass) readShard(ctx context.Context, chunk *listedChunk, holders
 	id := getChunkID(chunk.header.Chunk)
 	if holders.hasSlot(p.slot) {
 		lane := rpc.LaneBackground
-		if chunk.header.ChunkSize >= bulkChunkSize {
+		if !object.IsSmallChunk(chunk.header.ChunkSize) {
 			lane = rpc.LaneBulk
 		}
 		request := &pb.ReadShardRequest{Member: getMemberID(p.record, p.slot), Chunk: id, IsRepair: true}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -80,6 +81,31 @@ func (n *Node) FlipRandomBits(random *rand.Rand, count int) error {
 				err = errors.Join(err, flipBit(path, offset, random.IntN(8)))
 			}
 			offsets[index] -= info.Size()
+		}
+		return err
+	})
+}
+
+// VisitShards calls visit for each shard record in the node's member files, whose layout docs/storage.md describes.
+func (n *Node) VisitShards(visit func(descriptor, payload []byte)) error {
+	const marker, kindShard, fixedHeaderSize = "\xb7\x5e", 1, 14
+	const checksumBlockSize, minAlignedSize, alignment = 32 << 10, 256 << 10, 4096
+	return n.visitFiles(func(path string, _ fs.FileInfo) error {
+		data, err := os.ReadFile(path)
+		for offset := 0; offset+fixedHeaderSize <= len(data); offset++ {
+			header := data[offset:]
+			if string(header[:len(marker)]) != marker || header[6] != kindShard || header[7] > 1 {
+				continue
+			}
+			payloadSize, descriptorSize := int(binary.LittleEndian.Uint32(header[8:])), int(binary.LittleEndian.Uint16(header[12:]))
+			start := offset + fixedHeaderSize + descriptorSize + 4*((payloadSize+checksumBlockSize-1)/checksumBlockSize)
+			if payloadSize >= minAlignedSize {
+				start = (start + alignment - 1) / alignment * alignment
+			}
+			if start+payloadSize <= len(data) {
+				visit(header[fixedHeaderSize:][:descriptorSize], data[start:][:payloadSize])
+				offset = start + payloadSize - 1
+			}
 		}
 		return err
 	})

@@ -1,0 +1,151 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/spool"
+)
+
+// maxUnreservedSize is the largest body that counts as memory of its connection.
+const maxUnreservedSize = 8 << 10
+
+// bodyReader cuts a body into chunks, and checks its size.
+type bodyReader struct {
+	gateway *Gateway
+	bucket  string
+	body    Body
+	// readSize counts the bytes so far, and hasEnded means that the reader has returned io.EOF.
+	readSize int64
+	hasEnded bool
+	// isSlow means that the previous chunk was spooled, and that the next would be too.
+	isSlow bool
+	splits splitPlan
+	// probe receives the byte that shows a body to be longer than declared.
+	probe [1]byte
+}
+
+// getMemoryRequest describes the buffer of the next chunk.
+func (r *bodyReader) getMemoryRequest() memoryRequest {
+	capacity := int64(object.ChunkSize)
+	if r.body.Size != UnknownSize {
+		capacity = min(capacity, r.body.Size-r.readSize)
+	}
+	return memoryRequest{bucket: r.bucket, size: int(capacity), isContinuation: r.readSize > 0}
+}
+
+// readChunk returns the next chunk, which is empty only at the end. memory is a reservation for it, or zero.
+func (r *bodyReader) readChunk(ctx context.Context, memory reservation) (data reservedBuffer, err error) {
+	request := r.getMemoryRequest()
+	source, isCopy := r.body.Reader.(*copySourceReader)
+	if request.size <= maxUnreservedSize && !isCopy {
+		return r.readDirectly(request.size, memory)
+	}
+	if r.readSize == 0 {
+		r.splits = r.gateway.planSplits(r.body.Size)
+	}
+	receiver := &chunkReceiver{gateway: r.gateway, request: request}
+	defer receiver.discardChunk()
+	if memory.size == 0 && r.isSlow && receiver.tryStartInSpool() {
+		return r.receiveChunk(ctx, receiver)
+	}
+	if memory.size == 0 {
+		if memory, err = r.gateway.budget.writes.selectPool(request.size).reserveMemory(ctx, request); err != nil {
+			return data, err
+		}
+	}
+	if isCopy {
+		source.startChunk(request.size)
+		return r.readDirectly(request.size, memory)
+	}
+	receiver.startInMemory(memory)
+	return r.receiveChunk(ctx, receiver)
+}
+
+func (r *bodyReader) readDirectly(capacity int, memory reservation) (reservedBuffer, error) {
+	data := reservedBuffer{buffer.Get(capacity), memory}
+	count, err := r.readBytes(data.Bytes)
+	if data.Bytes = data.Bytes[:count]; err != nil {
+		data.releaseBuffer()
+	}
+	return data, err
+}
+
+func (r *bodyReader) receiveChunk(ctx context.Context, receiver *chunkReceiver) (reservedBuffer, error) {
+	capacity, size, startedAt, isSpooled := receiver.request.size, 0, time.Now(), r.isSlow
+	if r.readSize == 0 {
+		r.splits.startedAt = startedAt
+	}
+	block := r.getReadBuffer(!isSpooled && capacity > fastReadSize)
+	defer block.releaseBuffer()
+	for size < capacity && !r.hasEnded {
+		count, err := r.readBytes(block.Bytes[:r.splits.getReadLimit(r.readSize, min(len(block.Bytes), capacity-size))])
+		if err == nil {
+			isSpooled, err = receiver.appendBytes(ctx, block.Bytes[:count])
+		}
+		if size += count; err != nil {
+			return reservedBuffer{}, err
+		} else if !isSpooled {
+			continue
+		}
+		if r.splits.joinCohort(); r.splits.shouldSplit(r.readSize, size) {
+			r.gateway.metrics.splitChunks.Inc()
+			break
+		}
+		if len(block.Bytes) > spool.BlockSize {
+			block.releaseBuffer()
+			block = r.getReadBuffer(false)
+		}
+	}
+	r.isSlow = isSpooled && time.Since(startedAt) > maxFillIntervalCount*paceInterval*time.Duration(size)/object.ChunkSize
+	return receiver.takeChunk(ctx)
+}
+
+func (r *bodyReader) getReadBuffer(isFast bool) reservedBuffer {
+	if isFast {
+		if memory, ok := r.gateway.budget.writes.small.tryReserveSpareMemory(memoryRequest{bucket: r.bucket, size: fastReadSize}); ok {
+			return reservedBuffer{buffer.Get(fastReadSize), memory}
+		}
+	}
+	return reservedBuffer{Buffer: buffer.Get(spool.BlockSize)}
+}
+
+// readBytes fills destination unless the body ends. After the last declared byte it reads on to io.EOF.
+func (r *bodyReader) readBytes(destination []byte) (count int, err error) {
+	declaredSize, excessCount := r.body.Size, 0
+	count, r.hasEnded, err = fillBuffer(r.body.Reader, destination)
+	if r.readSize += int64(count); err == nil && !r.hasEnded && r.readSize == declaredSize {
+		excessCount, r.hasEnded, err = fillBuffer(r.body.Reader, r.probe[:])
+	}
+	switch {
+	case err != nil:
+	case excessCount > 0:
+		err = object.NewError(object.IncompleteBody, "the body is longer than the declared %d bytes", declaredSize)
+	case r.hasEnded && r.readSize < declaredSize:
+		err = object.NewError(object.IncompleteBody, "the body ended after %d of the declared %d bytes", r.readSize, declaredSize)
+	case r.readSize > object.MaxPartSize:
+		err = newTooLargeError(r.readSize)
+	}
+	return count, err
+}
+
+func newTooLargeError(size int64) error {
+	return object.NewError(object.EntityTooLarge, "the body has at least %d bytes; the limit is %d", size, int64(object.MaxPartSize))
+}
+
+// fillBuffer differs from io.ReadFull in that it keeps an error that accompanies the final bytes,
+// and in that it does not confuse the reader's io.ErrUnexpectedEOF with the end of the body.
+func fillBuffer(reader io.Reader, destination []byte) (count int, reachedEnd bool, err error) {
+	for count < len(destination) && err == nil {
+		var readCount int
+		readCount, err = reader.Read(destination[count:])
+		count += readCount
+	}
+	if err == io.EOF {
+		return count, true, nil
+	}
+	return count, false, err
+}

@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volume"
+)
+
+const storedBlockSize = object.CipherBlockSize + object.CipherTagSize
+
+// chunkCodec converts between the object bytes of one chunk and its stored form: blocks of object.CipherBlockSize, each
+// encrypted and followed by its tag. The key belongs to the write ID, and the nonce is the chunk's index and size and the
+// block's index. A write ID has one content, so a nonce never encrypts two, and a block verifies only in its own position.
+type chunkCodec struct {
+	// aead is nil for a part of format 1, whose stored form is its object bytes.
+	aead  cipher.AEAD
+	index uint32
+	// size counts object bytes.
+	size int
+}
+
+// newPartCipher returns nil for a part that is not encrypted.
+func (g *Gateway) newPartCipher(part *pb.Part) (cipher.AEAD, error) {
+	switch key := g.getKey(); {
+	case part.Encryption == pb.PartEncryption_PART_ENCRYPTION_NONE:
+		return nil, nil
+	case part.Encryption != pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY:
+		return nil, object.NewError(object.InternalError, "part %d has the unknown encryption %d", part.Number, part.Encryption)
+	case key == nil:
+		return nil, object.NewError(object.ServiceUnavailable, "the node has not received the cluster key yet")
+	default:
+		return key.NewPartCipher(part.WriteId), nil
+	}
+}
+
+// locateChunk returns the chunk that holds the byte at partOffset, and that byte's offset in it.
+func locateChunk(part *pb.Part, partOffset int64) (index, size, offset int) {
+	if len(part.ChunkSizes) == 0 {
+		start := partOffset / object.ChunkSize * object.ChunkSize
+		return int(start / object.ChunkSize), int(min(object.ChunkSize, part.Size-start)), int(partOffset - start)
+	}
+	for ; partOffset >= int64(part.ChunkSizes[index]); index++ {
+		partOffset -= int64(part.ChunkSizes[index])
+	}
+	return index, int(part.ChunkSizes[index]), int(partOffset)
+}
+
+func validateChunks(part *pb.Part) error {
+	chunkCount, coveredSize := int((part.Size+object.ChunkSize-1)/object.ChunkSize), part.Size
+	if len(part.ChunkSizes) > 0 {
+		chunkCount, coveredSize = len(part.ChunkSizes), 0
+		for _, size := range part.ChunkSizes {
+			coveredSize += int64(size)
+		}
+	}
+	if len(part.WriteId) != object.IDSize || len(part.VolumeIds) != chunkCount || coveredSize != part.Size {
+		return object.NewError(object.InternalError, "part %d of %d bytes has write ID %x and %d chunks",
+			part.Number, part.Size, part.WriteId, len(part.VolumeIds))
+	}
+	return nil
+}
+
+// getEncryptedSize returns the stored size of the first size bytes of a chunk, if they end a block.
+func getEncryptedSize(size int) int {
+	return size + (size+object.CipherBlockSize-1)/object.CipherBlockSize*object.CipherTagSize
+}
+
+func (c chunkCodec) makeAddress(writeID []byte, volumeID uint64) volume.ChunkAddress {
+	_, storedSize := c.mapRange(0, c.size)
+	return volume.ChunkAddress{VolumeID: volumeID, WriteID: object.WriteID(writeID), Index: c.index, Size: storedSize}
+}
+
+// mapRange returns the stored range from which decodeRange computes length object bytes at offset.
+func (c chunkCodec) mapRange(offset, length int) (storedOffset, storedLength int) {
+	if c.aead == nil {
+		return offset, length
+	}
+	storedOffset = getEncryptedSize(alignToBlock(offset))
+	return storedOffset, getEncryptedSize(min(c.size, alignToBlock(offset+length+object.CipherBlockSize-1))) - storedOffset
+}
+
+func alignToBlock(offset int) int { return offset - offset%object.CipherBlockSize }
+
+func (c chunkCodec) appendNonce(destination []byte, blockIndex int) []byte {
+	destination = binary.BigEndian.AppendUint32(destination, c.index)
+	destination = binary.BigEndian.AppendUint32(destination, uint32(c.size))
+	return binary.BigEndian.AppendUint32(destination, uint32(blockIndex))
+}
+
+// encodeChunk returns the stored form of content, which the caller releases.
+func (c chunkCodec) encodeChunk(content []byte) *buffer.Buffer {
+	stored := buffer.Get(getEncryptedSize(len(content)))
+	stored.Bytes = stored.Bytes[:0]
+	nonce := make([]byte, 0, c.aead.NonceSize())
+	for block := range slices.Chunk(content, object.CipherBlockSize) {
+		stored.Bytes = c.aead.Seal(stored.Bytes, c.appendNonce(nonce, len(stored.Bytes)/storedBlockSize), block, nil)
+	}
+	return stored
+}
+
+// decodeRange takes over the pieces of the range that mapRange returned, and returns the object bytes.
+func (c chunkCodec) decodeRange(pieces []buffer.Slice, offset, length int) ([]buffer.Slice, error) {
+	_, expectedLength := c.mapRange(offset, length)
+	storedLength := 0
+	for _, piece := range pieces {
+		storedLength += len(piece.Bytes)
+	}
+	if storedLength != expectedLength {
+		releaseSlices(pieces)
+		return nil, object.NewError(object.ShardDamaged, "expected %d stored bytes for offset %d, received %d", expectedLength, offset, storedLength)
+	}
+	if c.aead == nil {
+		return pieces, nil
+	}
+	defer releaseSlices(pieces)
+	decoded, stored := buffer.Get(storedLength), pieceReader{pieces: pieces}
+	content, nonce := decoded.Bytes[:0], make([]byte, 0, c.aead.NonceSize())
+	for blockIndex := offset / object.CipherBlockSize; storedLength > 0; blockIndex++ {
+		block := stored.takeBytes(min(storedLength, storedBlockSize), content[len(content):])
+		var err error
+		if content, err = c.aead.Open(content, c.appendNonce(nonce, blockIndex), block, nil); err != nil {
+			decoded.Release()
+			return nil, object.NewError(object.ShardDamaged, "block %d of chunk %d fails authentication", blockIndex, c.index)
+		}
+		storedLength -= len(block)
+	}
+	return []buffer.Slice{{Bytes: content[offset%object.CipherBlockSize:][:length], Owner: decoded}}, nil
+}
+
+// pieceReader reads consecutive slices without changing them.
+type pieceReader struct {
+	current []byte
+	pieces  []buffer.Slice
+}
+
+// takeBytes returns the next size bytes. If they span pieces, it appends them to the empty slice scratch.
+func (r *pieceReader) takeBytes(size int, scratch []byte) []byte {
+	for len(r.current) < size {
+		scratch, size = append(scratch, r.current...), size-len(r.current)
+		r.current, r.pieces = r.pieces[0].Bytes, r.pieces[1:]
+	}
+	taken := r.current[:size]
+	if r.current = r.current[size:]; len(scratch) > 0 {
+		return append(scratch, taken...)
+	}
+	return taken
+}
+
+func releaseSlices(pieces []buffer.Slice) {
+	for _, piece := range pieces {
+		piece.Release()
+	}
+}

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Metrics describes the buffers and the spool. It is a prometheus.Collector.
+type Metrics struct {
+	spooledChunks, splitChunks, spoolFailures, droppedBytes prometheus.Counter
+	collectors                                              []prometheus.Collector
+}
+
+func newMetrics(g *Gateway) *Metrics {
+	m := &Metrics{}
+	addCounter := func(name, help string) prometheus.Counter {
+		counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "rangestore_gateway_" + name, Help: help})
+		m.collectors = append(m.collectors, counter)
+		return counter
+	}
+	addGauge := func(name, help string, labels prometheus.Labels, getValue func() float64) {
+		options := prometheus.GaugeOpts{Name: "rangestore_gateway_" + name, Help: help, ConstLabels: labels}
+		m.collectors = append(m.collectors, prometheus.NewGaugeFunc(options, getValue))
+	}
+	m.spooledChunks = addCounter("spooled_chunks_total", "Chunks of slow uploads that went through the spool.")
+	m.splitChunks = addCounter("split_chunks_total", "Chunks that were stored before they were full, because many slow uploads began together.")
+	m.spoolFailures = addCounter("spool_failures_total", "Spool files that could not be created, written or read.")
+	m.droppedBytes = addCounter("dropped_read_ahead_bytes_total", "Fetched bytes that a slow download gave up, to fetch them again later.")
+	addGauge("spool_bytes", "Bytes in the spool.", nil, func() float64 { return float64(g.spool.GetSize()) })
+	for _, pool := range g.budget.listPools() {
+		labels := prometheus.Labels{"pool": pool.name}
+		addGauge("buffer_bytes", "Reserved buffer memory.", labels, func() float64 {
+			usedSize, _ := pool.getUsage()
+			return float64(usedSize)
+		})
+		addGauge("buffer_waiters", "Requests that wait for buffer memory.", labels, func() float64 {
+			_, waiterCount := pool.getUsage()
+			return float64(waiterCount)
+		})
+	}
+	return m
+}
+
+// GetMetrics returns the collector of the gateway's metrics.
+func (g *Gateway) GetMetrics() *Metrics { return g.metrics }
+
+// Describe implements prometheus.Collector.
+func (m *Metrics) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(m, descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (m *Metrics) Collect(samples chan<- prometheus.Metric) {
+	for _, collector := range m.collectors {
+		collector.Collect(samples)
+	}
+}
+
+func (g *Gateway) recordSpoolFailure(err error) {
+	g.metrics.spoolFailures.Inc()
+	if minute := time.Now().Unix() / 60; g.spoolFailureMinute.Swap(minute) != minute {
+		g.logger.Warn("the spool failed, so slow uploads hold buffer memory; see --spool-dir", "error", err)
+	}
+}

@@ -1,0 +1,128 @@
+package httpserver
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/rangestore/rangestore/internal/rawsocket"
+)
+
+const (
+	// maxRecordSize is the most plaintext in one TLS record.
+	maxRecordSize = 16 << 10
+	// maxCreditTimeouts bounds the credit. A slow receiver opens its window in steps of up to megabytes, so it seems
+	// to be stalled for minutes.
+	maxCreditTimeouts = 15
+	checksPerTimeout  = 4
+)
+
+// socket is the TCP connection, below TLS. It enforces the minimum rate of responses by the bytes that the client has
+// acknowledged: the kernel wakes a writer only once a third of the send buffer is free.
+type socket struct {
+	*rawsocket.Conn
+	timeout time.Duration
+	// credit is how long writes may still wait. Each progressSize acknowledged bytes add one timeout.
+	credit                    time.Duration
+	writtenSize, creditedSize int64
+
+	// With defersWrites, Write keeps in unsent what the kernel does not take at once. TLS cannot continue after a timeout.
+	defersWrites bool
+	unsent       []byte
+}
+
+// Write serves TLS.
+func (s *socket) Write(data []byte) (count int, err error) {
+	switch {
+	case len(s.unsent) > 0:
+	case s.defersWrites:
+		count, err = s.TryWrite(data)
+	default:
+		count, err = s.Conn.Write(data)
+	}
+	if s.writtenSize += int64(count); err != nil {
+		return count, err
+	}
+	s.unsent = append(s.unsent, data[count:]...)
+	return len(data), nil
+}
+
+func (s *socket) renewCredit() { s.credit = max(s.credit, s.timeout) }
+
+// flushUntil sends unsent as writeUntil does, and leaves no write deadline.
+func (s *socket) flushUntil(deadline time.Time) error {
+	count, err := s.writeUntil(s.unsent, nil, deadline)
+	if s.unsent = s.unsent[count:]; len(s.unsent) == 0 {
+		s.unsent = nil
+	}
+	_ = s.SetWriteDeadline(time.Time{})
+	return err
+}
+
+// writeUntil sends head and then tail. It returns a short count and no error at deadline, unless that is zero.
+func (s *socket) writeUntil(head, tail []byte, deadline time.Time) (sentCount int, err error) {
+	if len(head)+len(tail) == 0 {
+		return 0, nil
+	}
+	err = s.retryUntil(deadline, func() error {
+		count, err := s.WritePair(head, tail)
+		headCount := min(count, len(head))
+		head, tail = head[headCount:], tail[count-headCount:]
+		sentCount, s.writtenSize = sentCount+count, s.writtenSize+int64(count)
+		return err
+	})
+	return sentCount, err
+}
+
+// waitUntilWritable returns the free part of the send buffer, less a margin for the overhead of the kernel and of TLS.
+func (s *socket) waitUntilWritable() (int, error) {
+	descriptor, err := s.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	err = s.retryUntil(time.Time{}, func() error {
+		return descriptor.Write(func(descriptor uintptr) (isDone bool) {
+			readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, 0)
+			return readyCount > 0 || err != nil
+		})
+	})
+	queuedSize, bufferSize := s.getSendQueue()
+	return bufferSize - bufferSize/16 - queuedSize, err
+}
+
+// retryUntil repeats an operation that times out until deadline has passed, and fails once the credit is used up.
+func (s *socket) retryUntil(deadline time.Time, operation func() error) error {
+	for {
+		start := time.Now()
+		checkAt := start.Add(s.timeout / checksPerTimeout)
+		isLast := !deadline.IsZero() && deadline.Before(checkAt)
+		if isLast {
+			checkAt = deadline
+		}
+		_ = s.SetWriteDeadline(checkAt)
+		err := operation()
+		if !isTimeout(err) {
+			return err
+		}
+		queuedSize, _ := s.getSendQueue()
+		acknowledgedSize := s.writtenSize - int64(queuedSize)
+		earned := s.timeout / progressSize * time.Duration(min(acknowledgedSize-s.creditedSize, maxCreditTimeouts*progressSize))
+		s.credit, s.creditedSize = min(s.credit+earned-time.Since(start), maxCreditTimeouts*s.timeout), acknowledgedSize
+		if s.credit <= 0 {
+			return err
+		} else if isLast {
+			return nil
+		}
+	}
+}
+
+// getSendQueue returns the bytes that are not acknowledged, and the size of the send buffer. Both are 0 after Close.
+func (s *socket) getSendQueue() (queuedSize, bufferSize int) {
+	if descriptor, err := s.SyscallConn(); err == nil {
+		_ = descriptor.Control(func(descriptor uintptr) {
+			queuedSize, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+			bufferSize, _ = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF)
+		})
+	}
+	return queuedSize, bufferSize
+}

@@ -1,0 +1,58 @@
+package s3api
+
+import (
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/httpserver"
+)
+
+const (
+	// keepAliveDelay is how long a copy may be silent. An early header cannot have x-amz-version-id.
+	keepAliveDelay    = 3 * time.Second
+	keepAliveInterval = time.Second
+)
+
+// keepAlive sends status 200, the XML declaration and then white space during a long copy, so that neither the client nor a
+// proxy times out. It owns the call's response from startSending to stopSending.
+type keepAlive struct {
+	call *call
+	// dueAt is the earliest time of the header.
+	dueAt             time.Time
+	stopping, stopped chan struct{}
+}
+
+func (c *call) newKeepAlive() *keepAlive {
+	return &keepAlive{call: c, dueAt: time.Now().Add(keepAliveDelay)}
+}
+
+func (k *keepAlive) startSending(sourceVersionID string) {
+	k.stopping, k.stopped = make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(k.stopped)
+		c, text := k.call, xmlDeclaration+"\n"
+		for delay := time.Until(k.dueAt); ; delay, text = keepAliveInterval, " " {
+			select {
+			case <-k.stopping:
+				return
+			case <-time.After(delay):
+			}
+			if !c.hasStartedDocument {
+				c.addOptionalHeader("x-amz-copy-source-version-id", sourceVersionID)
+				c.response.AddHeader("Content-Type", "application/xml")
+				c.response.WriteHeader(http.StatusOK, httpserver.UnknownLength)
+				c.hasStartedDocument = true
+			}
+			// If the client is gone, the copy continues for its retry.
+			_, _ = io.WriteString(c.response, text)
+		}
+	}()
+}
+
+func (k *keepAlive) stopSending() {
+	if k.stopping != nil {
+		close(k.stopping)
+		<-k.stopped
+	}
+}
