@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+	"github.com/rangestore/rangestore/internal/object"
 )
 
 func writeSecret(t *testing.T, content string) string {
@@ -244,8 +246,7 @@ func TestVerifyFindsDamagedBytes(t *testing.T) {
 	require.NoError(t, err)
 	damagedCount := 0
 	for _, path := range paths {
-		if offset := bytes.Index(readFile(t, path), []byte(content)); offset >= 0 {
-			overwriteBytes(t, path, int64(offset), []byte("X"))
+		if damageShard(t, path, content) {
 			damagedCount++
 		}
 	}
@@ -253,6 +254,24 @@ func TestVerifyFindsDamagedBytes(t *testing.T) {
 	result := decodeJSON[admin.Verification](t, requireFailure(t, "1 of 2 versions", "verify", bucket, "--json", "--dir", cluster.Directory))
 	require.Len(t, result.Failures, 1)
 	require.Equal(t, "damaged", result.Failures[0].Key)
+}
+
+// damageShard changes the first payload byte of the record that has the stored size of content, and reports whether the
+// member file has one. The file must not have content itself. docs/storage.md describes the layout.
+func damageShard(t *testing.T, path, content string) bool {
+	const kindShard, fixedHeaderSize, checksumSize = 1, 14, 4
+	stored := readFile(t, path)
+	require.False(t, bytes.Contains(stored, []byte(content[:32])), "%s has plaintext", path)
+	for offset := range max(0, len(stored)-fixedHeaderSize) {
+		header := stored[offset:]
+		if bytes.HasPrefix(header, []byte("\xb7\x5e")) && header[6] == kindShard &&
+			int(binary.LittleEndian.Uint32(header[8:])) == len(content)+object.CipherTagSize {
+			offset += fixedHeaderSize + int(binary.LittleEndian.Uint16(header[12:])) + checksumSize
+			overwriteBytes(t, path, int64(offset), []byte{^stored[offset]})
+			return true
+		}
+	}
+	return false
 }
 
 func overwriteBytes(t *testing.T, path string, offset int64, content []byte) {

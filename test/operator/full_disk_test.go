@@ -130,9 +130,7 @@ func TestFullStorageDiskReportsDamageAndDeletionFreesSpace(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "members-*", "*.member"))
 	require.NoError(t, err)
 	for _, path := range paths {
-		if offset := bytes.Index(readFile(t, path), []byte(content)); offset >= 0 {
-			overwriteBytes(t, path, int64(offset), []byte("X"))
-		}
+		damageShard(t, path, content)
 	}
 	waitUntil(t, "status reports the damage", func() bool {
 		return findCheck(runJSON[admin.Status](t, cluster, "status"), "data_under_replicated") != nil
