@@ -41,7 +41,7 @@ type fakeCluster struct {
 	// The hooks may be nil.
 	afterPropose func() error
 	beforeQuery  func(key keys.RangeKey)
-	beforeWrite  func()
+	beforeWrite  func(size int)
 	// staleSpans, unless nil, replaces the true spans in LookupRanges.
 	staleSpans []keys.Span
 
@@ -162,7 +162,7 @@ func (*fakeCluster) CacheChunk(volume.ChunkAddress, []byte) {}
 
 func (c *fakeCluster) WriteChunk(_ context.Context, chunk *pb.ChunkReference, data *buffer.Buffer) (uint64, error) {
 	if c.beforeWrite != nil {
-		c.beforeWrite()
+		c.beforeWrite(len(data.Bytes))
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -172,7 +172,10 @@ func (c *fakeCluster) WriteChunk(_ context.Context, chunk *pb.ChunkReference, da
 }
 
 // ReadChunk returns two slices, as a read from two shards does.
-func (c *fakeCluster) ReadChunk(_ context.Context, address volume.ChunkAddress, offset, length int) ([]buffer.Slice, error) {
+func (c *fakeCluster) ReadChunk(ctx context.Context, address volume.ChunkAddress, offset, length int) ([]buffer.Slice, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	chunk, found := c.chunks[address]
