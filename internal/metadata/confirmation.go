@@ -20,57 +20,63 @@ const (
 	minorityTimeout = 100 * time.Millisecond
 )
 
-var queryReplica = rpc.NewMethod[pb.ReplicaQuery, pb.RangeResponse](180, rpc.LaneBackground)
+var queryReplica = rpc.NewMethod[pb.ReplicaQuery, pb.ReplicaResult](180, rpc.LaneBackground)
 
-// replicaAnswer is the encoded result of a query on one replica. A follower's records are at least as new as the leader's.
+// replicaAnswer is the encoded result of a query on one replica. A follower's records are at least as new as the leader's,
+// and may be newer: it can apply a committed entry first.
 type replicaAnswer struct {
-	storeID uint64
-	address string
-	result  []byte
-	err     error
+	storeID      uint64
+	address      string
+	result       []byte
+	appliedIndex uint64
+	err          error
 }
 
 // runConfirmedQuery answers a query from the records of a majority, because a damaged replica may
 // have lost or changed records without noticing.
 func (s *service) runConfirmedQuery(ctx context.Context, key keys.RangeKey, query []byte) ([]byte, error) {
-	identity, local := s.Store.GetIdentity(), make(chan replicaAnswer, 1)
+	barrier := make(chan error, 1)
 	s.Store.Read(key, func(view statemachine.View, err error) {
-		answer := replicaAnswer{storeID: identity.StoreId, address: identity.Address, err: err}
 		if err == nil {
-			answer.result, answer.err = runQuery(view, key, query)
+			err = view.Iterator.Close()
 		}
-		local <- answer
+		barrier <- err
 	})
-	leader := <-local
-	if leader.err != nil {
-		return nil, leader.err
+	if err := <-barrier; err != nil {
+		return nil, err
 	}
 	voters, err := s.Store.GetVoters(key)
 	if err != nil {
 		return nil, err
 	}
-	answers, err := s.collectAnswers(ctx, voters, leader, key, query)
+	answers, err := s.collectAnswers(ctx, voters, key, query)
 	if err != nil {
 		return nil, err
 	}
+	s.reportDisagreement(voters.Range.RangeId, answers)
 	if key.GetSpace() == keys.SpaceObject {
-		return s.mergeObjectAnswers(voters, answers)
+		return mergeObjectAnswers(voters, answers)
 	}
-	return s.mergeVolumeAnswers(voters, answers)
+	return mergeVolumeAnswers(voters, answers)
 }
 
 // collectAnswers returns the answers of at least a majority, with that of the leader first.
-func (s *service) collectAnswers(ctx context.Context, voters *replica.Voters, leader replicaAnswer, key keys.RangeKey,
-	query []byte,
-) ([]replicaAnswer, error) {
+func (s *service) collectAnswers(ctx context.Context, voters *replica.Voters, key keys.RangeKey, query []byte) ([]replicaAnswer, error) {
+	identity, rangeID := s.Store.GetIdentity(), voters.Range.RangeId
+	local, err := s.answerReplicaQuery(ctx,
+		&pb.ReplicaQuery{StoreId: identity.StoreId, RangeId: rangeID, MinIndex: voters.AppliedIndex, Key: key, Body: query})
+	if err != nil {
+		return nil, err
+	}
+	leader := replicaAnswer{storeID: identity.StoreId, address: identity.Address, result: local.Body, appliedIndex: local.AppliedIndex}
 	ctx, cancel := context.WithTimeout(ctx, replicaQueryTimeout)
 	defer cancel()
 	received := make(chan replicaAnswer, len(voters.LivePeers))
 	for _, peer := range voters.LivePeers {
 		go func() {
-			request := &pb.ReplicaQuery{StoreId: peer.StoreId, RangeId: voters.Range.RangeId, MinIndex: voters.AppliedIndex, Key: key, Body: query}
+			request := &pb.ReplicaQuery{StoreId: peer.StoreId, RangeId: rangeID, MinIndex: leader.appliedIndex, Key: key, Body: query}
 			response, err := queryReplica.Call(ctx, s.Client, peer.Address, request)
-			received <- replicaAnswer{peer.StoreId, peer.Address, response.GetBody(), err}
+			received <- replicaAnswer{peer.StoreId, peer.Address, response.GetBody(), response.GetAppliedIndex(), err}
 		}()
 	}
 	answers, storeIDs := []replicaAnswer{leader}, []uint64{leader.storeID}
@@ -89,7 +95,7 @@ func (s *service) collectAnswers(ctx context.Context, voters *replica.Voters, le
 	return answers, nil
 }
 
-func (s *service) answerReplicaQuery(ctx context.Context, request *pb.ReplicaQuery) (*pb.RangeResponse, error) {
+func (s *service) answerReplicaQuery(ctx context.Context, request *pb.ReplicaQuery) (*pb.ReplicaResult, error) {
 	if storeID := s.Store.GetIdentity().StoreId; storeID != request.StoreId {
 		return nil, object.NewError(object.NotFound, "this is store %x, expected %x", storeID, request.StoreId)
 	}
@@ -100,27 +106,19 @@ func (s *service) answerReplicaQuery(ctx context.Context, request *pb.ReplicaQue
 		return nil, err
 	}
 	result, err := runQuery(view, request.Key, request.Body)
-	return &pb.RangeResponse{Body: result}, err
+	return &pb.ReplicaResult{Body: result, AppliedIndex: view.AppliedIndex}, err
 }
 
 // mergeVolumeAnswers returns the leader's records if a majority has the same. Otherwise the caller
 // retries, because a record may just have changed.
-func (s *service) mergeVolumeAnswers(voters *replica.Voters, answers []replicaAnswer) ([]byte, error) {
+func mergeVolumeAnswers(voters *replica.Voters, answers []replicaAnswer) ([]byte, error) {
 	var storeIDs []uint64
 	for _, answer := range answers {
 		if bytes.Equal(answer.result, answers[0].result) {
 			storeIDs = append(storeIDs, answer.storeID)
 		}
 	}
-	isConfirmed := voters.IsMajority(storeIDs)
-	if len(storeIDs) < len(answers) {
-		// Unless the leader has applied an entry meanwhile, the answers are from the same log index.
-		current, err := s.Store.GetVoters(voters.Range.StartKey)
-		if err == nil && current.AppliedIndex == voters.AppliedIndex {
-			s.logDisagreement(voters, answers, "volume", len(answers)-len(storeIDs))
-		}
-	}
-	if !isConfirmed {
+	if !voters.IsMajority(storeIDs) {
 		return nil, object.NewError(object.ServiceUnavailable, "no majority of range %x has the volume records of its leader",
 			voters.Range.RangeId)
 	}
@@ -128,7 +126,7 @@ func (s *service) mergeVolumeAnswers(voters *replica.Voters, answers []replicaAn
 }
 
 // mergeObjectAnswers withdraws each chunk state and garbage digest of the leader that lacks a majority or meets an objection.
-func (s *service) mergeObjectAnswers(voters *replica.Voters, answers []replicaAnswer) ([]byte, error) {
+func mergeObjectAnswers(voters *replica.Voters, answers []replicaAnswer) ([]byte, error) {
 	results := make([]*pb.QueryResult, len(answers))
 	coveredCount := 0
 	for index, answer := range answers {
@@ -145,52 +143,45 @@ func (s *service) mergeObjectAnswers(voters *replica.Voters, answers []replicaAn
 		return (&pb.QueryResult{Error: object.EncodeError(object.NewError(object.InvalidArgument,
 			"the query checks no chunk or garbage record of range %x", voters.Range.RangeId))}).MarshalVT()
 	}
-	merged, disputedCount := &pb.QueryResult{}, 0
+	merged := &pb.QueryResult{}
 	for index := range coveredCount {
-		var isDisputed bool
 		if len(results[0].ChunkStates) > 0 {
-			var state pb.ChunkState
-			state, isDisputed = mergeChunkStates(results, index)
-			merged.ChunkStates = append(merged.ChunkStates, state)
-		} else {
-			digest := results[0].GarbageDigests[index]
-			isDisputed = slices.ContainsFunc(results, func(other *pb.QueryResult) bool { return !bytes.Equal(other.GarbageDigests[index], digest) })
-			if isDisputed {
-				digest = nil
-			}
-			merged.GarbageDigests = append(merged.GarbageDigests, digest)
+			merged.ChunkStates = append(merged.ChunkStates, mergeChunkStates(results, index))
+			continue
 		}
-		if isDisputed {
-			disputedCount++
+		digest := results[0].GarbageDigests[index]
+		if slices.ContainsFunc(results, func(other *pb.QueryResult) bool { return !bytes.Equal(other.GarbageDigests[index], digest) }) {
+			digest = nil
 		}
-	}
-	if disputedCount > 0 {
-		s.logDisagreement(voters, answers, "object", disputedCount)
+		merged.GarbageDigests = append(merged.GarbageDigests, digest)
 	}
 	return merged.MarshalVT()
 }
 
-// mergeChunkStates returns the state of one chunk: referenced if any replica says so, and undecided
-// unless all agree. Only a reclaimable chunk is disputed, since the other states change legitimately.
-func mergeChunkStates(results []*pb.QueryResult, index int) (merged pb.ChunkState, isDisputed bool) {
-	leaderState := results[0].ChunkStates[index]
-	merged = leaderState
+// mergeChunkStates returns the state of one chunk: referenced if any replica says so, and undecided unless all agree.
+func mergeChunkStates(results []*pb.QueryResult, index int) pb.ChunkState {
+	merged := results[0].ChunkStates[index]
 	for _, result := range results {
 		if state := result.ChunkStates[index]; state == pb.ChunkState_CHUNK_STATE_REFERENCED {
-			merged = state
-			break
-		} else if state != leaderState {
+			return state
+		} else if state != merged {
 			merged = pb.ChunkState_CHUNK_STATE_UNDECIDED
 		}
 	}
-	return merged, leaderState == pb.ChunkState_CHUNK_STATE_RECLAIMABLE && merged != leaderState
+	return merged
 }
 
-func (s *service) logDisagreement(voters *replica.Voters, answers []replicaAnswer, recordKind string, count int) {
-	addresses := make([]string, len(answers))
-	for index, answer := range answers {
-		addresses[index] = answer.address
+// reportDisagreement starts a comparison of the replicas if two answers from one log index differ. Answers
+// from different indexes prove no damage.
+func (s *service) reportDisagreement(rangeID uint64, answers []replicaAnswer) {
+	for index, left := range answers {
+		for _, right := range answers[index+1:] {
+			if left.appliedIndex == right.appliedIndex && !bytes.Equal(left.result, right.result) {
+				s.Logger.Error("replicas disagree on records that allow deleting bytes", "range", rangeID,
+					"index", left.appliedIndex, "replicas", []string{left.address, right.address})
+				s.Store.RequestComparison(rangeID)
+				return
+			}
+		}
 	}
-	s.Logger.Error("replicas disagree on records that allow deleting bytes", "range", voters.Range.RangeId,
-		"record_kind", recordKind, "disagreement_count", count, "replicas", addresses)
 }

@@ -227,3 +227,38 @@ func TestLeaderWithoutVolumeRecordsIsNotConfirmed(t *testing.T) {
 	require.ErrorIs(t, <-failures, object.ServiceUnavailable)
 	require.ErrorIs(t, <-failures, object.ServiceUnavailable)
 }
+
+func TestReplicasAtDifferentIndexesRaiseNoAlarm(t *testing.T) {
+	d := startDamagedRange(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = d.client.RequireMajority().GetVolume(ctx, 7)
+			}
+		})
+	}
+	for generation := range uint64(1000) {
+		require.NoError(t, d.client.PutVolume(t.Context(), &pb.Volume{Id: 7, Generation: generation + 1}))
+	}
+	cancel()
+	readers.Wait()
+	for _, n := range d.nodes {
+		require.Zero(t, n.disagreementCount.Load())
+	}
+}
+
+func TestDisagreementRepairsTheReplicaBeforeTheNextScrub(t *testing.T) {
+	d := startDamagedRange(t)
+	require.NoError(t, d.client.PutVolume(t.Context(), &pb.Volume{Id: 7, Generation: 1}))
+	leader, _ := d.waitForReplicas(keys.MakeVolumeKey(7))
+	leader.deleteColumn(t, keys.ColumnVolume, keys.SpaceVolume)
+	for _, n := range d.nodes {
+		n.store.SetScrubInterval(100 * 365 * 24 * time.Hour)
+	}
+	require.Eventually(t, func() bool {
+		_, err := d.client.RequireMajority().GetVolume(t.Context(), 7)
+		return err == nil && leader.store.DescribeIntegrity().RepairCount == 1
+	}, confirmationTimeout, 10*time.Millisecond)
+}

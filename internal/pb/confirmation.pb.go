@@ -101,6 +101,59 @@ func (x *ReplicaQuery) GetBody() []byte {
 	return nil
 }
 
+type ReplicaResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Body  []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	// The log index of the records from which body was computed.
+	AppliedIndex  uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaResult) Reset() {
+	*x = ReplicaResult{}
+	mi := &file_confirmation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaResult) ProtoMessage() {}
+
+func (x *ReplicaResult) ProtoReflect() protoreflect.Message {
+	mi := &file_confirmation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaResult.ProtoReflect.Descriptor instead.
+func (*ReplicaResult) Descriptor() ([]byte, []int) {
+	return file_confirmation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplicaResult) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *ReplicaResult) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
 var File_confirmation_proto protoreflect.FileDescriptor
 
 const file_confirmation_proto_rawDesc = "" +
@@ -112,7 +165,10 @@ const file_confirmation_proto_rawDesc = "" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\x12\x1b\n" +
 	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12\x12\n" +
-	"\x04body\x18\x05 \x01(\fR\x04bodyB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x04body\x18\x05 \x01(\fR\x04body\"H\n" +
+	"\rReplicaResult\x12\x12\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndexB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_confirmation_proto_rawDescOnce sync.Once
@@ -126,9 +182,10 @@ func file_confirmation_proto_rawDescGZIP() []byte {
 	return file_confirmation_proto_rawDescData
 }
 
-var file_confirmation_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_confirmation_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_confirmation_proto_goTypes = []any{
-	(*ReplicaQuery)(nil), // 0: rangestore.ReplicaQuery
+	(*ReplicaQuery)(nil),  // 0: rangestore.ReplicaQuery
+	(*ReplicaResult)(nil), // 1: rangestore.ReplicaResult
 }
 var file_confirmation_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -149,7 +206,7 @@ func file_confirmation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_confirmation_proto_rawDesc), len(file_confirmation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

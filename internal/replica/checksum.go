@@ -63,10 +63,18 @@ func (s *Store) startDueChecksum() {
 		if current.isDiverged {
 			interval = min(interval, recheckInterval)
 		}
-		if current.isLeader && isChecksumDue(r.rangeID, cmp.Or(current.checkedAtUs, s.openedAtUs), now, interval) {
+		isRequested := r.isComparisonRequested.Load() && !current.isDiverged
+		if current.isLeader && (isRequested || isChecksumDue(r.rangeID, cmp.Or(current.checkedAtUs, s.openedAtUs), now, interval)) {
 			r.postCall(func() { r.proposeChecksum(now) })
 			return
 		}
+	}
+}
+
+// RequestComparison makes a range that the store leads due for a comparison of checksums, which repairs a minority that differs.
+func (s *Store) RequestComparison(rangeID uint64) {
+	if r := s.registry.findByID(rangeID); r != nil {
+		r.isComparisonRequested.Store(true)
 	}
 }
 
@@ -86,6 +94,7 @@ func isChecksumEntry(entry *raftpb.Entry) bool {
 func (r *replica) applyChecksum(entry *raftpb.Entry) error {
 	s, index := r.store, entry.GetIndex()
 	input := packed.Decoder{Data: entry.Data[1:]}
+	r.isComparisonRequested.Store(false)
 	r.applied.Index, r.applied.Term, r.applied.CheckedAtUs = index, entry.GetTerm(), int64(input.ReadVarint())
 	if err := r.commitAppliedState(s.db.NewBatch(), pebble.NoSync); err != nil {
 		return err

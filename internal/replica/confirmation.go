@@ -52,7 +52,7 @@ func (s *Store) ReadReplica(ctx context.Context, rangeID, minIndex uint64, key k
 	for {
 		err = s.inspectReplica(key, func(r *replica) (err error) {
 			if r.rangeID == rangeID && r.applied.Index >= minIndex {
-				view.Span, view.State = r.span, r.applied.MachineState
+				view.Span, view.State, view.AppliedIndex = r.span, r.applied.MachineState, r.applied.Index
 				view.Iterator, err = s.db.NewIter(nil)
 			}
 			return err

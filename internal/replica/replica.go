@@ -36,6 +36,8 @@ type replica struct {
 	isAwake atomic.Bool
 	// needsMonitoring is set while the replica needs the steps of the store's damageMonitor.
 	needsMonitoring atomic.Bool
+	// isComparisonRequested is set from RequestComparison until the next checksum entry.
+	isComparisonRequested atomic.Bool
 	// requestCount is the number of accepted requests without an answer.
 	requestCount atomic.Int32
 

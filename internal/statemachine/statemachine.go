@@ -43,4 +43,6 @@ type View struct {
 	Span     keys.Span
 	// State is a range state that is not newer than the records of Iterator.
 	State []byte
+	// AppliedIndex, unless it is 0, is the log index of both the records and State.
+	AppliedIndex uint64
 }
