@@ -173,6 +173,10 @@ func (t *term) proposeCommand(command *pb.SystemCommand) (*pb.SystemResult, erro
 	if err != nil {
 		return nil, err
 	}
+	// Parts of a command come from the request of another build, and an unknown field would stop every replica.
+	if err := systemstate.CommandSchema.CheckMessage(encoded); err != nil {
+		return nil, object.NewError(object.NotImplemented, "the controller cannot apply this change: %v", err)
+	}
 	result, done := &pb.SystemResult{}, make(chan error, 1)
 	t.store.Propose(keys.MakeSystemKey(), encoded, func(encodedResult []byte, err error) {
 		if err == nil {

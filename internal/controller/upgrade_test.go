@@ -1,0 +1,42 @@
+package controller
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// The controller copies parts of a request into its command. Committing an unknown field would stop every replica.
+func TestRequestOfNewerBuildIsRefusedBeforeTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		time.Sleep(time.Second)
+		unknownField := protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1)
+		settings, creation, grant := c.nodes[0].GetSettings().CloneVT(), &pb.CreateBucket{}, &pb.Grant{Bucket: "*", Actions: []string{"*"}}
+		settings.ProtoReflect().SetUnknown(unknownField)
+		creation.ProtoReflect().SetUnknown(unknownField)
+		grant.ProtoReflect().SetUnknown(unknownField)
+		for name, request := range map[string]*pb.ControlRequest{
+			"setting": {Operation: &pb.ControlRequest_UpdateSettings{UpdateSettings: settings}},
+			"grant": {Operation: &pb.ControlRequest_ChangeAccessKey{
+				ChangeAccessKey: &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Grant{Grant: grant}},
+			}},
+			"bucket option": {Operation: &pb.ControlRequest_ChangeBucket{
+				ChangeBucket: &pb.BucketChange{Name: "bucket", Change: &pb.BucketChange_Create{Create: creation}},
+			}},
+			"enum value": {Operation: &pb.ControlRequest_ChangeBucket{
+				ChangeBucket: &pb.BucketChange{Name: "bucket", Change: &pb.BucketChange_SetVersioning{SetVersioning: 99}},
+			}},
+		} {
+			_, err := c.nodes[0].controller.HandleRequest(c.ctx, request)
+			require.ErrorIs(t, err, object.NotImplemented, name)
+		}
+		c.createBucket(1)
+	})
+}
