@@ -207,7 +207,7 @@ func (t *term) compareInitialTime(callerWall int64) error {
 	t.timeline.mutex.Lock()
 	defer t.timeline.mutex.Unlock()
 	sample := extrapolateSample(t.timeline.latest, t.getUptime())
-	if callerWall == 0 || t.GetSettings() != nil || toDuration(getVerifiedWall(sample)-callerWall) <= clock.MaxIgnoredOffset {
+	if callerWall == 0 || t.GetSettings() != nil || toDuration(getVerifiedWall(sample)-callerWall) <= maxConfirmationError {
 		return nil
 	}
 	sample.UnverifiedOffsetUs = sample.WallUs - callerWall

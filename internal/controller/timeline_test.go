@@ -282,3 +282,16 @@ func runTimeSimulation(t *testing.T, seed uint64) {
 		previous, previousAt = s.gateway.GetTime(), time.Now()
 	}
 }
+
+func TestLeadAtInitAndLaterGapsShareOneLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newUninitializedCluster(t)
+		time.Sleep(1500 * time.Millisecond)
+		request := &pb.Initialize{CallerWallUs: time.Now().Add(-10 * time.Minute).UnixMicro()}
+		c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: request}})
+		time.Sleep(time.Second)
+		requireLockExtension(t, c.nodes[1], 0)
+		c.restartNodes(10 * time.Minute)
+		requireLockExtension(t, c.nodes[1], 20*time.Minute)
+	})
+}
