@@ -26,11 +26,15 @@ func (p *Planner) computeRedundancy() redundancy {
 			nodeCount++
 		}
 	}
-	if nodeCount < minCodedNodeCount {
-		return redundancy{copyCount: baseCopyCount}
-	}
 	code := p.settings.GetErasureCode()
 	parityCount := max(int(code.GetParityCount()), systemstate.MinParityCount)
+	if nodeCount < minCodedNodeCount {
+		if isDefaultCode(code) {
+			return redundancy{copyCount: baseCopyCount}
+		}
+		// The copies survive as many disk losses as the code that the operator has chosen.
+		return redundancy{copyCount: max(baseCopyCount, min(parityCount+1, nodeCount))}
+	}
 	shardCount := min(int(code.GetDataCount())+parityCount, systemstate.MaxShardCount)
 	if shardCount > nodeCount {
 		shardCount = nodeCount - 1 // One node is left for repair.
@@ -45,6 +49,10 @@ func (p *Planner) computeRedundancy() redundancy {
 		shardCount = counts.CountPlaceable(shardCount, parityCount)
 	}
 	return redundancy{copyCount: min(parityCount+1, nodeCount), dataCount: shardCount - parityCount, parityCount: parityCount}
+}
+
+func isDefaultCode(code *pb.RedundancyCode) bool {
+	return code.EqualVT(systemstate.GetDefaultSettings().ErasureCode)
 }
 
 func (r redundancy) matchesCode(code *pb.RedundancyCode) bool {
@@ -84,7 +92,7 @@ func (p *Planner) CheckErasureCode(code *pb.RedundancyCode) (err error) {
 // cluster that is too small for any code is no problem.
 func (p *Planner) describeCodeProblem() string {
 	code := p.settings.GetErasureCode()
-	if code == nil || p.redundancy.parityCount == 0 && code.EqualVT(systemstate.GetDefaultSettings().ErasureCode) {
+	if code == nil || p.redundancy.parityCount == 0 && isDefaultCode(code) {
 		return ""
 	}
 	err := p.checkCode(code, p.eligibleCounts)

@@ -477,3 +477,21 @@ func TestRandomHistoriesEndWithoutMisplacementOrChurn(t *testing.T) {
 		})
 	}
 }
+
+// Below minCodedNodeCount, copies take the place of the code.
+func TestChosenCodeKeepsItsParityOnASmallCluster(t *testing.T) {
+	for _, c := range []struct{ dataCount, parityCount, copyCount int }{{3, 3, 4}, {2, 4, 5}, {4, 2, 3}, {4, 3, 3}} {
+		runSimulation(t, 7, 1, func(s *simulator) {
+			s.setCode(uint32(c.dataCount), uint32(c.parityCount))
+			s.startPlanner()
+			require.NoError(t, s.planner.CheckErasureCode(s.settings.ErasureCode))
+			s.requireSteadyState()
+			volumes := s.getVolumes(0)
+			require.Empty(t, volumes.Coded)
+			require.NotEmpty(t, volumes.Replicated)
+			for _, record := range volumes.Replicated {
+				require.Len(t, getAddresses(record), c.copyCount, "code %d+%d", c.dataCount, c.parityCount)
+			}
+		})
+	}
+}
