@@ -24,10 +24,9 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 	if err != nil {
 		return CopyObjectResult{}, err
 	}
-	outcome, err := g.joinCopy(ctx, request.ObjectName, token, source.OnStart, func(ctx context.Context, onStart func(string)) (*pb.Outcome, error) {
-		return g.copyOnce(ctx, &request.Caller, request.ObjectName, source, token, func() (*pb.Outcome, error) {
-			return g.copyObject(ctx, request, token, onStart)
-		})
+	attempt := &copyAttempt{gateway: g, target: request.ObjectName, token: token, onStart: source.OnStart}
+	outcome, err := g.copyOnce(ctx, &request.Caller, source, attempt, func() (*pb.Outcome, error) {
+		return g.copyObject(ctx, request, attempt)
 	})
 	if err != nil {
 		return CopyObjectResult{}, err
@@ -43,18 +42,13 @@ func (s *CopySource) describeRequest() string {
 		s.Conditions.IfMatch, s.Conditions.IfNoneMatch, s.Conditions.IfModifiedSince, s.Conditions.IfUnmodifiedSince)
 }
 
-// copyOnce returns the recorded outcome of token, and calls execute only if it has none yet.
+// copyOnce returns the recorded outcome of the token, and calls execute only if it has none yet.
 func (g *Gateway) copyOnce(
-	ctx context.Context, caller *Caller, target ObjectName, source *CopySource, token *pb.RequestToken, execute func() (*pb.Outcome, error),
+	ctx context.Context, caller *Caller, source *CopySource, attempt *copyAttempt, execute func() (*pb.Outcome, error),
 ) (*pb.Outcome, error) {
-	if !token.IsGenerated {
-		result, err := g.queryObject(ctx, target, &pb.Query{Operation: &pb.Query_FindOutcome{FindOutcome: token}})
-		if err != nil {
-			return nil, err
-		}
-		if result.Outcome != nil {
-			return result.Outcome, object.DecodeError(result.Outcome.Error)
-		}
+	target, token := attempt.target, attempt.token
+	if outcome, err := attempt.findOutcome(ctx); outcome != nil || err != nil {
+		return outcome, err
 	}
 	if source.Refusal != nil {
 		return nil, source.Refusal
@@ -72,9 +66,7 @@ func (g *Gateway) copyOnce(
 	return outcome, err
 }
 
-func (g *Gateway) copyObject(
-	ctx context.Context, request *CopyObjectRequest, token *pb.RequestToken, onStart func(string),
-) (*pb.Outcome, error) {
+func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, attempt *copyAttempt) (*pb.Outcome, error) {
 	source, err := g.openCopySource(ctx, &request.Source, nil)
 	if err != nil {
 		return nil, err
@@ -90,12 +82,13 @@ func (g *Gateway) copyObject(
 	if request.ReplaceTags {
 		attributes.Tags = request.Attributes.GetTags()
 	}
-	body := makeCopyBody(&source, onStart)
-	body.ChecksumAlgorithm = cmp.Or(request.ChecksumAlgorithm, source.Version.Checksum.GetAlgorithm())
-	outcome, err := g.putObject(ctx, &PutObjectRequest{
-		Caller: request.Caller, ObjectName: request.ObjectName, Attributes: attributes, Precondition: request.Precondition, Body: body,
-	}, token, source.VersionID)
-	if err == nil && token.IsGenerated {
+	outcome, err := attempt.transferBytes(ctx, &source, func(ctx context.Context, body Body) (*pb.Outcome, error) {
+		body.ChecksumAlgorithm = cmp.Or(request.ChecksumAlgorithm, source.Version.Checksum.GetAlgorithm())
+		return g.putObject(ctx, &PutObjectRequest{
+			Caller: request.Caller, ObjectName: request.ObjectName, Attributes: attributes, Precondition: request.Precondition, Body: body,
+		}, attempt.token, source.VersionID)
+	})
+	if err == nil && attempt.token.IsGenerated {
 		// No record holds this outcome, so a repeated proposal gets it without the source.
 		outcome.SourceVersionId = source.VersionID
 	}
@@ -111,16 +104,14 @@ func (g *Gateway) CopyPart(ctx context.Context, request *CopyPartRequest) (CopyP
 	if err != nil {
 		return CopyPartResult{}, err
 	}
-	source := &request.Source
-	outcome, err := g.joinCopy(ctx, request.ObjectName, token, source.OnStart, func(ctx context.Context, onStart func(string)) (*pb.Outcome, error) {
-		return g.copyOnce(ctx, &request.Caller, request.ObjectName, source, token, func() (*pb.Outcome, error) {
-			return g.copyPart(ctx, request, token, onStart)
-		})
+	attempt := &copyAttempt{gateway: g, target: request.ObjectName, token: token, onStart: request.Source.OnStart}
+	outcome, err := g.copyOnce(ctx, &request.Caller, &request.Source, attempt, func() (*pb.Outcome, error) {
+		return g.copyPart(ctx, request, attempt)
 	})
 	return CopyPartResult{Part: outcome.GetPart(), SourceVersionID: outcome.GetSourceVersionId()}, err
 }
 
-func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, token *pb.RequestToken, onStart func(string)) (*pb.Outcome, error) {
+func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, attempt *copyAttempt) (*pb.Outcome, error) {
 	source, err := g.openCopySource(ctx, &request.Source, request.Range)
 	if err != nil {
 		return nil, err
@@ -130,19 +121,21 @@ func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, token 
 		return nil, object.NewError(object.InvalidRange, "the copy range ends at byte %d, but the source has %d bytes",
 			request.Range.GetLast(), source.Version.Size)
 	}
+	token := attempt.token
 	if token.IsGenerated {
 		// The write ID makes the gateway's own retries idempotent.
 		token = nil
 	}
-	part, outcome, err := g.uploadPart(ctx, &UploadPartRequest{
-		Caller: request.Caller, UploadName: request.UploadName, PartNumber: request.PartNumber,
-		Body: makeCopyBody(&source, onStart),
-	}, token, source.VersionID)
-	if err == nil && outcome.Part == nil {
-		// This attempt's own write has committed.
-		outcome = &pb.Outcome{Part: part, SourceVersionId: source.VersionID}
-	}
-	return outcome, err
+	return attempt.transferBytes(ctx, &source, func(ctx context.Context, body Body) (*pb.Outcome, error) {
+		part, outcome, err := g.uploadPart(ctx, &UploadPartRequest{
+			Caller: request.Caller, UploadName: request.UploadName, PartNumber: request.PartNumber, Body: body,
+		}, token, source.VersionID)
+		if err == nil && outcome.Part == nil {
+			// This attempt's own write has committed.
+			outcome = &pb.Outcome{Part: part, SourceVersionId: source.VersionID}
+		}
+		return outcome, err
+	})
 }
 
 // openCopySource is openObject with the errors that S3 gives for the source of a copy.
@@ -158,29 +151,4 @@ func (g *Gateway) openCopySource(ctx context.Context, source *CopySource, byteRa
 		err = object.NewError(object.InvalidRequest, "the copy source has %d bytes; the limit is %d", result.Length, int64(object.MaxPartSize))
 	}
 	return result, err
-}
-
-// copySourceReader is the body of a copy. It fetches only bytes of the chunk whose buffer the copy holds, so a copy that
-// waits for a write buffer holds no read buffer.
-type copySourceReader struct {
-	*ObjectReader
-	// onStart is nil once it has been called, and for a copy of one chunk.
-	onStart func()
-}
-
-func makeCopyBody(source *ObjectResult, onStart func(sourceVersionID string)) Body {
-	reader := &copySourceReader{ObjectReader: source.Body}
-	if source.Length > object.ChunkSize {
-		reader.onStart = func() { onStart(source.VersionID) }
-	}
-	return Body{Reader: reader, Size: source.Length}
-}
-
-// startChunk allows the next size bytes to be fetched.
-func (r *copySourceReader) startChunk(size int) {
-	r.fetchLimit = r.offset + int64(size)
-	if r.onStart != nil {
-		r.onStart()
-		r.onStart = nil
-	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -47,6 +48,7 @@ type fakeCluster struct {
 
 	store   *objectstatetest.Store
 	buckets map[string]*pb.Bucket
+	claims  metadata.ClaimTable
 	mutex   sync.Mutex
 	chunks  map[volume.ChunkAddress]fakeChunk
 	// readSize counts the bytes that ReadChunk has returned.
@@ -136,6 +138,10 @@ func (c *fakeCluster) Query(ctx context.Context, key keys.RangeKey, query *pb.Qu
 	}
 	result := c.store.RunQuery(key, query)
 	return result, object.DecodeError(result.Error)
+}
+
+func (c *fakeCluster) ClaimCopy(_ context.Context, key keys.RangeKey, claim *pb.CopyClaim) (*pb.CopyClaimResult, error) {
+	return c.claims.UpdateClaim(key, claim), nil
 }
 
 func (c *fakeCluster) QuerySystem(_ context.Context, _ keys.RangeKey, query *pb.SystemQuery) (*pb.SystemResult, error) {

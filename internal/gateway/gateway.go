@@ -40,6 +40,7 @@ type Metadata interface {
 	Propose(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error)
 	CheckPrecondition(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error)
 	Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error)
+	ClaimCopy(ctx context.Context, key keys.RangeKey, claim *pb.CopyClaim) (*pb.CopyClaimResult, error)
 	QuerySystem(ctx context.Context, key keys.RangeKey, query *pb.SystemQuery) (*pb.SystemResult, error)
 	Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
 	LookupRanges(key keys.RangeKey, limit int) []keys.Span
@@ -89,7 +90,6 @@ type Gateway struct {
 	getKey    func() *clusterkey.Key
 	spool     *spool.Spool
 	cohort    atomic.Pointer[cohort]
-	copies    copyTable
 	metrics   *Metrics
 	// spoolFailureMinute is the minute of the last message about the spool.
 	spoolFailureMinute atomic.Int64

@@ -179,8 +179,8 @@ type CopySource struct {
 	Conditions ReadConditions
 	// Refusal, unless nil, is the result of a copy that has no recorded outcome: the caller may not read the source.
 	Refusal error
-	// OnStart, unless nil, is called once a copy of several chunks has passed its checks and got its first buffer. The call
-	// comes from any goroutine, before the copy returns, and must not block.
+	// OnStart, unless nil, is called once a copy of several chunks has passed its checks and got its first buffer, or waits
+	// for an earlier attempt. It must not block.
 	OnStart func(sourceVersionID string)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/spool"
@@ -276,7 +277,7 @@ func TestWaitingCopiesHoldNoReadMemory(t *testing.T) {
 	})
 }
 
-func TestRetryTakesOverTheRunningCopy(t *testing.T) {
+func TestRetryThroughAnotherGatewayWaitsForTheRunningCopy(t *testing.T) {
 	for retryDelay, expectedWriteCount := range map[time.Duration]int32{copyGracePeriod / 2: 3, 3 * copyGracePeriod: 4} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster, _ := newFakeCluster(t)
@@ -291,14 +292,37 @@ func TestRetryTakesOverTheRunningCopy(t *testing.T) {
 			disconnect()
 			time.Sleep(retryDelay)
 			var reportedIDs []string
-			result, err := g.CopyObject(t.Context(), makeCopyRequest(testCaller, func(id string) { reportedIDs = append(reportedIDs, id) }))
+			retry := makeCopyRequest(testCaller, func(id string) { reportedIDs = append(reportedIDs, id) })
+			result, err := cluster.newGateway(0).CopyObject(t.Context(), retry)
 			first.Wait()
 			require.NoError(t, err)
 			require.Equal(t, sourceID, result.SourceVersionID)
 			require.Equal(t, []string{sourceID}, reportedIDs)
 			require.Equal(t, expectedWriteCount, writeCount.Load(), "retry after %v", retryDelay)
 			require.Equal(t, 2, countVersions(t, g))
-			require.Empty(t, g.copies.running)
 		})
 	}
+}
+
+func TestRetryCopiesOnceTheClaimOfACrashedGatewayExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, g := newFakeCluster(t)
+		putBytes(t, g, testName.Key, generateBytes(object.ChunkSize+1))
+		crashed := cluster.newGateway(0)
+		crashed.metadata = &crashingMetadata{Metadata: cluster}
+		_, err := crashed.CopyObject(t.Context(), makeCopyRequest(testCaller, nil))
+		require.ErrorIs(t, err, object.ServiceUnavailable)
+		start := time.Now()
+		_, err = g.CopyObject(t.Context(), makeCopyRequest(testCaller, nil))
+		require.NoError(t, err)
+		require.Positive(t, time.Since(start))
+	})
+}
+
+// crashingMetadata loses the answer to a claim, which is therefore neither renewed nor released.
+type crashingMetadata struct{ Metadata }
+
+func (m *crashingMetadata) ClaimCopy(ctx context.Context, key keys.RangeKey, claim *pb.CopyClaim) (*pb.CopyClaimResult, error) {
+	_, _ = m.Metadata.ClaimCopy(ctx, key, claim)
+	return nil, io.ErrUnexpectedEOF
 }

@@ -183,13 +183,11 @@ func TestOverlappingCopiesReportOneSource(t *testing.T) {
 	upload := UploadName{ObjectName: testName, UploadID: uploadID}
 	for _, sendCopy := range []func() (string, error){
 		func() (string, error) {
-			result, err := cluster.newGateway(0).CopyObject(t.Context(),
-				&CopyObjectRequest{Caller: testCaller, ObjectName: testName, Source: source})
+			result, err := g.CopyObject(t.Context(), &CopyObjectRequest{Caller: testCaller, ObjectName: testName, Source: source})
 			return result.SourceVersionID, err
 		},
 		func() (string, error) {
-			result, err := cluster.newGateway(0).CopyPart(t.Context(),
-				&CopyPartRequest{Caller: testCaller, UploadName: upload, PartNumber: 1, Source: source})
+			result, err := g.CopyPart(t.Context(), &CopyPartRequest{Caller: testCaller, UploadName: upload, PartNumber: 1, Source: source})
 			return result.SourceVersionID, err
 		},
 	} {

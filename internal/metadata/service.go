@@ -47,6 +47,7 @@ type Options struct {
 type service struct {
 	Options
 	contention contentionTable
+	claims     ClaimTable
 }
 
 type rangeReply = rpc.Reply[*pb.RangeResponse]
@@ -109,6 +110,8 @@ func (s *service) executeRequest(request *pb.RangeRequest, _ buffer.Slice, reply
 			result, err := s.checkPrecondition(ctx, key, request.Body)
 			return s.makeResponse(key, result, err)
 		})
+	case pb.RequestKind_REQUEST_KIND_COPY_CLAIM:
+		s.claimCopy(key, request.Body, reply)
 	case pb.RequestKind_REQUEST_KIND_CONTROL:
 		reply.Run(s.Server, func(ctx context.Context) (*pb.RangeResponse, error) {
 			result, err := s.runControl(ctx, request.Body)

@@ -53,6 +53,11 @@ func (c *Client) Query(ctx context.Context, key keys.RangeKey, query *pb.Query) 
 	return sendTyped[pb.QueryResult](ctx, c, pb.RequestKind_REQUEST_KIND_QUERY, key, query)
 }
 
+// ClaimCopy takes, renews or releases a claim at the leader of an object range.
+func (c *Client) ClaimCopy(ctx context.Context, key keys.RangeKey, claim *pb.CopyClaim) (*pb.CopyClaimResult, error) {
+	return sendTyped[pb.CopyClaimResult](ctx, c, pb.RequestKind_REQUEST_KIND_COPY_CLAIM, key, claim)
+}
+
 // ProposeSystem commits a command to the system range or a volume range.
 func (c *Client) ProposeSystem(ctx context.Context, key keys.RangeKey, command *pb.SystemCommand) (*pb.SystemResult, error) {
 	return sendTyped[pb.SystemResult](ctx, c, pb.RequestKind_REQUEST_KIND_COMMAND, key, command)

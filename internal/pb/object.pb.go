@@ -2647,6 +2647,129 @@ func (*Query_CheckGarbage) isQuery_Operation() {}
 
 func (*Query_FindOutcome) isQuery_Operation() {}
 
+// CopyClaim asks to be the only running attempt of a copy. Repeating it renews the claim.
+type CopyClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Equal in all attempts.
+	RequestId     []byte `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	AttemptId     uint64 `protobuf:"fixed64,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	IsRelease     bool   `protobuf:"varint,3,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyClaim) Reset() {
+	*x = CopyClaim{}
+	mi := &file_object_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyClaim) ProtoMessage() {}
+
+func (x *CopyClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyClaim.ProtoReflect.Descriptor instead.
+func (*CopyClaim) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *CopyClaim) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *CopyClaim) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
+func (x *CopyClaim) GetIsRelease() bool {
+	if x != nil {
+		return x.IsRelease
+	}
+	return false
+}
+
+type CopyClaimResult struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Error     *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	IsGranted bool                   `protobuf:"varint,2,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
+	// Another attempt has asked since the last renewal.
+	HasWaiter     bool `protobuf:"varint,3,opt,name=has_waiter,json=hasWaiter,proto3" json:"has_waiter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyClaimResult) Reset() {
+	*x = CopyClaimResult{}
+	mi := &file_object_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyClaimResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyClaimResult) ProtoMessage() {}
+
+func (x *CopyClaimResult) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyClaimResult.ProtoReflect.Descriptor instead.
+func (*CopyClaimResult) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *CopyClaimResult) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *CopyClaimResult) GetIsGranted() bool {
+	if x != nil {
+		return x.IsGranted
+	}
+	return false
+}
+
+func (x *CopyClaimResult) GetHasWaiter() bool {
+	if x != nil {
+		return x.HasWaiter
+	}
+	return false
+}
+
 // ByteRange is an HTTP range: first-last, first- or, without first, the final `last` bytes.
 type ByteRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2658,7 +2781,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2793,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2806,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ByteRange) GetFirst() int64 {
@@ -2716,7 +2839,7 @@ type GetObject struct {
 
 func (x *GetObject) Reset() {
 	*x = GetObject{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2851,7 @@ func (x *GetObject) String() string {
 func (*GetObject) ProtoMessage() {}
 
 func (x *GetObject) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2864,7 @@ func (x *GetObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObject.ProtoReflect.Descriptor instead.
 func (*GetObject) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetObject) GetVersion() *VersionID {
@@ -2786,7 +2909,7 @@ type GetParts struct {
 
 func (x *GetParts) Reset() {
 	*x = GetParts{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2921,7 @@ func (x *GetParts) String() string {
 func (*GetParts) ProtoMessage() {}
 
 func (x *GetParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2934,7 @@ func (x *GetParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetParts.ProtoReflect.Descriptor instead.
 func (*GetParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetParts) GetContentId() []byte {
@@ -2853,7 +2976,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2988,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3001,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Upload) GetUploadId() []byte {
@@ -2918,7 +3041,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3053,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3066,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *List) GetKind() ListKind {
@@ -3009,7 +3132,7 @@ type ListEntry struct {
 
 func (x *ListEntry) Reset() {
 	*x = ListEntry{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3144,7 @@ func (x *ListEntry) String() string {
 func (*ListEntry) ProtoMessage() {}
 
 func (x *ListEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3157,7 @@ func (x *ListEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntry.ProtoReflect.Descriptor instead.
 func (*ListEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListEntry) GetKey() []byte {
@@ -3126,7 +3249,7 @@ type ListResult struct {
 
 func (x *ListResult) Reset() {
 	*x = ListResult{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3261,7 @@ func (x *ListResult) String() string {
 func (*ListResult) ProtoMessage() {}
 
 func (x *ListResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3274,7 @@ func (x *ListResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResult.ProtoReflect.Descriptor instead.
 func (*ListResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListResult) GetEntries() []*ListEntry {
@@ -3180,7 +3303,7 @@ type ChunkOwner struct {
 
 func (x *ChunkOwner) Reset() {
 	*x = ChunkOwner{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3315,7 @@ func (x *ChunkOwner) String() string {
 func (*ChunkOwner) ProtoMessage() {}
 
 func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3328,7 @@ func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkOwner.ProtoReflect.Descriptor instead.
 func (*ChunkOwner) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ChunkOwner) GetRangeKey() []byte {
@@ -3240,7 +3363,7 @@ type ChunkReference struct {
 
 func (x *ChunkReference) Reset() {
 	*x = ChunkReference{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3375,7 @@ func (x *ChunkReference) String() string {
 func (*ChunkReference) ProtoMessage() {}
 
 func (x *ChunkReference) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3388,7 @@ func (x *ChunkReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReference.ProtoReflect.Descriptor instead.
 func (*ChunkReference) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChunkReference) GetOwner() *ChunkOwner {
@@ -3301,7 +3424,7 @@ type CheckChunks struct {
 
 func (x *CheckChunks) Reset() {
 	*x = CheckChunks{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3436,7 @@ func (x *CheckChunks) String() string {
 func (*CheckChunks) ProtoMessage() {}
 
 func (x *CheckChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3449,7 @@ func (x *CheckChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunks.ProtoReflect.Descriptor instead.
 func (*CheckChunks) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckChunks) GetVolumeId() uint64 {
@@ -3353,7 +3476,7 @@ type CheckGarbage struct {
 
 func (x *CheckGarbage) Reset() {
 	*x = CheckGarbage{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3488,7 @@ func (x *CheckGarbage) String() string {
 func (*CheckGarbage) ProtoMessage() {}
 
 func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3501,7 @@ func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckGarbage.ProtoReflect.Descriptor instead.
 func (*CheckGarbage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CheckGarbage) GetRecords() []*GarbageID {
@@ -3413,7 +3536,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3548,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3561,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *QueryResult) GetError() *Error {
@@ -3735,7 +3858,20 @@ const file_object_proto_rawDesc = "" +
 	"\rcheck_garbage\x182 \x01(\v2\x18.rangestore.CheckGarbageH\x00R\fcheckGarbage\x12=\n" +
 	"\ffind_outcome\x18\n" +
 	" \x01(\v2\x18.rangestore.RequestTokenH\x00R\vfindOutcomeB\v\n" +
-	"\toperation\"R\n" +
+	"\toperation\"h\n" +
+	"\tCopyClaim\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12\x1d\n" +
+	"\n" +
+	"is_release\x18\x03 \x01(\bR\tisRelease\"x\n" +
+	"\x0fCopyClaimResult\x12'\n" +
+	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12\x1d\n" +
+	"\n" +
+	"is_granted\x18\x02 \x01(\bR\tisGranted\x12\x1d\n" +
+	"\n" +
+	"has_waiter\x18\x03 \x01(\bR\thasWaiter\"R\n" +
 	"\tByteRange\x12\x19\n" +
 	"\x05first\x18\x01 \x01(\x03H\x00R\x05first\x88\x01\x01\x12\x17\n" +
 	"\x04last\x18\x02 \x01(\x03H\x01R\x04last\x88\x01\x01B\b\n" +
@@ -3857,7 +3993,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
 	(LegalHold)(0),           // 1: rangestore.LegalHold
@@ -3895,32 +4031,34 @@ var file_object_proto_goTypes = []any{
 	(*ScanTokens)(nil),       // 33: rangestore.ScanTokens
 	(*TokenPage)(nil),        // 34: rangestore.TokenPage
 	(*Query)(nil),            // 35: rangestore.Query
-	(*ByteRange)(nil),        // 36: rangestore.ByteRange
-	(*GetObject)(nil),        // 37: rangestore.GetObject
-	(*GetParts)(nil),         // 38: rangestore.GetParts
-	(*Upload)(nil),           // 39: rangestore.Upload
-	(*List)(nil),             // 40: rangestore.List
-	(*ListEntry)(nil),        // 41: rangestore.ListEntry
-	(*ListResult)(nil),       // 42: rangestore.ListResult
-	(*ChunkOwner)(nil),       // 43: rangestore.ChunkOwner
-	(*ChunkReference)(nil),   // 44: rangestore.ChunkReference
-	(*CheckChunks)(nil),      // 45: rangestore.CheckChunks
-	(*CheckGarbage)(nil),     // 46: rangestore.CheckGarbage
-	(*QueryResult)(nil),      // 47: rangestore.QueryResult
-	(RetentionMode)(0),       // 48: rangestore.RetentionMode
-	(*Attribute)(nil),        // 49: rangestore.Attribute
-	(*CommandTime)(nil),      // 50: rangestore.CommandTime
-	(*Empty)(nil),            // 51: rangestore.Empty
-	(*BucketConfig)(nil),     // 52: rangestore.BucketConfig
-	(*Error)(nil),            // 53: rangestore.Error
-	(*ResumeRange)(nil),      // 54: rangestore.ResumeRange
-	(Versioning)(0),          // 55: rangestore.Versioning
+	(*CopyClaim)(nil),        // 36: rangestore.CopyClaim
+	(*CopyClaimResult)(nil),  // 37: rangestore.CopyClaimResult
+	(*ByteRange)(nil),        // 38: rangestore.ByteRange
+	(*GetObject)(nil),        // 39: rangestore.GetObject
+	(*GetParts)(nil),         // 40: rangestore.GetParts
+	(*Upload)(nil),           // 41: rangestore.Upload
+	(*List)(nil),             // 42: rangestore.List
+	(*ListEntry)(nil),        // 43: rangestore.ListEntry
+	(*ListResult)(nil),       // 44: rangestore.ListResult
+	(*ChunkOwner)(nil),       // 45: rangestore.ChunkOwner
+	(*ChunkReference)(nil),   // 46: rangestore.ChunkReference
+	(*CheckChunks)(nil),      // 47: rangestore.CheckChunks
+	(*CheckGarbage)(nil),     // 48: rangestore.CheckGarbage
+	(*QueryResult)(nil),      // 49: rangestore.QueryResult
+	(RetentionMode)(0),       // 50: rangestore.RetentionMode
+	(*Attribute)(nil),        // 51: rangestore.Attribute
+	(*CommandTime)(nil),      // 52: rangestore.CommandTime
+	(*Empty)(nil),            // 53: rangestore.Empty
+	(*BucketConfig)(nil),     // 54: rangestore.BucketConfig
+	(*Error)(nil),            // 55: rangestore.Error
+	(*ResumeRange)(nil),      // 56: rangestore.ResumeRange
+	(Versioning)(0),          // 57: rangestore.Versioning
 }
 var file_object_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	48, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	49, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	49, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	50, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	51, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	51, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
 	7,  // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
 	1,  // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
 	5,  // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
@@ -3929,7 +4067,7 @@ var file_object_proto_depIdxs = []int32{
 	6,  // 9: rangestore.Version.etag:type_name -> rangestore.ETag
 	8,  // 10: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
 	5,  // 11: rangestore.Version.checksum:type_name -> rangestore.Checksum
-	50, // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
+	52, // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
 	12, // 13: rangestore.Command.token:type_name -> rangestore.RequestToken
 	13, // 14: rangestore.Command.precondition:type_name -> rangestore.Precondition
 	15, // 15: rangestore.Command.put_object:type_name -> rangestore.PutObject
@@ -3941,15 +4079,15 @@ var file_object_proto_depIdxs = []int32{
 	22, // 21: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
 	23, // 22: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
 	24, // 23: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	51, // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	52, // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	53, // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	54, // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
 	25, // 26: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
 	27, // 27: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
 	28, // 28: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
 	29, // 29: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	53, // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
+	55, // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
 	32, // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	54, // 32: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	56, // 32: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
 	8,  // 33: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
 	9,  // 34: rangestore.PutObject.part:type_name -> rangestore.Part
 	8,  // 35: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
@@ -3964,44 +4102,45 @@ var file_object_proto_depIdxs = []int32{
 	10, // 44: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
 	1,  // 45: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
 	10, // 46: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	49, // 47: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	51, // 47: rangestore.PutTags.tags:type_name -> rangestore.Attribute
 	26, // 48: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	53, // 49: rangestore.Outcome.error:type_name -> rangestore.Error
+	55, // 49: rangestore.Outcome.error:type_name -> rangestore.Error
 	11, // 50: rangestore.Outcome.version:type_name -> rangestore.Version
-	55, // 51: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	57, // 51: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
 	9,  // 52: rangestore.Outcome.part:type_name -> rangestore.Part
 	31, // 53: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
 	31, // 54: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	37, // 55: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	38, // 56: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	40, // 57: rangestore.Query.list:type_name -> rangestore.List
-	45, // 58: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	39, // 55: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	40, // 56: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	42, // 57: rangestore.Query.list:type_name -> rangestore.List
+	47, // 58: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
 	33, // 59: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	46, // 60: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	48, // 60: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
 	12, // 61: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	10, // 62: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	36, // 63: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	5,  // 64: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	3,  // 65: rangestore.List.kind:type_name -> rangestore.ListKind
-	10, // 66: rangestore.List.after_version:type_name -> rangestore.VersionID
-	41, // 67: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	43, // 68: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	44, // 69: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	26, // 70: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	53, // 71: rangestore.QueryResult.error:type_name -> rangestore.Error
-	11, // 72: rangestore.QueryResult.version:type_name -> rangestore.Version
-	55, // 73: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	9,  // 74: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	39, // 75: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	42, // 76: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,  // 77: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	34, // 78: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	30, // 79: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	55, // 62: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	10, // 63: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	38, // 64: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	5,  // 65: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	3,  // 66: rangestore.List.kind:type_name -> rangestore.ListKind
+	10, // 67: rangestore.List.after_version:type_name -> rangestore.VersionID
+	43, // 68: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	45, // 69: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	46, // 70: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	26, // 71: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	55, // 72: rangestore.QueryResult.error:type_name -> rangestore.Error
+	11, // 73: rangestore.QueryResult.version:type_name -> rangestore.Version
+	57, // 74: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	9,  // 75: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	41, // 76: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	44, // 77: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,  // 78: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	34, // 79: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	30, // 80: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -4042,14 +4181,14 @@ func file_object_proto_init() {
 		(*Query_CheckGarbage)(nil),
 		(*Query_FindOutcome)(nil),
 	}
-	file_object_proto_msgTypes[31].OneofWrappers = []any{}
+	file_object_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

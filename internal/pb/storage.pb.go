@@ -485,7 +485,9 @@ type ReadShardRequest struct {
 	IsRepair bool   `protobuf:"varint,5,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	// If set, a member in another slot answers NoSuchMember. A disk can leave a coded volume and return
 	// in another slot, and a stale record would then take its shard for the former one.
-	Slot          *uint32 `protobuf:"varint,6,opt,name=slot,proto3,oneof" json:"slot,omitempty"`
+	Slot *uint32 `protobuf:"varint,6,opt,name=slot,proto3,oneof" json:"slot,omitempty"`
+	// The caller will read the following bytes in small steps, so the member loads them with the same seek.
+	IsSequential  bool `protobuf:"varint,100,opt,name=is_sequential,json=isSequential,proto3" json:"is_sequential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +562,13 @@ func (x *ReadShardRequest) GetSlot() uint32 {
 		return *x.Slot
 	}
 	return 0
+}
+
+func (x *ReadShardRequest) GetIsSequential() bool {
+	if x != nil {
+		return x.IsSequential
+	}
+	return false
 }
 
 // DeleteShardsRequest is answered once the deletions are durable. Absent shards are no error.
@@ -1264,14 +1273,15 @@ const file_storage_proto_rawDesc = "" +
 	"\x11WriteShardRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12/\n" +
 	"\x06header\x18\x02 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1b\n" +
-	"\tis_repair\x18\x03 \x01(\bR\bisRepair\"\xda\x01\n" +
+	"\tis_repair\x18\x03 \x01(\bR\bisRepair\"\xff\x01\n" +
 	"\x10ReadShardRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12)\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x13.rangestore.ChunkIDR\x05chunk\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x1b\n" +
 	"\tis_repair\x18\x05 \x01(\bR\bisRepair\x12\x17\n" +
-	"\x04slot\x18\x06 \x01(\rH\x00R\x04slot\x88\x01\x01B\a\n" +
+	"\x04slot\x18\x06 \x01(\rH\x00R\x04slot\x88\x01\x01\x12#\n" +
+	"\ris_sequential\x18d \x01(\bR\fisSequentialB\a\n" +
 	"\x05_slot\"p\n" +
 	"\x13DeleteShardsRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12+\n" +

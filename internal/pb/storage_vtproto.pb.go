@@ -182,6 +182,7 @@ func (m *ReadShardRequest) CloneVT() *ReadShardRequest {
 	r.Offset = m.Offset
 	r.Length = m.Length
 	r.IsRepair = m.IsRepair
+	r.IsSequential = m.IsSequential
 	if rhs := m.Slot; rhs != nil {
 		tmpVal := *rhs
 		r.Slot = &tmpVal
@@ -650,6 +651,9 @@ func (this *ReadShardRequest) EqualVT(that *ReadShardRequest) bool {
 		return false
 	}
 	if p, q := this.Slot, that.Slot; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsSequential != that.IsSequential {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1429,6 +1433,18 @@ func (m *ReadShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSequential {
+		i--
+		if m.IsSequential {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Slot != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Slot))
@@ -2287,6 +2303,9 @@ func (m *ReadShardRequest) SizeVT() (n int) {
 	}
 	if m.Slot != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Slot))
+	}
+	if m.IsSequential {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3626,6 +3645,26 @@ func (m *ReadShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Slot = &v
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSequential", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSequential = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6175,6 +6214,26 @@ func (m *ReadShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Slot = &v
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSequential", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSequential = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

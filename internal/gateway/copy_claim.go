@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	claimRenewalInterval = time.Second
+	claimPollInterval    = 250 * time.Millisecond
+	// copyGracePeriod is how long a copy whose client has gone continues, so that a retry can wait for it.
+	copyGracePeriod = 5 * time.Second
+)
+
+// copyAttempt is one request for a copy.
+type copyAttempt struct {
+	gateway *Gateway
+	target  ObjectName
+	token   *pb.RequestToken
+	// onStart is CopySource.OnStart until that has been called.
+	onStart func(sourceVersionID string)
+	id      uint64
+}
+
+func (a *copyAttempt) reportStart(sourceVersionID string) {
+	if a.onStart != nil {
+		a.onStart(sourceVersionID)
+		a.onStart = nil
+	}
+}
+
+// findOutcome returns neither an outcome nor an error if the token has no record.
+func (a *copyAttempt) findOutcome(ctx context.Context) (*pb.Outcome, error) {
+	if a.token.IsGenerated {
+		return nil, nil
+	}
+	result, err := a.gateway.queryObject(ctx, a.target, &pb.Query{Operation: &pb.Query_FindOutcome{FindOutcome: a.token}})
+	if err != nil || result.Outcome == nil {
+		return nil, err
+	}
+	return result.Outcome, object.DecodeError(result.Outcome.Error)
+}
+
+// transferBytes calls store with the bytes of source. A copy of several chunks that its client may retry first waits for
+// any other attempt, and returns that one's outcome if it has one.
+func (a *copyAttempt) transferBytes(
+	ctx context.Context, source *ObjectResult, store func(context.Context, Body) (*pb.Outcome, error),
+) (*pb.Outcome, error) {
+	reader := &copySourceReader{ObjectReader: source.Body, onChunk: func() {}}
+	body := Body{Reader: reader, Size: source.Length}
+	if source.Length <= object.ChunkSize {
+		return store(ctx, body)
+	}
+	if reader.onChunk = func() { a.reportStart(source.VersionID) }; a.token.IsGenerated {
+		return store(ctx, body)
+	}
+	if err := a.waitForClaim(ctx, reader.onChunk); err != nil {
+		return nil, err
+	}
+	copyContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	go a.holdClaim(copyContext, ctx, cancel)
+	if outcome, err := a.findOutcome(ctx); outcome != nil || err != nil {
+		return outcome, err
+	}
+	reader.ctx = copyContext
+	return store(copyContext, body)
+}
+
+func (a *copyAttempt) updateClaim(ctx context.Context, isRelease bool) (*pb.CopyClaimResult, error) {
+	bucketID, err := a.gateway.resolveBucket(ctx, a.target.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	claim := &pb.CopyClaim{RequestId: slices.Concat(a.token.Id, a.token.Fingerprint), AttemptId: a.id, IsRelease: isRelease}
+	return a.gateway.metadata.ClaimCopy(ctx, keys.MakeObjectKey(bucketID, a.target.Key), claim)
+}
+
+func (a *copyAttempt) waitForClaim(ctx context.Context, onWait func()) error {
+	for a.id = object.NewRandomID(); ; {
+		result, err := a.updateClaim(ctx, false)
+		if err != nil || result.IsGranted {
+			return convertMetadataError(err)
+		}
+		onWait()
+		if err := clock.WaitForDuration(ctx, claimPollInterval); err != nil {
+			return convertMetadataError(err)
+		}
+	}
+}
+
+// holdClaim renews the claim until copyContext ends, and then releases it. It cancels a copy for which no client waits.
+// A failure costs at most a second copy, so errors are ignored.
+func (a *copyAttempt) holdClaim(copyContext, requestContext context.Context, cancelCopy context.CancelFunc) {
+	for awaitedAt := time.Now(); clock.WaitForDuration(copyContext, claimRenewalInterval) == nil; {
+		if result, _ := a.updateClaim(copyContext, false); result.GetHasWaiter() || requestContext.Err() == nil {
+			awaitedAt = time.Now()
+		} else if time.Since(awaitedAt) >= copyGracePeriod {
+			cancelCopy()
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(copyContext), claimRenewalInterval)
+	defer cancel()
+	_, _ = a.updateClaim(ctx, true)
+}
+
+// copySourceReader is the body of a copy. It fetches only bytes of the chunk whose buffer the copy holds, so a copy that
+// waits for a write buffer holds no read buffer.
+type copySourceReader struct {
+	*ObjectReader
+	onChunk func()
+}
+
+// startChunk allows the next size bytes to be fetched.
+func (r *copySourceReader) startChunk(size int) {
+	r.fetchLimit = r.offset + int64(size)
+	r.onChunk()
+}
