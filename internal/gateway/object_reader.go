@@ -110,7 +110,7 @@ func (r *ObjectReader) loadNextParts() error {
 // If the client is slow while memory is scarce, the reader drops its bytes. From then on it waits without any, and
 // fetches only what the client can take at once.
 func (r *ObjectReader) SendTo(client Client) (sentSize int64, err error) {
-	start, fastFrom := r.offset, r.offset
+	start, fastFrom, isSequential := r.offset, r.offset, false
 	for r.offset < r.end && err == nil {
 		if r.offset == r.fetchLimit {
 			waitStart := time.Now()
@@ -130,6 +130,9 @@ func (r *ObjectReader) SendTo(client Client) (sentSize int64, err error) {
 			r.gateway.metrics.droppedBytes.Add(float64(r.fetchOffset - r.offset))
 			r.dropFetches()
 			r.fetchLimit, fastFrom = r.offset, r.offset
+			if !isSequential {
+				r.ctx, isSequential = volume.WithSequentialReads(r.ctx), true
+			}
 		}
 	}
 	return r.offset - start, err

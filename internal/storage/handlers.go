@@ -90,6 +90,9 @@ func (s *Service) readShard(request *pb.ReadShardRequest, payload buffer.Slice, 
 		err := member.LoadIndex()
 		if err == nil {
 			err = d.scheduler.runRead(s.ctx, level, int64(request.Length), func() (err error) {
+				if request.IsSequential {
+					member.PrefetchShard(id, int(request.Offset), int(request.Length))
+				}
 				content, err = member.ReadShard(id, int(request.Offset), int(request.Length))
 				return err
 			})

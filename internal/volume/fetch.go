@@ -44,6 +44,7 @@ type shardFetch struct {
 	label    admission.Label
 	// prefersLocal is false if the fetch should use the copy that other gateways use too.
 	prefersLocal bool
+	isSequential bool
 
 	pieces                 []shardRange
 	columnStart, columnEnd int
@@ -125,6 +126,7 @@ func (f *shardFetch) startCall(target shardRange) {
 	}
 	request := &pb.ReadShardRequest{
 		Member: f.record.getMemberID(target.slot), Chunk: f.chunk, Offset: uint32(target.start), Length: uint32(length), IsRepair: f.isRepair,
+		IsSequential: f.isSequential,
 	}
 	if f.record.Code.DataCount > 1 {
 		request.Slot = new(uint32(target.slot))

@@ -20,6 +20,13 @@ const (
 	hotReadCount = 2
 )
 
+type sequentialKey struct{}
+
+// WithSequentialReads marks the reads under the result as small steps of a long one. Members then read ahead.
+func WithSequentialReads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sequentialKey{}, true)
+}
+
 // ReadChunk returns length bytes of a chunk from offset, in order. The caller releases the slices
 // and must not change their bytes. A chunk that is lost or reclaimed is object.InternalError.
 func (c *Client) ReadChunk(ctx context.Context, address ChunkAddress, offset, length int) ([]buffer.Slice, error) {
@@ -75,7 +82,7 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 	prefersLocal := object.IsSmallChunk(key.address.Size) || record.Code.DataCount == 1 && c.recordLargeRead(key)
 	for startedAt := time.Now(); ; {
 		fetch := c.newFetch(record, chunk, false)
-		fetch.prefersLocal = prefersLocal
+		fetch.prefersLocal, fetch.isSequential = prefersLocal, ctx.Value(sequentialKey{}) != nil
 		fetch.label = admission.GetLabel(ctx).ForRead(key.length).WithDeadline(time.Now().Add(fetchTimeout))
 		fetch.addChunkRange(key.address.Size, key.offset, key.length)
 		pieces, readErr := fetch.runFetch(ctx)
