@@ -77,20 +77,29 @@ func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
 	if err != nil {
 		return nil, ErrWrongSecret
 	}
-	return &Key{accessSecrets: newSealer(key, "rangestore access secrets"), partKeys: deriveKey(key, "rangestore part keys", keySize)}, nil
+	partKeys := deriveKey(key, "rangestore part keys", 2*keySize)
+	return &Key{
+		accessSecrets: newSealer(key, "rangestore access secrets"),
+		partKeyHalves: [2]cipher.Block{newBlock(partKeys[:keySize]), newBlock(partKeys[keySize:])},
+	}, nil
 }
 
 // Key is the cluster key. It is safe for concurrent use.
 type Key struct {
 	accessSecrets sealer
-	partKeys      []byte
+	partKeyHalves [2]cipher.Block
 }
 
-// NewPartCipher returns AES-256-GCM under the HMAC-SHA-256 of writeID, so each write has its own key.
-func (k *Key) NewPartCipher(writeID []byte) cipher.AEAD {
-	hasher := hmac.New(sha256.New, k.partKeys)
-	hasher.Write(writeID)
-	return newCipher(hasher.Sum(nil))
+// NewPartCipher returns AES-256-GCM under a key that belongs to one write. Each half of that key is writeID, encrypted
+// under its own derived key; an HMAC would cost as much as encrypting a 4 KiB part.
+func (k *Key) NewPartCipher(writeID [aes.BlockSize]byte) cipher.AEAD {
+	key := make([]byte, keySize)
+	for index, block := range k.partKeyHalves {
+		half := key[index*aes.BlockSize:]
+		copy(half, writeID[:])
+		block.Encrypt(half, half)
+	}
+	return newCipher(key)
 }
 
 // NewEphemeralCipher returns AES-256-GCM under a random key that exists only in the result.
@@ -100,10 +109,13 @@ func NewEphemeralCipher() cipher.AEAD {
 	return newCipher(key)
 }
 
+func newBlock(key []byte) cipher.Block {
+	block, _ := aes.NewCipher(key) // It does not fail with a key of keySize.
+	return block
+}
+
 func newCipher(key []byte) cipher.AEAD {
-	// Neither call fails with a key of keySize.
-	block, _ := aes.NewCipher(key)
-	aead, _ := cipher.NewGCM(block)
+	aead, _ := cipher.NewGCM(newBlock(key)) // It does not fail with AES.
 	return aead
 }
 

@@ -34,7 +34,7 @@ func (g *Gateway) newPartCipher(part *pb.Part) (cipher.AEAD, error) {
 	case key == nil:
 		return nil, object.NewError(object.ServiceUnavailable, "the node has not received the cluster key yet")
 	default:
-		return key.NewPartCipher(part.WriteId), nil
+		return key.NewPartCipher(object.WriteID(part.WriteId)), nil
 	}
 }
 

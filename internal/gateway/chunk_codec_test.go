@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"crypto/md5"
 	"encoding/hex"
 	"io"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -21,7 +23,7 @@ import (
 func TestCodecDecodesAnyRangeFromAnyPieces(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, size := range []int{1, object.CipherBlockSize - 1, object.CipherBlockSize, object.CipherBlockSize + 1, 200_000, object.ChunkSize} {
-		content, codec := generateBytes(size), chunkCodec{aead: testKey.NewPartCipher([]byte("id")), index: 3, size: size}
+		content, codec := generateBytes(size), chunkCodec{aead: testKey.NewPartCipher(object.WriteID{1}), index: 3, size: size}
 		stored := codec.encodeChunk(content).Bytes
 		require.Len(t, stored, codec.makeAddress(make([]byte, object.IDSize), 1).Size)
 		require.LessOrEqual(t, len(stored), object.MaxStoredChunkSize)
@@ -40,6 +42,20 @@ func TestCodecDecodesAnyRangeFromAnyPieces(t *testing.T) {
 			require.True(t, bytes.Equal(content[offset:][:length], decoded[0].Bytes), "size %d, offset %d, length %d", size, offset, length)
 		}
 	}
+}
+
+// The expected digest comes from an independent implementation of docs/storage.md.
+func TestStoredFormIsStable(t *testing.T) {
+	secret, err := clusterkey.ParseSecret([]byte("the secret of the test cluster"))
+	require.NoError(t, err)
+	wrapped, err := hex.DecodeString("000000000000000000000000060c5cdeebc97734410f4e503e22e5aa" +
+		"a60cdf7c5086c2ad9f38fa5dd77bb7455f02d2962ee506f98195a0c508361d6e")
+	require.NoError(t, err)
+	key, err := secret.UnwrapKey(wrapped)
+	require.NoError(t, err)
+	codec := chunkCodec{aead: key.NewPartCipher(object.WriteID([]byte("0123456789abcdef"))), index: 2, size: 40_000}
+	digest := md5.Sum(codec.encodeChunk(make([]byte, codec.size)).Bytes)
+	require.Equal(t, "bc0d8552e493199e134af49f3520b163", hex.EncodeToString(digest[:]))
 }
 
 // Equal blocks have equal ciphertexts only if a key and a nonce repeat.
