@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -56,7 +57,7 @@ func startServer(t *testing.T, options Options) (*Server, func() *testClient) {
 	if options.Handler == nil {
 		options.Handler = handleTestRequest
 	}
-	options.Logger = slog.New(slog.DiscardHandler)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.RefuseRequest = func(response ResponseWriter, err error) { sendText(response, http.StatusBadRequest, err.Error()) }
 	server := New(options)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -93,13 +93,18 @@ func BenchmarkCreateUpload(b *testing.B) {
 }
 
 // uploadParts returns the Complete command of a new upload with partCount parts of 8 MiB.
-func uploadParts(t testing.TB, store *objectstatetest.Store, objectKey string, partCount int, now *pb.CommandTime) *pb.Command {
+func uploadParts(
+	t testing.TB, store *objectstatetest.Store, objectKey string, partCount int, now *pb.CommandTime, changes ...func(*pb.Part),
+) *pb.Command {
 	create := objectstatetest.NewCreateUpload(now, &pb.Checksum{Algorithm: checksum.CRC64NVME})
 	create.GetCreateUpload().Attributes = makeTypicalAttributes()
 	uploadID := applySuccessfully(t, store, objectKey, create).UploadId
 	parts, requests := make([]*pb.Part, partCount), make([]objectstatetest.Request, partCount)
 	for index := range parts {
 		parts[index] = newCRCPart(uint32(index+1), object.ChunkSize, now.UptimeUs+int64(index)*second+rand.Int64N(second))
+		for _, change := range changes {
+			change(parts[index])
+		}
 		requests[index] = objectstatetest.NewRequest(t, makeKey(objectKey), objectstatetest.NewCommitPart(now, uploadID, parts[index]))
 	}
 	store.ApplyBatch(requests...)

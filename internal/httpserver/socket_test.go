@@ -1,0 +1,132 @@
+package httpserver
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// runWithAndWithoutTLS gives test a client that has sent a GET to a server with options.
+func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, sendGet func(Options) *testClient)) {
+	for _, scheme := range []string{"http", "https"} {
+		t.Run(scheme, func(t *testing.T) {
+			t.Parallel()
+			test(t, func(options Options) *testClient {
+				reference := httptest.NewTLSServer(nil)
+				defer reference.Close()
+				if scheme == "https" {
+					options.TLS = &tls.Config{Certificates: reference.TLS.Certificates}
+				}
+				_, dial := startServer(t, options)
+				client := dial()
+				if scheme == "https" {
+					config := reference.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+					config.ServerName = "127.0.0.1"
+					client.socket = tls.Client(client.socket, config)
+					client.reader = bufio.NewReader(client.socket)
+				}
+				client.sendText("GET /object HTTP/1.1\r\nHost: h\r\n\r\n")
+				return client
+			})
+		})
+	}
+}
+
+// The client takes 4 times the minimum rate, at which the kernel does not wake the writer for several timeouts.
+func TestSlowDownloadFinishes(t *testing.T) {
+	const timeout = 500 * time.Millisecond
+	content := make([]byte, 16<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	for name, send := range map[string]func(ResponseWriter, []byte) (int, error){
+		"blocking": ResponseWriter.Write,
+		"paced": func(response ResponseWriter, data []byte) (int, error) {
+			if _, err := response.WaitUntilWritable(); err != nil {
+				return 0, err
+			}
+			return response.WriteWithin(data, time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithAndWithoutTLS(t, func(t *testing.T, sendGet func(Options) *testClient) {
+				client := sendGet(Options{Timeout: timeout, Handler: func(response ResponseWriter, _ *Request) {
+					response.WriteHeader(http.StatusOK, int64(len(content)))
+					for remaining := content; len(remaining) > 0; {
+						count, err := send(response, remaining)
+						if remaining = remaining[count:]; !assert.NoError(t, err) {
+							return
+						}
+					}
+				}})
+				response, err := http.ReadResponse(client.reader, nil)
+				require.NoError(t, err)
+				defer response.Body.Close()
+				var received bytes.Buffer
+				for range 16 {
+					time.Sleep(timeout / 4)
+					_, err := io.CopyN(&received, response.Body, progressSize)
+					require.NoError(t, err)
+				}
+				_, err = received.ReadFrom(response.Body)
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(content, received.Bytes()))
+			})
+		})
+	}
+}
+
+type channelWriter chan string
+
+func (w channelWriter) Write(data []byte) (int, error) {
+	w <- string(data)
+	return len(data), nil
+}
+
+func TestStalledDownloadIsEndedAndLogged(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, sendGet func(Options) *testClient) {
+		messages := make(channelWriter, 1)
+		logger := slog.New(slog.NewTextHandler(messages, nil))
+		sendGet(Options{Timeout: time.Second / 2, Logger: logger, Handler: func(response ResponseWriter, _ *Request) {
+			response.WriteHeader(http.StatusOK, 1<<40)
+			for data, err := make([]byte, 1<<20), error(nil); err == nil; _, err = response.WaitUntilWritable() {
+				_, _ = response.WriteWithin(data, time.Millisecond)
+			}
+		}})
+		require.Regexp(t, "below the minimum rate.*path=/object is_download=true", <-messages)
+	})
+}
+
+func TestBodyOfUnknownLengthIsSentAtOnce(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, sendGet func(Options) *testClient) {
+		received := make(chan struct{})
+		client := sendGet(Options{Handler: func(response ResponseWriter, _ *Request) {
+			response.WriteHeader(http.StatusOK, UnknownLength)
+			_, _ = io.WriteString(response, "a")
+			<-received
+			_, _ = io.WriteString(response, strings.Repeat("b", 20))
+		}})
+		response, err := http.ReadResponse(client.reader, nil)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		_, err = io.ReadFull(response.Body, make([]byte, 1))
+		close(received)
+		require.NoError(t, err)
+		rest, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Len(t, rest, 20)
+		for _, requestLine := range []string{"GET / HTTP/1.1", "GET / HTTP/1.0"} {
+			client.sendText(requestLine + "\r\nHost: h\r\n\r\n")
+			require.Equal(t, "a"+string(rest), client.readResponse("GET").body)
+		}
+	})
+}

@@ -1,0 +1,68 @@
+package spool
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func createFilledFile(t *testing.T, spool *Spool) (*File, []byte) {
+	content := bytes.Repeat([]byte("readable text "), 50_000)
+	file, err := spool.CreateFile(1 << 20)
+	require.NoError(t, err)
+	require.NoError(t, file.AppendBytes(content[:BlockSize]))
+	for step := range slices.Chunk(content[BlockSize:], (blocksPerTransfer+1)*BlockSize) {
+		require.NoError(t, file.AppendBytes(step))
+	}
+	return file, content
+}
+
+func TestFileHasNoNameAndNoPlaintext(t *testing.T) {
+	directory := t.TempDir()
+	spool := New([]string{directory + "/missing", directory})
+	file, content := createFilledFile(t, spool)
+	names, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, names)
+	stored, err := io.ReadAll(file.file)
+	require.NoError(t, err)
+	require.Greater(t, len(stored), len(content))
+	require.False(t, bytes.Contains(stored, []byte("readable")))
+
+	actual := make([]byte, len(content))
+	require.NoError(t, file.ReadBytes(actual))
+	require.True(t, bytes.Equal(content, actual))
+	require.EqualValues(t, len(content), spool.GetSize())
+	file.Close()
+	require.Zero(t, spool.GetSize())
+	require.Zero(t, spool.promisedSize.Load())
+}
+
+func TestDamagedFileIsNotRead(t *testing.T) {
+	for name, damage := range map[string]func(*File) error{
+		"truncated": func(f *File) error { return f.file.Truncate(100_000) },
+		"block in another position": func(f *File) error {
+			block := make([]byte, f.getStoredSize(BlockSize))
+			_, _ = f.file.ReadAt(block, 0)
+			_, err := f.file.WriteAt(block, int64(len(block)))
+			return err
+		},
+	} {
+		file, content := createFilledFile(t, New([]string{t.TempDir()}))
+		require.NoError(t, damage(file))
+		require.Error(t, file.ReadBytes(content), name)
+		file.Close()
+	}
+}
+
+func TestFileThatCouldFillTheFileSystemIsRefused(t *testing.T) {
+	spool := New([]string{t.TempDir()})
+	_, err := spool.CreateFile(math.MaxInt64 / 2)
+	require.ErrorContains(t, err, "bytes available")
+	require.Zero(t, spool.promisedSize.Load())
+}
