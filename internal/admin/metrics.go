@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -44,6 +45,10 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		labels, reported := prometheus.Labels{"node": node.Name, "role": node.Role}, status.Cluster.Nodes[index]
 		addGauge("node_live", "1 if the controller has a recent heartbeat of the node.", convertBool(node.Live), labels)
 		addGauge("node_clock_skew_seconds", "The node's clock minus the cluster's wall time.", float64(reported.ClockSkewUs)/1e6, labels)
+		for _, cause := range listExclusionCauses(reported) {
+			addGauge("node_slow", "1 for each cause for which the node or one of its disks is avoided.", 1,
+				prometheus.Labels{"node": node.Name, "role": node.Role, "cause": cause})
+		}
 		switch reported.Report.Role {
 		case pb.NodeRole_NODE_ROLE_METADATA:
 			addGauge("node_replicas", "Range replicas on the node.", float64(node.ReplicaCount), labels)
@@ -63,6 +68,13 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 			addGauge("node_disk_fill_ratio", "Used fraction of the node's fullest disk.", node.DiskFill, labels)
 		}
 	}
+}
+
+func listExclusionCauses(node *pb.NodeStatus) (causes []string) {
+	for _, exclusion := range node.Exclusions {
+		causes = append(causes, formatEnum(exclusion.Cause))
+	}
+	return slices.Compact(causes)
 }
 
 func convertBool(value bool) float64 {

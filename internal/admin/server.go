@@ -88,7 +88,7 @@ func (o *ServerOptions) checkReadiness() error {
 	default:
 	}
 	if !o.IsReady() {
-		return fmt.Errorf("node %s has no recent heartbeat response from the controller", o.NodeName)
+		return fmt.Errorf("node %s has no recent heartbeat response from the controller, or a slow network", o.NodeName)
 	}
 	return nil
 }

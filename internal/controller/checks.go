@@ -34,6 +34,7 @@ const (
 	checkDataUnderReplicated   = "data_under_replicated"
 	checkControllerStarting    = "controller_starting"
 	checkNodesDead             = "nodes_dead"
+	checkNodesSlow             = "nodes_slow"
 	checkDisksFailed           = "disks_failed"
 	checkDisksFull             = "disks_full"
 	checkDisksFilling          = "disks_filling"
@@ -90,6 +91,8 @@ func getCheckDefinition(code string) checkDefinition {
 			"This ends within seconds."},
 		checkNodesDead: {warning, false, "Nodes that send no heartbeats",
 			"Start or reconnect the node. If it will not return, run `rangestore node decommission NAME`, and keep its disks until the cluster is healthy."},
+		checkNodesSlow: {warning, false, "Nodes and disks that are avoided because they are much slower than their peers",
+			"Check the named disk, or the node's network and host. It is used again once it has been normal for 10 s, or longer after a relapse."},
 		checkDisksFailed: {warning, false, "Failed disks",
 			"Once the node is safe to stop, restart it with an empty disk instead. Keep the failed disk until the cluster is healthy."},
 		checkDisksFull: {critical, false, "Disks that are full",
@@ -210,6 +213,7 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 		l.addFinding(checkForeignCluster, 1, "%s: cluster %s at %s", report.Name, formatID(cluster.ClusterId), strings.Join(cluster.Peers, ", "))
 	}
 	l.checkIntegrity(report)
+	l.checkExclusions(node)
 	if report.ReclaimBacklog > maxReclaimBacklog {
 		l.addFinding(checkReclaimBacklog, report.ReclaimBacklog, "%s: %d records", report.Name, report.ReclaimBacklog)
 	}

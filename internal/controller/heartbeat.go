@@ -98,6 +98,7 @@ func (t *term) loadConfirmedState(view statemachine.View) error {
 }
 
 func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*pb.HeartbeatResponse, error) {
+	receivedAt := t.clock.GetMonotonic()
 	switch report := heartbeat.GetNode(); {
 	case heartbeat.GetClusterId() == 0:
 		return &pb.HeartbeatResponse{ClusterId: t.clusterID}, nil
@@ -142,6 +143,7 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	if heartbeat.ConfigVersion != confirmed.config.Version {
 		response.Config = confirmed.config
 	}
+	t.addExclusions(response, heartbeat.Node, receivedAt)
 	return response, nil
 }
 

@@ -29,6 +29,8 @@ type registry struct {
 	mutex     sync.Mutex
 	byName    map[string]*node
 	byAddress map[string]*node
+	// exclusions is immutable, and keyed by node name.
+	exclusions map[string][]*pb.Exclusion
 }
 
 type node struct {
@@ -191,7 +193,11 @@ func (r *registry) listNodes(roles ...pb.NodeRole) (statuses []*pb.NodeStatus) {
 	now := r.clock.GetMonotonic()
 	for _, current := range r.byName {
 		if len(roles) == 0 || slices.Contains(roles, current.report.Role) {
-			statuses = append(statuses, current.getStatus(now))
+			status := current.getStatus(now)
+			if exclusions := r.exclusions[current.report.Name]; len(exclusions) > 0 && exclusions[0].BootId == current.report.BootId {
+				status.Exclusions = exclusions
+			}
+			statuses = append(statuses, status)
 		}
 	}
 	r.mutex.Unlock()

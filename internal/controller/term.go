@@ -44,6 +44,8 @@ type term struct {
 	confirmed atomic.Pointer[confirmedState]
 	// contacts is set before loaded is closed.
 	contacts atomic.Pointer[publishedContacts]
+	// exclusions is nil until the first evaluation.
+	exclusions atomic.Pointer[publishedExclusions]
 	// readingArrived wakes the sampler while it waits for the voters' clocks.
 	readingArrived chan struct{}
 	// nodeStateMutex makes a feasibility check atomic with the state change that it permits.
@@ -112,6 +114,7 @@ func (t *term) runPlanners() {
 	}
 	t.startTask(func() { t.volumes.Run(t.ctx) })
 	t.startTask(t.runNodeMaintenance)
+	t.startTask(t.runSlowNodeDetector)
 	t.runRangePlanner()
 }
 

@@ -56,6 +56,8 @@ type Options struct {
 	OnConfig func(*pb.ClusterConfig)
 	// OnContacts is called after each heartbeat with the controller's contacts, which are read-only. It may be nil.
 	OnContacts func(*pb.Contacts)
+	// OnResponse is called with each accepted response and the duration of its call. It may be nil.
+	OnResponse func(*pb.HeartbeatResponse, time.Duration)
 	Logger     *slog.Logger
 }
 
@@ -178,6 +180,9 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 	}
 	if m.options.OnNewerRanges != nil {
 		m.options.OnNewerRanges(response.NewerRanges)
+	}
+	if m.options.OnResponse != nil {
+		m.options.OnResponse(response, m.options.Clock.GetMonotonic()-requestedAt.Monotonic)
 	}
 	m.acceptResponse(response, requestedAt)
 	return nil

@@ -15,27 +15,33 @@ package metadataclient
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/slownode"
 )
 
 // Client is safe for concurrent use.
 type Client struct {
 	transport *rpc.Client
 	// contacts are asked for a range that the cache and the controller do not know.
-	contacts *contactList
-	cache    rangeCache
-	lookups  lookupGroup
+	contacts   *contactList
+	cache      rangeCache
+	lookups    lookupGroup
+	exclusions atomic.Pointer[slownode.Set]
 }
 
 // New returns a client for the cluster that has metadata nodes at joinAddresses.
 func New(transport *rpc.Client, joinAddresses []string) *Client {
 	return &Client{transport: transport, contacts: newContactList(joinAddresses)}
 }
+
+// SetExclusions names the slow nodes. They have probably lost their leaderships, so requests try another replica first.
+func (c *Client) SetExclusions(exclusions *slownode.Set) { c.exclusions.Store(exclusions) }
 
 // Propose commits an object command.
 func (c *Client) Propose(ctx context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {

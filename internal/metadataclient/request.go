@@ -53,6 +53,8 @@ type routedRequest struct {
 	// cursor selects the next replica when the presumed leader is of no use.
 	cursor        int
 	failedAddress string
+	// isRerouted means that the first attempt avoided the presumed leader.
+	isRerouted bool
 }
 
 var requestPool = sync.Pool{New: func() any {
@@ -62,7 +64,7 @@ var requestPool = sync.Pool{New: func() any {
 func (r *routedRequest) releaseRequest() {
 	r.timer.Stop()
 	if len(r.attempts) == 0 {
-		r.failureCount, r.failedAddress = 0, ""
+		r.failureCount, r.failedAddress, r.isRerouted = 0, "", false
 		requestPool.Put(r)
 		return
 	}
@@ -101,11 +103,16 @@ func (c *Client) chooseAddress(r *routedRequest, key keys.RangeKey) string {
 	}
 	address := cached.getAddress(int(cached.leaderIndex.Load()))
 	for range len(cached.descriptor.Replicas) + 1 {
-		if address != r.failedAddress && !r.isInFlight(address) {
+		isAvoided := r.failureCount == 0 && c.exclusions.Load().HasNode(address)
+		if address != r.failedAddress && !r.isInFlight(address) && !isAvoided {
 			return address
 		}
 		r.cursor++
+		r.isRerouted = r.isRerouted || isAvoided
 		address = cached.getAddress(r.cursor)
+	}
+	if r.failureCount == 0 {
+		return address // Every replica is excluded.
 	}
 	if r.isInFlight(r.failedAddress) {
 		return ""
@@ -174,7 +181,7 @@ func (c *Client) sendRequest(ctx context.Context, request *pb.RangeRequest) ([]b
 				c.cache.addLocations(hints)
 			}
 			if result.err == nil && !result.response.IsRedirect {
-				if r.failureCount > 0 {
+				if r.failureCount > 0 || r.isRerouted {
 					c.recordLeader(key, result.address)
 				}
 				return result.response.Body, nil

@@ -36,6 +36,7 @@ func (n *Node) startVolumeClient(localAddress string, cacheSize int64) *volume.C
 	volumes := volume.NewClient(volume.Options{Client: n.client, Metadata: n.metadata, NodeName: n.options.Name,
 		LocalAddress: localAddress, CacheSize: cacheSize, Logger: n.options.Logger})
 	n.closeOnStop(volumes.Close)
+	n.slowNodes.AddListener(volumes.SetExclusions)
 	return volumes
 }
 

@@ -67,6 +67,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		_, isLeader := store.Locate(keys.MakeSystemKey())
 		return isLeader
 	}
+	n.slowNodes.AddListener(store.SetExclusions)
 	identity := store.GetIdentity()
 	n.credentials.SetClusterID(identity.ClusterId)
 

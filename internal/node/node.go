@@ -27,6 +27,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/slownode"
 )
 
 // Options are the settings of every role.
@@ -62,6 +63,7 @@ type Node struct {
 	client      *rpc.Client
 	metadata    *metadataclient.Client
 	member      *membership.Member
+	slowNodes   *slownode.Monitor
 	metrics     *prometheus.Registry
 	admission   *admission.Metrics
 	// clusterKey is nil until the first configuration has arrived.
@@ -129,6 +131,8 @@ func (n *Node) startTransport() (err error) {
 	n.client = rpc.NewClient(rpc.ClientOptions{Credentials: n.credentials, LocalServer: n.server, AddressMap: options.AddressMap, ChooseFault: options.ChooseFault})
 	n.closeOnStop(n.client.Close)
 	n.metadata = metadataclient.New(n.client, options.JoinAddresses)
+	n.slowNodes = slownode.NewMonitor(n.client, n.server, n.address)
+	n.slowNodes.AddListener(n.metadata.SetExclusions)
 	if n.server != nil {
 		n.metadata.ServeContacts(n.server)
 	}
@@ -152,11 +156,11 @@ func (n *Node) openListener(purpose, address string) (net.Listener, error) {
 // writes the cluster ID to the node's disks.
 func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.NodeReport), storeClusterID func(uint64) error) {
 	options.Metadata, options.Clock, options.Logger = n.metadata, n.options.Clock, n.options.Logger
-	options.OnContacts = n.metadata.SetContacts
+	options.OnContacts, options.OnResponse = n.metadata.SetContacts, n.slowNodes.HandleResponse
 	options.Report = func() *pb.NodeReport {
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
 			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: admin.SummarizeTraffic(n.metrics),
-			MaxClusterVersion: clusterversion.Latest}
+			MaxClusterVersion: clusterversion.Latest, Latency: n.slowNodes.MakeReport()}
 		report.ForeignClusters = n.credentials.ListForeignClusters(admin.MaxForeignContactAge)
 		addToReport(report)
 		return report
@@ -196,10 +200,15 @@ func (n *Node) startAdminServer() {
 		return
 	}
 	server := admin.NewServer(admin.ServerOptions{NodeName: n.options.Name, Token: n.credentials.GetAdminToken(), ContactsKey: n.credentials.GetContactsKey(),
-		Metadata: n.metadata, Transport: n.client, IsReady: n.member.IsReady, Stopping: n.stopping,
+		Metadata: n.metadata, Transport: n.client, IsReady: n.isReady, Stopping: n.stopping,
 		IsController: n.isController, S3Metrics: n.metrics, Logger: n.options.Logger})
 	go func() { _ = server.Serve(n.adminListener) }()
 	n.stopSteps = append(n.stopSteps, server.Close)
+}
+
+// isReady is false on a storage node with a slow network, so that load balancers send its clients elsewhere.
+func (n *Node) isReady() bool {
+	return n.member.IsReady() && (n.role != pb.NodeRole_NODE_ROLE_STORAGE || !n.slowNodes.HasSlowNetwork())
 }
 
 func (n *Node) closeOnStop(closeComponent func()) {

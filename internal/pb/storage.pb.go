@@ -1098,7 +1098,8 @@ type DiskReport struct {
 	// Members that accept client writes.
 	OpenVolumeIds []uint64 `protobuf:"varint,7,rep,packed,name=open_volume_ids,json=openVolumeIds,proto3" json:"open_volume_ids,omitempty"`
 	// Members in which a read or the scrubber found damage that is not repaired yet; at most 256.
-	DamagedVolumeIds []uint64 `protobuf:"varint,8,rep,packed,name=damaged_volume_ids,json=damagedVolumeIds,proto3" json:"damaged_volume_ids,omitempty"`
+	DamagedVolumeIds []uint64    `protobuf:"varint,8,rep,packed,name=damaged_volume_ids,json=damagedVolumeIds,proto3" json:"damaged_volume_ids,omitempty"`
+	Syncs            *SyncTotals `protobuf:"bytes,130,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1189,6 +1190,13 @@ func (x *DiskReport) GetDamagedVolumeIds() []uint64 {
 	return nil
 }
 
+func (x *DiskReport) GetSyncs() *SyncTotals {
+	if x != nil {
+		return x.Syncs
+	}
+	return nil
+}
+
 // DiskProgress lets a writer tell a busy disk from a stalled one.
 type DiskProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1240,7 +1248,7 @@ var File_storage_proto protoreflect.FileDescriptor
 const file_storage_proto_rawDesc = "" +
 	"\n" +
 	"\rstorage.proto\x12\n" +
-	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\"A\n" +
+	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\x1a\x0fslow_node.proto\"A\n" +
 	"\fVolumeMember\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xc9\x02\n" +
@@ -1323,7 +1331,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"b\n" +
 	"\x13ListMembersResponse\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.rangestore.MemberInfoR\amembers\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\x9f\x02\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xce\x02\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x12\n" +
@@ -1333,7 +1341,8 @@ const file_storage_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\x12\x1b\n" +
 	"\tis_failed\x18\x06 \x01(\bR\bisFailed\x12&\n" +
 	"\x0fopen_volume_ids\x18\a \x03(\x04R\ropenVolumeIds\x12,\n" +
-	"\x12damaged_volume_ids\x18\b \x03(\x04R\x10damagedVolumeIds\"2\n" +
+	"\x12damaged_volume_ids\x18\b \x03(\x04R\x10damagedVolumeIds\x12-\n" +
+	"\x05syncs\x18\x82\x01 \x01(\v2\x16.rangestore.SyncTotalsR\x05syncs\"2\n" +
 	"\fDiskProgress\x12\"\n" +
 	"\rcommit_age_us\x18\x01 \x01(\x03R\vcommitAgeUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
@@ -1371,6 +1380,7 @@ var file_storage_proto_goTypes = []any{
 	(*DiskProgress)(nil),         // 17: rangestore.DiskProgress
 	(*RedundancyCode)(nil),       // 18: rangestore.RedundancyCode
 	(*ChunkReference)(nil),       // 19: rangestore.ChunkReference
+	(*SyncTotals)(nil),           // 20: rangestore.SyncTotals
 }
 var file_storage_proto_depIdxs = []int32{
 	18, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
@@ -1390,11 +1400,12 @@ var file_storage_proto_depIdxs = []int32{
 	10, // 14: rangestore.ListShardsResponse.shards:type_name -> rangestore.ShardInfo
 	2,  // 15: rangestore.ConfirmRepairRequest.member:type_name -> rangestore.MemberID
 	12, // 16: rangestore.ListMembersResponse.members:type_name -> rangestore.MemberInfo
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 17: rangestore.DiskReport.syncs:type_name -> rangestore.SyncTotals
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1404,6 +1415,7 @@ func file_storage_proto_init() {
 	}
 	file_common_proto_init()
 	file_object_proto_init()
+	file_slow_node_proto_init()
 	file_storage_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

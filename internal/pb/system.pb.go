@@ -359,6 +359,7 @@ type NodeReport struct {
 	Disks           []*DiskReport     `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
 	Traffic         *TrafficReport    `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	ForeignClusters []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
+	Latency         *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -526,6 +527,13 @@ func (x *NodeReport) GetForeignClusters() []*ForeignCluster {
 	return nil
 }
 
+func (x *NodeReport) GetLatency() *LatencyReport {
+	if x != nil {
+		return x.Latency
+	}
+	return nil
+}
+
 // ForeignCluster is a cluster that a node is in contact with, but does not belong to.
 type ForeignCluster struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -655,8 +663,9 @@ type NodeStatus struct {
 	HasReported bool `protobuf:"varint,6,opt,name=has_reported,json=hasReported,proto3" json:"has_reported,omitempty"`
 	// Set in ClusterStatus only: the bytes of the store or of all disks, and the requests that the
 	// ranges led by the node serve.
-	StoredBytes       int64  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	RequestsPerSecond uint64 `protobuf:"varint,8,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	StoredBytes       int64        `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	RequestsPerSecond uint64       `protobuf:"varint,8,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	Exclusions        []*Exclusion `protobuf:"bytes,130,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -745,6 +754,13 @@ func (x *NodeStatus) GetRequestsPerSecond() uint64 {
 		return x.RequestsPerSecond
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetExclusions() []*Exclusion {
+	if x != nil {
+		return x.Exclusions
+	}
+	return nil
 }
 
 type Heartbeat struct {
@@ -944,7 +960,13 @@ type HeartbeatResponse struct {
 	// The current descriptors of the ranges that the heartbeat reported with an older generation.
 	NewerRanges []*RangeDescriptor `protobuf:"bytes,20,rep,name=newer_ranges,json=newerRanges,proto3" json:"newer_ranges,omitempty"`
 	// Present if the node's digest differs.
-	Contacts      *Contacts `protobuf:"bytes,40,opt,name=contacts,proto3" json:"contacts,omitempty"`
+	Contacts *Contacts `protobuf:"bytes,40,opt,name=contacts,proto3" json:"contacts,omitempty"`
+	// Present if the node's version differs.
+	Exclusions *ExclusionList `protobuf:"bytes,130,opt,name=exclusions,proto3" json:"exclusions,omitempty"`
+	// The nodes whose round trip the recipient measures for its next heartbeat.
+	ProbeAddresses []string `protobuf:"bytes,131,rep,name=probe_addresses,json=probeAddresses,proto3" json:"probe_addresses,omitempty"`
+	// The time between the arrival of the heartbeat and this response.
+	HandlingUs    int64 `protobuf:"varint,132,opt,name=handling_us,json=handlingUs,proto3" json:"handling_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1055,27 @@ func (x *HeartbeatResponse) GetContacts() *Contacts {
 		return x.Contacts
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetExclusions() *ExclusionList {
+	if x != nil {
+		return x.Exclusions
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetProbeAddresses() []string {
+	if x != nil {
+		return x.ProbeAddresses
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetHandlingUs() int64 {
+	if x != nil {
+		return x.HandlingUs
+	}
+	return 0
 }
 
 type LookupRanges struct {
@@ -3302,7 +3345,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"Q\n" +
+	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"Q\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -3314,7 +3357,7 @@ const file_system_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x11.rangestore.GrantR\x06grants\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
 	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\x12%\n" +
-	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\xe1\x05\n" +
+	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\x97\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3337,7 +3380,8 @@ const file_system_proto_rawDesc = "" +
 	"\tintegrity\x18F \x01(\v2\x1b.rangestore.IntegrityStatusR\tintegrity\x12,\n" +
 	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\x123\n" +
 	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12E\n" +
-	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\"E\n" +
+	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x124\n" +
+	"\alatency\x18\x82\x01 \x01(\v2\x19.rangestore.LatencyReportR\alatency\"E\n" +
 	"\x0eForeignCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -3346,7 +3390,7 @@ const file_system_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x01 \x01(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12%\n" +
-	"\x0erequest_counts\x18\x03 \x03(\x04R\rrequestCounts\"\xbb\x02\n" +
+	"\x0erequest_counts\x18\x03 \x03(\x04R\rrequestCounts\"\xf3\x02\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -3357,7 +3401,10 @@ const file_system_proto_rawDesc = "" +
 	"\rclock_skew_us\x18\x05 \x01(\x03R\vclockSkewUs\x12!\n" +
 	"\fhas_reported\x18\x06 \x01(\bR\vhasReported\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\x12.\n" +
-	"\x13requests_per_second\x18\b \x01(\x04R\x11requestsPerSecond\"\xe3\x02\n" +
+	"\x13requests_per_second\x18\b \x01(\x04R\x11requestsPerSecond\x126\n" +
+	"\n" +
+	"exclusions\x18\x82\x01 \x03(\v2\x15.rangestore.ExclusionR\n" +
+	"exclusions\"\xe3\x02\n" +
 	"\tHeartbeat\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x04node\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12#\n" +
@@ -3374,7 +3421,7 @@ const file_system_proto_rawDesc = "" +
 	"\vaccess_keys\x18\x03 \x03(\v2\x15.rangestore.AccessKeyR\n" +
 	"accessKeys\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xfd\x02\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\x85\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -3384,7 +3431,13 @@ const file_system_proto_rawDesc = "" +
 	"\x06config\x18\x05 \x01(\v2\x19.rangestore.ClusterConfigR\x06config\x12+\n" +
 	"\x05state\x18\x06 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\x12>\n" +
 	"\fnewer_ranges\x18\x14 \x03(\v2\x1b.rangestore.RangeDescriptorR\vnewerRanges\x120\n" +
-	"\bcontacts\x18( \x01(\v2\x14.rangestore.ContactsR\bcontacts\"6\n" +
+	"\bcontacts\x18( \x01(\v2\x14.rangestore.ContactsR\bcontacts\x12:\n" +
+	"\n" +
+	"exclusions\x18\x82\x01 \x01(\v2\x19.rangestore.ExclusionListR\n" +
+	"exclusions\x12(\n" +
+	"\x0fprobe_addresses\x18\x83\x01 \x03(\tR\x0eprobeAddresses\x12 \n" +
+	"\vhandling_us\x18\x84\x01 \x01(\x03R\n" +
+	"handlingUs\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xa4\b\n" +
@@ -3640,25 +3693,28 @@ var file_system_proto_goTypes = []any{
 	(*SystemResult)(nil),          // 32: rangestore.SystemResult
 	(*IntegrityStatus)(nil),       // 33: rangestore.IntegrityStatus
 	(*DiskReport)(nil),            // 34: rangestore.DiskReport
-	(*RangeReport)(nil),           // 35: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 36: rangestore.CarriedTime
-	(*Settings)(nil),              // 37: rangestore.Settings
-	(*TimeSample)(nil),            // 38: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 39: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 40: rangestore.Contacts
-	(*BucketChange)(nil),          // 41: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 42: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 43: rangestore.Empty
-	(*ConfirmClock)(nil),          // 44: rangestore.ConfirmClock
-	(*VolumeStatus)(nil),          // 45: rangestore.VolumeStatus
-	(*Error)(nil),                 // 46: rangestore.Error
-	(*RangeLocation)(nil),         // 47: rangestore.RangeLocation
-	(*Bucket)(nil),                // 48: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 49: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 50: rangestore.WitnessList
-	(*ClockConfirmation)(nil),     // 51: rangestore.ClockConfirmation
-	(*CommandTime)(nil),           // 52: rangestore.CommandTime
-	(*Volume)(nil),                // 53: rangestore.Volume
+	(*LatencyReport)(nil),         // 35: rangestore.LatencyReport
+	(*Exclusion)(nil),             // 36: rangestore.Exclusion
+	(*RangeReport)(nil),           // 37: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 38: rangestore.CarriedTime
+	(*Settings)(nil),              // 39: rangestore.Settings
+	(*TimeSample)(nil),            // 40: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 41: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 42: rangestore.Contacts
+	(*ExclusionList)(nil),         // 43: rangestore.ExclusionList
+	(*BucketChange)(nil),          // 44: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 45: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 46: rangestore.Empty
+	(*ConfirmClock)(nil),          // 47: rangestore.ConfirmClock
+	(*VolumeStatus)(nil),          // 48: rangestore.VolumeStatus
+	(*Error)(nil),                 // 49: rangestore.Error
+	(*RangeLocation)(nil),         // 50: rangestore.RangeLocation
+	(*Bucket)(nil),                // 51: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 52: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 53: rangestore.WitnessList
+	(*ClockConfirmation)(nil),     // 54: rangestore.ClockConfirmation
+	(*CommandTime)(nil),           // 55: rangestore.CommandTime
+	(*Volume)(nil),                // 56: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -3667,93 +3723,96 @@ var file_system_proto_depIdxs = []int32{
 	34, // 3: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
 	7,  // 4: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
 	6,  // 5: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
-	5,  // 6: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,  // 7: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	5,  // 8: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	35, // 9: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	36, // 10: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	37, // 11: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,  // 12: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	38, // 13: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	10, // 14: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,  // 15: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	39, // 16: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	40, // 17: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	9,  // 18: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	12, // 19: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	41, // 20: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	42, // 21: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	14, // 22: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	43, // 23: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	43, // 24: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	37, // 25: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	15, // 26: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	43, // 27: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	43, // 28: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	16, // 29: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	17, // 30: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	44, // 31: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	37, // 32: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 33: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 34: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 35: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 36: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 37: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 38: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 39: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 40: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	18, // 41: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	8,  // 42: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	45, // 43: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	19, // 44: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	38, // 45: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	18, // 46: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	46, // 47: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	11, // 48: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	47, // 49: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	48, // 50: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	49, // 51: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	37, // 52: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 53: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	20, // 54: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	35, // 55: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	21, // 56: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	50, // 57: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	51, // 58: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	38, // 59: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	37, // 60: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 61: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 62: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	48, // 63: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	46, // 64: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	41, // 65: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	52, // 66: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	4,  // 67: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	53, // 68: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	43, // 69: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	38, // 70: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	14, // 71: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	37, // 72: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	15, // 73: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	28, // 74: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	5,  // 75: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	17, // 76: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	26, // 77: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	27, // 78: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	31, // 79: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	43, // 80: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	46, // 81: rangestore.SystemResult.error:type_name -> rangestore.Error
-	48, // 82: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	53, // 83: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	23, // 84: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 85: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	24, // 86: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	25, // 87: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	35, // 6: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
+	5,  // 7: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,  // 8: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	36, // 9: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
+	5,  // 10: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	37, // 11: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	38, // 12: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	39, // 13: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,  // 14: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	40, // 15: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	10, // 16: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,  // 17: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	41, // 18: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	42, // 19: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	43, // 20: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	9,  // 21: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	12, // 22: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	44, // 23: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	45, // 24: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	14, // 25: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	46, // 26: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	46, // 27: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	39, // 28: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	15, // 29: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	46, // 30: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	46, // 31: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	16, // 32: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	17, // 33: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	47, // 34: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	39, // 35: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 36: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 37: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 38: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 39: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 40: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 41: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 42: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 43: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	18, // 44: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	8,  // 45: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	48, // 46: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	19, // 47: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	40, // 48: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	18, // 49: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	49, // 50: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	11, // 51: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	50, // 52: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	51, // 53: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	52, // 54: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	39, // 55: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 56: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	20, // 57: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	37, // 58: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	21, // 59: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	53, // 60: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	54, // 61: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	40, // 62: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	39, // 63: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 64: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 65: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	51, // 66: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	49, // 67: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	44, // 68: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	55, // 69: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	4,  // 70: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	56, // 71: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	46, // 72: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	40, // 73: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	14, // 74: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	39, // 75: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	15, // 76: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	28, // 77: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	5,  // 78: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	17, // 79: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	26, // 80: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	27, // 81: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	31, // 82: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	46, // 83: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	49, // 84: rangestore.SystemResult.error:type_name -> rangestore.Error
+	51, // 85: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	56, // 86: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	23, // 87: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 88: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	24, // 89: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	25, // 90: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3767,6 +3826,7 @@ func file_system_proto_init() {
 	file_contacts_proto_init()
 	file_integrity_proto_init()
 	file_range_proto_init()
+	file_slow_node_proto_init()
 	file_storage_proto_init()
 	file_volume_control_proto_init()
 	file_witness_proto_init()

@@ -61,7 +61,7 @@ func (r *replica) getRank() (rank uint64) {
 		if listed.ReplicaId == r.replicaID {
 			break
 		}
-		if p := r.findMember(listed.ReplicaId).peer; listed.Role != roleLearner && !p.isSuspect() && !p.isFailed() {
+		if p := r.findMember(listed.ReplicaId).peer; listed.Role != roleLearner && !p.isSuspect() && !p.isFailed() && !p.isSlow() {
 			rank++
 		}
 	}
@@ -116,6 +116,8 @@ func (r *replica) campaignIfDue(tick uint64) bool {
 	if e.campaignTick == 0 {
 		e.campaignTick = tick + r.getRank()*campaignStaggerTicks
 		switch {
+		case r.store.isSlow() && len(r.members) > 1:
+			e.campaignTick += slowCampaignDelayTicks
 		case !hasLeader && len(r.members) > 1:
 			// A deposed leader, or the leader of a split's left side, is probably campaigning.
 			e.campaignTick += campaignStaggerTicks
@@ -123,7 +125,7 @@ func (r *replica) campaignIfDue(tick uint64) bool {
 			e.campaignTick += r.getJitter(1 + uint64(len(r.store.registry.listRoutes())/idleCampaignsPerTick))
 		}
 	}
-	isUrgent := e.shouldCampaign || hasLeader && r.requests.hasQueued() && e.attemptCount == 0
+	isUrgent := e.shouldCampaign || hasLeader && r.requests.hasQueued() && e.attemptCount == 0 && !r.store.isSlow()
 	// A candidate's vote may not be durable yet, and Raft refuses to campaign with an
 	// unapplied membership change.
 	if !isUrgent && tick < e.campaignTick || r.role == raft.StateCandidate && r.pendingWriteCount > 0 || r.applied.Index < r.log.commit {

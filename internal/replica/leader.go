@@ -163,6 +163,7 @@ func (r *replica) runLeaderStep() (hasStepped bool) {
 		hasStepped = r.releaseHeartbeatResponse(m) || hasStepped
 	}
 	r.yieldLeadership()
+	r.yieldSlowLeadership()
 	hasStepped = r.checkContinuity() || hasStepped
 	hasStepped = r.isServing() && r.serveReads() || hasStepped
 	if transfer := r.leadership.transfer; transfer != nil {
@@ -250,7 +251,7 @@ func (r *replica) chooseSuccessor(preferredStoreID uint64) (best *member) {
 		if listed.StoreId == preferredStoreID {
 			return m
 		}
-		if best == nil || m.match > best.match {
+		if best == nil || isBetterSuccessor(m, best) {
 			best = m
 		}
 	}

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slownode/syncmeter"
 )
 
 // logCompletion is what happens once every earlier write is durable.
@@ -28,6 +30,7 @@ type logWriter struct {
 	startTick atomic.Uint64
 	// queuedSize is the entry data that has not been written yet.
 	queuedSize atomic.Int64
+	syncs      syncmeter.Meter
 
 	mutex  sync.Mutex
 	queued logGroup
@@ -66,11 +69,13 @@ func (w *logWriter) flushWrites() bool {
 	w.mutex.Unlock()
 
 	if len(group.writes) > 0 && !w.store.isStopped() {
+		startedAt := time.Now()
 		w.startTick.Store(w.store.getTick())
 		if err := w.store.logs.commitWrites(group.writes); err != nil {
 			w.store.failStore(fmt.Errorf("write Raft logs: %w", err))
 		}
 		w.startTick.Store(0)
+		w.syncs.RecordSync(startedAt, group.size)
 	}
 	w.queuedSize.Add(-group.size)
 	if !w.store.isStopped() {

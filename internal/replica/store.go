@@ -22,6 +22,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/slownode"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
@@ -113,6 +114,7 @@ type Store struct {
 	needsPurge atomic.Bool
 	// isHandingOver keeps the replicas from seeking leadership.
 	isHandingOver atomic.Bool
+	exclusions    atomic.Pointer[slownode.Set]
 	// Memory in use, in bytes.
 	entryCacheSize, inboxSize, requestSize atomic.Int64
 
@@ -388,7 +390,7 @@ func (s *Store) ConfirmDisk() {
 // DescribeDisk returns the path, capacity and free space of the store's file system. The sizes are 0
 // if the file system does not report them.
 func (s *Store) DescribeDisk() *pb.DiskReport {
-	report := &pb.DiskReport{Path: s.options.Directory}
+	report := &pb.DiskReport{Path: s.options.Directory, Syncs: s.logWriter.getSyncTotals()}
 	if usage, err := s.options.FS.GetDiskUsage(s.options.Directory); err == nil {
 		report.CapacityBytes, report.AvailableBytes = int64(usage.UsedBytes+usage.AvailBytes), int64(usage.AvailBytes)
 	}

@@ -128,6 +128,7 @@ func (d *disk) getReport() *pb.DiskReport {
 	report := &pb.DiskReport{DiskId: d.id, Path: d.directory, IsFailed: d.store.GetFailure() != nil}
 	report.CapacityBytes, report.AvailableBytes = d.getSpace()
 	if !report.IsFailed {
+		report.Syncs = d.store.GetSyncTotals()
 		summary := d.store.GetSummary()
 		report.StoredBytes, report.OpenVolumeIds = summary.StoredBytes, summary.OpenVolumeIDs
 		report.DamagedVolumeIds = summary.DamagedVolumeIDs[:min(len(summary.DamagedVolumeIDs), maxReportedDamage)]

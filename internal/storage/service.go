@@ -45,6 +45,8 @@ type Options struct {
 	// A disk fails if it hangs for OpenTimeout (default 20 s) at startup, or for StallTimeout (2 minutes) later.
 	OpenTimeout, StallTimeout time.Duration
 	Logger                    *slog.Logger
+	// IsDiskSlow reports whether a disk is excluded for its sync latency. It may be nil.
+	IsDiskSlow func(diskID uint64) bool
 }
 
 // Service is the storage side of one node. It is safe for concurrent use.
@@ -136,6 +138,7 @@ func (s *Service) Run(ctx context.Context) {
 		for _, d := range s.disks {
 			s.workers.Go(func() { d.runMonitor(ctx) })
 			s.workers.Go(func() { d.runWatchdog(ctx) })
+			s.workers.Go(func() { d.runSyncProbe(ctx) })
 			s.workers.Go(func() { d.runReclaimer(ctx) })
 			s.workers.Go(func() { d.runScrubber(ctx) })
 			s.workers.Go(func() { d.runClusterKeyWriter(ctx) })

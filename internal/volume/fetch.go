@@ -102,6 +102,8 @@ func (f *shardFetch) selectSlot() int {
 		rank := 1
 		switch {
 		case disk.isNodeStalled():
+			rank = 4
+		case disk.isSlow():
 			rank = 3
 		case disk.isNodeRecovering():
 			rank = 2
@@ -177,7 +179,7 @@ func (f *shardFetch) runFetch(ctx context.Context) ([]buffer.Slice, error) {
 		}
 	}()
 	for _, piece := range f.pieces {
-		if disk := f.record.disks[piece.slot]; disk == nil || disk.isNodeStalled() {
+		if disk := f.record.disks[piece.slot]; disk == nil || disk.isNodeStalled() || disk.isSlow() {
 			f.isDegraded = true
 		} else {
 			f.startCall(piece)

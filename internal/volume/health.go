@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/slownode"
 )
 
 // Durations are counted in ticks of the monitor, so a pause of this process marks no node as stalled.
@@ -56,10 +57,11 @@ type healthMonitor struct {
 	tickCount      int
 	lastStallCount int64
 
-	mutex    sync.Mutex
-	nodes    map[string]*nodeHealth
-	disks    map[diskKey]*diskHealth
-	diskList []*diskHealth
+	mutex      sync.Mutex
+	nodes      map[string]*nodeHealth
+	disks      map[diskKey]*diskHealth
+	diskList   []*diskHealth
+	exclusions *slownode.Set
 }
 
 type diskKey struct {
@@ -78,6 +80,8 @@ type diskHealth struct {
 	writes, reads callCounter
 	isStalled     atomic.Bool
 	isProbing     atomic.Bool
+	// isExcluded is the controller's verdict; isStalled is this client's own.
+	isExcluded atomic.Bool
 	// hasRefused is set when a write meets a full queue, and consumed by the monitor.
 	hasRefused atomic.Bool
 	// probeResult is set by a probe's callback and consumed by the monitor: probeNone, probeFailed,
@@ -132,6 +136,7 @@ func (h *healthMonitor) getDisk(member *pb.VolumeMember) *diskHealth {
 			h.nodes[key.address] = &nodeHealth{}
 		}
 		h.disks[key] = &diskHealth{diskKey: key, node: h.nodes[key.address]}
+		h.disks[key].isExcluded.Store(h.exclusions.HasDisk(key.address, key.diskID))
 		h.diskList = append(h.diskList, h.disks[key])
 	}
 	return h.disks[key]

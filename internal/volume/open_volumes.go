@@ -168,7 +168,7 @@ func (v *openVolume) getSharedCost(now time.Time) int64 {
 }
 
 // chooseVolume returns the best usable volume that is not excluded, or nil. It prefers, in order:
-// no recovering node, a short queue, a low getCost, and the volume whose turn it is.
+// no slow disk, no recovering node, a short queue, a low getCost, and the volume whose turn it is.
 func chooseVolume(volumes []*openVolume, turn int64, getCost func(*openVolume) int64, isExcluded func(*openVolume) bool) *openVolume {
 	var storage [16]*openVolume
 	best, bestRank := storage[:0], [3]int64{}
@@ -177,7 +177,9 @@ func chooseVolume(volumes []*openVolume, turn int64, getCost func(*openVolume) i
 			continue
 		}
 		rank := [3]int64{0, volume.pendingBytes.Load() / rotationSize, getCost(volume)}
-		if volume.hasMember((*diskHealth).isNodeRecovering) {
+		if volume.hasMember((*diskHealth).isSlow) {
+			rank[0] = 2
+		} else if volume.hasMember((*diskHealth).isNodeRecovering) {
 			rank[0] = 1
 		}
 		if order := slices.Compare(rank[:], bestRank[:]); order < 0 || len(best) == 0 {

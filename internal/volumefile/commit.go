@@ -204,7 +204,9 @@ func (m *Member) commitNextGroup() (group *commitGroup, err error) {
 		return m.takeNextGroup(), err
 	}
 	defer m.store.releaseCommitSlot(m.store.acquireCommitSlot())
-	group = m.takeNextGroup()
+	if group = m.takeNextGroup(); group.hasShards() {
+		defer m.store.syncs.RecordSync(time.Now(), group.queuedSize)
+	}
 	return group, m.useLockedFile(func(*memberFile) error { return m.commitGroup(group) })
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/slownode/syncmeter"
 )
 
 const (
@@ -57,6 +58,7 @@ type Store struct {
 	commitSlots chan int
 	// commitStarts holds for each slot the time since openedAt at which it was acquired, or 0.
 	commitStarts [commitSlotCount]atomic.Int64
+	syncs        syncmeter.Meter
 
 	// spareGroups keeps staging buffers for reuse.
 	spareGroups chan *commitGroup

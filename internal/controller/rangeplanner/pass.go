@@ -31,7 +31,7 @@ type store struct {
 	// domain is equal for the stores of one failure domain.
 	domain           int
 	isStable, isFull bool
-	// acceptsLeadership means eligible, not full, and not suspended after refused transfers.
+	// acceptsLeadership means eligible, not slow, not full, and not suspended after refused transfers.
 	acceptsLeadership                         bool
 	replicas, leaders                         assignment
 	sentWeight, receivedWeight, transferCount int
@@ -93,7 +93,7 @@ func (p *pass) loadStores() {
 	for index, node := range p.topology.nodes {
 		report := node.Report
 		loaded := &store{node: node, domain: index + 1, isFull: slices.ContainsFunc(report.Disks, object.IsMetadataDiskFull)}
-		loaded.acceptsLeadership = isEligible(node) && !loaded.isFull && !p.refusals[report.StoreId].isSuspended(p.now)
+		loaded.acceptsLeadership = isEligible(node) && !isSlow(node) && !loaded.isFull && !p.refusals[report.StoreId].isSuspended(p.now)
 		if report.FailureDomain != "" {
 			loaded.domain = cmp.Or(domains[report.FailureDomain], loaded.domain)
 			domains[report.FailureDomain] = loaded.domain
@@ -104,7 +104,7 @@ func (p *pass) loadStores() {
 				since = p.now
 			}
 			responsiveSince[report.BootId] = since
-			loaded.isStable = isEligible(node) && p.now-since >= stableDuration && node.SilenceUs < reportDelay.Microseconds()
+			loaded.isStable = isEligible(node) && !isSlow(node) && p.now-since >= stableDuration && node.SilenceUs < reportDelay.Microseconds()
 		}
 		if isEligible(node) {
 			eligibleDomains[loaded.domain] = true

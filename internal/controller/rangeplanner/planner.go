@@ -192,7 +192,7 @@ func (p *Planner) FillProgress(topology *Topology, node *pb.NodeStatus, progress
 
 func (t *Topology) canLead(report *pb.RangeReport, replica *pb.ReplicaDescriptor) bool {
 	return replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER && isEligible(t.byStoreID[replica.StoreId]) &&
-		!slices.Contains(report.LaggingStoreIds, replica.StoreId)
+		!isSlow(t.byStoreID[replica.StoreId]) && !slices.Contains(report.LaggingStoreIds, replica.StoreId)
 }
 
 // observeRange returns the history of a range, updated with its report.

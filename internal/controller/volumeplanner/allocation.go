@@ -282,6 +282,7 @@ func (p *Planner) fillPools() {
 			}
 			p.startOpening(kind, p.chooseMembers(kind, remaining, unused))
 		}
+		p.replaceSlowVolumes(kind, candidates)
 	}
 }
 

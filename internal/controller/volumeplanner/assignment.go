@@ -138,13 +138,14 @@ func (p *Planner) openOnDemand(kind poolKind, avoided map[*node]bool) bool {
 	return true
 }
 
-// selectVolumes returns a gateway's part of a pool, local volumes first. It depends only on the
+// selectMatchingVolumes returns a gateway's part of a pool, local volumes first. It depends only on the
 // pool and the request, and changes little when the pool does. As far as the pool allows, it has
 // for every node a volume without that node.
-func (p *Planner) selectVolumes(kind poolKind, request *pb.GetOpenVolumes, avoided map[*node]bool) []*pb.Volume {
+func (p *Planner) selectMatchingVolumes(
+	kind poolKind, request *pb.GetOpenVolumes, avoided map[*node]bool, isSuitable func(*openVolume) bool,
+) []*pb.Volume {
 	var records []*pb.Volume
 	var common []*disk // Members on the nodes that every selected volume uses.
-	isSuitable := p.newVolumeFilter(kind, avoided)
 	addVolume := func(open *openVolume) {
 		if open.record == nil || !isSuitable(open) || slices.Contains(records, open.record) {
 			return

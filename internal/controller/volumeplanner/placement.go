@@ -124,7 +124,8 @@ func (p *Planner) chooseDisk(n *node, getLoad func(*disk) int) *disk {
 		if !d.canTakeMember(p.now) {
 			continue
 		}
-		if cost := (float64(getLoad(d)) + p.random.Float64()) / float64(d.report.AvailableBytes); cost < bestCost {
+		load := (float64(getLoad(d)) + p.random.Float64()) / float64(d.report.AvailableBytes)
+		if cost := load + float64(convertBool(d.isSlow()))*slowDiskCost; cost < bestCost {
 			best, bestCost = d, cost
 		}
 	}
@@ -193,7 +194,7 @@ func (p *Planner) chooseRepairTarget(v *volume, slot int, isMove bool) *disk {
 	}
 	n, rank := chooseNode(candidates, others, domainLimit, func(n *node) float64 {
 		load := float64(n.taskLoad+n.waiting.length*copyTaskLoad) / float64(n.getTaskCapacity())
-		return (load + 0.5 + p.random.Float64()) * (0.25 + n.relativeFill) / n.weight
+		return (load+0.5+p.random.Float64())*(0.25+n.relativeFill)/n.weight + float64(convertBool(!p.hasFastDisk(n)))*slowDiskCost
 	})
 	if n == nil {
 		return nil

@@ -50,6 +50,7 @@ type node struct {
 	state         pb.NodeState
 	condition     condition
 	report        *pb.NodeReport
+	exclusions    []*pb.Exclusion
 	// isRegistered is false for an address that only volume records name, or that its node has left.
 	isRegistered bool
 	// isEligible means that the node can take members, now or when it returns within the repair delay.
@@ -181,7 +182,7 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 		n.condition = conditionOverdue
 	}
 	// The registration has the domain of a node that has not reported in this term.
-	n.isRegistered = status != nil
+	n.isRegistered, n.exclusions = status != nil, status.GetExclusions()
 	isStateChanged := n.isRegistered && (status.State != n.state || failuredomain.GetName(status.Report) != n.failureDomain)
 	if isStateChanged {
 		n.state, n.failureDomain = status.State, failuredomain.GetName(status.Report)

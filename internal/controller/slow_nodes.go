@@ -1,0 +1,98 @@
+package controller
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slownode"
+)
+
+// adoptionRounds is the number of evaluations during which nodes keep the previous term's exclusions.
+// By then the excluded nodes have reported theirs, and the silent ones are excluded again.
+const adoptionRounds = 6
+
+// publishedExclusions is immutable. list is nil during the adoptionRounds.
+type publishedExclusions struct {
+	list           *pb.ExclusionList
+	probeAddresses map[string][]string
+}
+
+// runSlowNodeDetector publishes the exclusions to the planners and to the nodes.
+func (t *term) runSlowNodeDetector() {
+	var detector slownode.Detector
+	var list *pb.ExclusionList
+	previous := &slownode.Verdict{}
+	for round := 1; t.sleepFor(slownode.EvaluationInterval); round++ {
+		verdict := detector.EvaluateNodes(t.nodes.listNodes(), t.store.GetIdentity().GetStoreId(), t.clock.GetMonotonic())
+		hasChanged := !maps.EqualFunc(previous.Exclusions, verdict.Exclusions, slices.Equal)
+		if hasChanged {
+			t.nodes.setExclusions(verdict.Exclusions)
+			t.logExclusions(previous, verdict)
+		}
+		if round == adoptionRounds || round > adoptionRounds && hasChanged {
+			list = &pb.ExclusionList{Version: object.NewRandomID(), Exclusions: slices.Concat(slices.Collect(maps.Values(verdict.Exclusions))...)}
+		}
+		t.exclusions.Store(&publishedExclusions{list: list, probeAddresses: verdict.ProbeAddresses})
+		previous = verdict
+	}
+}
+
+func (t *term) logExclusions(previous, current *slownode.Verdict) {
+	for name, exclusions := range current.Exclusions {
+		for _, exclusion := range exclusions {
+			if !slices.Contains(previous.Exclusions[name], exclusion) {
+				t.logger.Warn("slow node excluded", "name", name, "cause", exclusion.Cause.String(), "disk_id", formatID(exclusion.DiskId),
+					"latency", toDuration(exclusion.LatencyUs), "baseline", toDuration(exclusion.BaselineUs))
+			}
+		}
+	}
+	for name := range previous.Exclusions {
+		if current.Exclusions[name] == nil {
+			t.logger.Info("slow node exclusion ended", "name", name)
+		}
+	}
+}
+
+// addExclusions completes the response to a heartbeat that arrived at the monotonic time receivedAt.
+func (t *term) addExclusions(response *pb.HeartbeatResponse, report *pb.NodeReport, receivedAt time.Duration) {
+	response.HandlingUs = (t.clock.GetMonotonic() - receivedAt).Microseconds()
+	if published := t.exclusions.Load(); published != nil {
+		response.ProbeAddresses = published.probeAddresses[report.Name]
+		if published.list.GetVersion() != report.Latency.GetExclusionVersion() {
+			response.Exclusions = published.list
+		}
+	}
+}
+
+func (r *registry) setExclusions(byName map[string][]*pb.Exclusion) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.exclusions = byName
+}
+
+func (l *checkList) checkExclusions(node *pb.NodeStatus) {
+	for _, exclusion := range node.Exclusions {
+		l.addFinding(checkNodesSlow, 1, "%s: %s", node.Report.Name, describeExclusion(node.Report, exclusion))
+	}
+}
+
+func describeExclusion(report *pb.NodeReport, exclusion *pb.Exclusion) string {
+	const precision = 100 * time.Microsecond
+	latency, baseline := toDuration(exclusion.LatencyUs).Round(precision), toDuration(exclusion.BaselineUs).Round(precision)
+	switch exclusion.Cause {
+	case pb.ExclusionCause_EXCLUSION_CAUSE_DISK:
+		path := formatID(exclusion.DiskId)
+		if index := slices.IndexFunc(report.Disks, func(disk *pb.DiskReport) bool { return disk.DiskId == exclusion.DiskId }); index >= 0 {
+			path = report.Disks[index].Path
+		}
+		return fmt.Sprintf("disk %s took %v per sync, and its peers %v", path, latency, baseline)
+	case pb.ExclusionCause_EXCLUSION_CAUSE_NETWORK:
+		return fmt.Sprintf("network round trips took %v, and its peers' %v", latency, baseline)
+	default:
+		return "was paused or unreachable, and answers again"
+	}
+}
