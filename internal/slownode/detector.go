@@ -269,7 +269,7 @@ func updateExclusions(peers []*nodeState, now time.Duration) {
 		for _, s := range n.listSignals() {
 			if now-s.abnormalAt >= cmp.Or(s.holdTime, minHoldTime) {
 				s.endExclusion(now)
-				s.score = min(s.score, maxScore-1) // An idle disk needs a new sample.
+				s.score = min(s.score, 1) // An idle disk needs new samples.
 			}
 			isExcluded, isDue = isExcluded || s.exclusion != nil, isDue || s.isDue()
 		}

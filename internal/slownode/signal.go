@@ -74,7 +74,7 @@ func (s *signal) adoptExclusion(exclusion *pb.Exclusion, now time.Duration) {
 
 func (s *signal) endExclusion(now time.Duration) {
 	if s.exclusion != nil {
-		s.exclusion, s.score, s.releasedAt = nil, 0, now
+		s.exclusion, s.releasedAt = nil, now
 	}
 }
 
