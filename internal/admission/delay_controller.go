@@ -4,14 +4,16 @@ import "time"
 
 // journal/admission.md has the measurements behind these values.
 const (
-	// minLimit keeps a gateway working when the delay has another cause than its own calls.
-	minLimit     = 32
-	initialLimit = 128
-	maxLimit     = 1 << 16
+	// The lowest limit keeps batches large when the delay has another cause than the gateway's own calls.
+	minLimitPerCore = 40
+	maxMinLimit     = 320
+	maxLimit        = 1 << 16
 	// A call is late if it exceeds twice its operation's baseline by targetDelay, plus delayPerCost for its size.
-	targetDelay  = 20 * time.Millisecond
-	delayPerCost = 250 * time.Microsecond
-	// A round lasts at least minRoundDuration, and until calls of half the limit have both begun and ended in it.
+	targetDelay = 30 * time.Millisecond
+	// Reads wait for no sync and gain little from large batches, so their target is lower.
+	readTargetDelay = 15 * time.Millisecond
+	delayPerCost    = 250 * time.Microsecond
+	// A round lasts at least minRoundDuration, and until calls of the limit's cost have both begun and ended in it.
 	minRoundDuration = 50 * time.Millisecond
 	// The baseline is the shortest call of each baselineInterval, up to maxBaseline.
 	baselineInterval = 5 * time.Second
@@ -21,7 +23,7 @@ const (
 // delayController moves the limit to where half of the calls, by cost, are late. The median ignores
 // a slow minority of ranges or disks, for which a lower limit would do nothing.
 type delayController struct {
-	limit int64
+	limit, minLimit int64
 	// wasLimiting means that a call met the limit in this round. A limit that is not reached must not grow.
 	wasLimiting bool
 	roundStart  time.Time
@@ -37,7 +39,10 @@ type baseline struct {
 	shortest      time.Duration
 }
 
-func newDelayController() delayController { return delayController{limit: initialLimit} }
+func newDelayController(coreCount int) delayController {
+	minLimit := min(int64(coreCount)*minLimitPerCore, maxMinLimit)
+	return delayController{limit: minLimit, minLimit: minLimit}
+}
 
 // recordDuration lets the baseline rise only through an unloaded call, so that a standing queue never becomes part of it.
 func (b *baseline) recordDuration(duration time.Duration, isUnloaded bool, now time.Time) {
@@ -59,7 +64,11 @@ func (c *delayController) recordCall(p Permit, now time.Time) bool {
 		return false
 	}
 	c.totalCost += p.cost
-	if target := 2*b.duration + targetDelay + sizeDelay; duration > target {
+	target := 2*b.duration + targetDelay + sizeDelay
+	if p.operation == OperationQuery || p.operation == OperationChunkRead {
+		target += readTargetDelay - targetDelay
+	}
+	if duration > target {
 		c.lateCost += p.cost
 	} else if duration < target/2 {
 		c.earlyCost += p.cost
@@ -67,7 +76,7 @@ func (c *delayController) recordCall(p Permit, now time.Time) bool {
 	if c.totalCost < c.limit || now.Sub(c.roundStart) < minRoundDuration {
 		return false
 	}
-	c.limit = min(max(c.computeLimit(), minLimit), maxLimit)
+	c.limit = min(max(c.computeLimit(), c.minLimit), maxLimit)
 	c.roundStart, c.wasLimiting, c.totalCost, c.lateCost, c.earlyCost = now, false, 0, 0, 0
 	return true
 }
@@ -83,6 +92,6 @@ func (c *delayController) computeLimit() int64 {
 		return c.limit + c.limit/4
 	default:
 		// The constant step makes the limits of gateways converge.
-		return c.limit + (minLimit/4+c.limit/16)*(c.totalCost-2*c.lateCost)/c.totalCost
+		return c.limit + (c.minLimit/8+c.limit/16)*(c.totalCost-2*c.lateCost)/c.totalCost
 	}
 }

@@ -51,6 +51,7 @@ type Limiter struct {
 	epochStart time.Time
 	// inFlight has the costs of the current and the previous epoch, at the index epoch%2.
 	inFlight [2]inFlightCost
+	intake   intakeBudget
 }
 
 // inFlightCost is indexed by pool: sharedPool, or a class for its reserve.
@@ -70,9 +71,9 @@ type Permit struct {
 	grantedAt  time.Time
 }
 
-// NewLimiter returns a limiter. It starts no goroutine. metrics may be nil.
-func NewLimiter(metrics *Metrics) *Limiter {
-	l := &Limiter{controller: newDelayController()}
+// NewLimiter returns the limiter of a gateway with coreCount cores. It starts no goroutine. metrics may be nil.
+func NewLimiter(coreCount int, metrics *Metrics) *Limiter {
+	l := &Limiter{controller: newDelayController(coreCount), intake: newIntakeBudget(coreCount)}
 	l.queue = waitQueue{resource: l, cause: CauseOverload, costUnit: 1, metrics: metrics}
 	metrics.setLimit(l.controller.limit)
 	return l
@@ -143,8 +144,9 @@ func (l *Limiter) tryAcquire(cost int64, now time.Time) (Permit, bool) {
 }
 
 func (l *Limiter) makePermit(pool Class, cost int64, now time.Time) Permit {
-	isUnloaded := l.getInFlightCost(sharedPool) < minLimit
+	isUnloaded := l.getInFlightCost(sharedPool) < l.controller.minLimit
 	l.inFlight[l.epoch%2][pool] += cost
+	l.intake.addWork(cost)
 	return Permit{limiter: l, pool: pool, isUnloaded: isUnloaded, cost: cost, epoch: l.epoch, grantedAt: now}
 }
 

@@ -17,12 +17,13 @@ const (
 	// overdueDelay is the wait after which a request may exceed its tenant's share, unless the queue is overloaded.
 	overdueDelay = 500 * time.Millisecond
 	// startedPrecedence is how much earlier than its arrival the work of a started request is queued.
-	startedPrecedence = 900 * time.Millisecond
-	// OverloadQueueTimeout is the wait after which an overloaded queue refuses a new request.
-	OverloadQueueTimeout = time.Second
+	startedPrecedence = 1400 * time.Millisecond
+	// OverloadQueueTimeout is the wait after which an overloaded queue refuses a new request. A client
+	// that is refused returns at once, often on a new connection, so a shorter wait would leave less CPU time for work.
+	OverloadQueueTimeout = 1500 * time.Millisecond
 	// overloadInterval is how long waits must exceed OverloadQueueTimeout before a queue is overloaded.
-	// Bursts and failovers are shorter.
-	overloadInterval = 2 * time.Second
+	// Bursts and failovers are shorter. A client that disconnects after such a wait ends the interval early.
+	overloadInterval = 3 * time.Second
 	// MetadataRefusalTimeout is how long a request is retried while a metadata node's memory bound refuses it.
 	MetadataRefusalTimeout = 2 * time.Second
 	// StorageFullTimeout is how long a chunk write is retried while disks are full.

@@ -132,14 +132,25 @@ func (q *waitQueue) waitForGrant(ctx context.Context, label Label, cost int64, i
 	case <-ctx.Done():
 		q.mutex.Lock()
 		if w.flow != nil {
-			q.finishWaiter(w, q.metrics.dropWork(ctx))
-			q.grantWaiters(time.Now())
+			q.cancelWaiter(w, q.metrics.dropWork(ctx))
 		}
 		q.mutex.Unlock()
 		err = <-w.result
 	}
 	q.metrics.recordDelay(q.cause, label.Class, time.Since(now))
 	return w.permit, err
+}
+
+func (q *waitQueue) cancelWaiter(w *waiter, err error) {
+	now := time.Now()
+	if !w.isStarted && !q.intervalStart.IsZero() && now.Sub(w.enqueuedAt) > overdueDelay {
+		if !q.isOverloaded {
+			q.startInterval(true, now)
+		}
+		q.refusedCount++
+	}
+	q.finishWaiter(w, err)
+	q.grantWaiters(now)
 }
 
 func (q *waitQueue) finishWaiter(w *waiter, err error) {
@@ -215,9 +226,12 @@ func (q *waitQueue) updateOverload(now time.Time) {
 	case q.intervalStart.IsZero():
 		q.intervalStart = now
 	case now.Sub(q.intervalStart) >= overloadInterval:
-		q.isOverloaded = !q.isOverloaded || q.refusedCount*minRefusalDivisor > q.grantedCount
-		q.intervalStart, q.grantedCount, q.refusedCount = now, 0, 0
+		q.startInterval(!q.isOverloaded || q.refusedCount*minRefusalDivisor > q.grantedCount, now)
 	}
+}
+
+func (q *waitQueue) startInterval(isOverloaded bool, now time.Time) {
+	q.isOverloaded, q.intervalStart, q.grantedCount, q.refusedCount = isOverloaded, now, 0, 0
 }
 
 func (q *waitQueue) refuseWaiters(list *waiterList, now time.Time, timeout time.Duration) {

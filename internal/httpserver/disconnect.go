@@ -65,13 +65,10 @@ func (w *disconnectWatcher) addSocket(socket net.Conn, cancel func()) (id int32)
 	}
 	w.lastID, w.cancels[id] = id, cancel
 	w.mutex.Unlock()
-	raw, err := socket.(syscall.Conn).SyscallConn()
-	if err != nil {
-		return id
-	}
-	_ = raw.Control(func(descriptor uintptr) {
+	useDescriptor(socket, func(descriptor uintptr) {
 		_ = w.raw.Control(func(epoll uintptr) {
-			_ = unix.EpollCtl(int(epoll), unix.EPOLL_CTL_ADD, int(descriptor), &unix.EpollEvent{Events: unix.EPOLLRDHUP | unix.EPOLLONESHOT, Fd: id})
+			event := unix.EpollEvent{Events: unix.EPOLLRDHUP | unix.EPOLLONESHOT, Fd: id}
+			_ = unix.EpollCtl(int(epoll), unix.EPOLL_CTL_ADD, int(descriptor), &event)
 		})
 	})
 	return id
@@ -84,4 +81,20 @@ func (w *disconnectWatcher) removeSocket(id int32) (cancel func()) {
 	cancel = w.cancels[id]
 	delete(w.cancels, id)
 	return cancel
+}
+
+// isDisconnected reports whether the client has closed socket, even if its request is still unread.
+func isDisconnected(socket net.Conn) bool {
+	var readyCount int
+	useDescriptor(socket, func(descriptor uintptr) {
+		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+	})
+	return readyCount > 0
+}
+
+// useDescriptor does not call use if socket is closed.
+func useDescriptor(socket net.Conn, use func(descriptor uintptr)) {
+	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(use)
+	}
 }

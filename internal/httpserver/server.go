@@ -39,7 +39,9 @@ type Options struct {
 	Timeout time.Duration
 	// MaxConnectionCount is the number of connections at which a new one replaces an idle one, or is closed.
 	MaxConnectionCount int
-	Logger             *slog.Logger
+	// Limiter, unless it is nil, paces new connections during a backlog.
+	Limiter *admission.Limiter
+	Logger  *slog.Logger
 }
 
 // Server serves HTTP/1.1 with one goroutine per connection.
@@ -73,6 +75,8 @@ func (s *Server) Serve(listener net.Listener) error {
 		return err
 	}
 	defer disconnects.stopWatcher()
+	intake := &intakeQueue{limiter: s.options.Limiter, maxLength: s.options.MaxConnectionCount}
+	intake.start = func(socket net.Conn) { s.startConnection(socket, disconnects) }
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
@@ -80,7 +84,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.startConnection(socket, disconnects)
+			intake.addSocket(socket)
 		case s.isStopping.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err

@@ -96,7 +96,8 @@ func NewServer(options Options) (*Server, error) {
 		return nil, err
 	}
 	s.router = newRouter(s.metrics)
-	httpOptions := httpserver.Options{Handler: s.serveRequest, RefuseRequest: s.refuseRequest, Timeout: options.Timeout, Logger: s.logger}
+	httpOptions := httpserver.Options{Handler: s.serveRequest, RefuseRequest: s.refuseRequest, Timeout: options.Timeout,
+		Limiter: s.limiter, Logger: s.logger}
 	if options.CertificateFile != "" || options.KeyFile != "" {
 		certificate, err := loadCertificate(options.CertificateFile, options.KeyFile, s.logger)
 		if err != nil {
