@@ -129,7 +129,7 @@ func (l *Limiter) acquirePermit(ctx context.Context, label Label, cost int64, is
 	permit := l.makePermit(pool, cost, now)
 	l.queue.mutex.Unlock()
 	if !isCommit {
-		l.queue.metrics.recordDelay(CauseOverload, label.Class, 0)
+		l.queue.metrics.RecordDelay(CauseOverload, label.Class, 0)
 	}
 	return permit, nil
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,12 +32,13 @@ func (c Cause) String() string {
 
 // Metrics is a prometheus.Collector. All of its other methods do nothing on nil.
 type Metrics struct {
-	collectors   []prometheus.Collector
-	delayVector  *prometheus.HistogramVec
-	gatewayDelay [ClassCount]prometheus.Observer
-	refusals     [causeCount]prometheus.Counter
-	dropped      *prometheus.CounterVec
-	limit        prometheus.Gauge
+	collectors  []prometheus.Collector
+	delayVector *prometheus.HistogramVec
+	// delays caches the series of delayVector, which exist only once they are used.
+	delays   [causeCount][ClassCount]atomic.Pointer[prometheus.Observer]
+	refusals [causeCount]prometheus.Counter
+	dropped  *prometheus.CounterVec
+	limit    prometheus.Gauge
 }
 
 // NewMetrics returns the metrics of one node.
@@ -58,9 +60,6 @@ func NewMetrics() *Metrics {
 	}
 	for cause := range causeCount {
 		m.refusals[cause] = refusals.WithLabelValues(cause.String())
-	}
-	for class := ClassInteractive; class < ClassCount; class++ {
-		m.gatewayDelay[class] = m.delayVector.WithLabelValues(CauseOverload.String(), class.String())
 	}
 	m.collectors = []prometheus.Collector{m.delayVector, refusals, m.dropped, m.limit}
 	return m
@@ -87,14 +86,17 @@ func (m *Metrics) RecordRefusal(cause Cause) {
 	}
 }
 
-func (m *Metrics) recordDelay(cause Cause, class Class, delay time.Duration) {
-	switch {
-	case m == nil:
-	case cause == CauseOverload:
-		m.gatewayDelay[class].Observe(delay.Seconds())
-	default:
-		m.delayVector.WithLabelValues(cause.String(), class.String()).Observe(delay.Seconds())
+// RecordDelay records the time that work waited in a queue.
+func (m *Metrics) RecordDelay(queue Cause, class Class, delay time.Duration) {
+	if m == nil {
+		return
 	}
+	series := m.delays[queue][class].Load()
+	if series == nil {
+		series = new(m.delayVector.WithLabelValues(queue.String(), class.String()))
+		m.delays[queue][class].Store(series)
+	}
+	(*series).Observe(delay.Seconds())
 }
 
 func (m *Metrics) setLimit(limit int64) {
@@ -111,7 +113,7 @@ func (m *Metrics) dropWork(ctx context.Context) error {
 	return object.NewError(object.ServiceUnavailable, "the request ended before it was admitted: %v", context.Cause(ctx))
 }
 
-// CheckDeadline returns object.ServiceUnavailable, and counts the work as dropped, if the deadline of label has passed.
+// CheckDeadline returns object.SlowDown, and counts the work as dropped, if the deadline of label has passed.
 func (m *Metrics) CheckDeadline(label Label) error {
 	if !label.IsExpired() {
 		return nil
@@ -119,5 +121,5 @@ func (m *Metrics) CheckDeadline(label Label) error {
 	if m != nil {
 		m.dropped.WithLabelValues("deadline").Inc()
 	}
-	return object.NewError(object.ServiceUnavailable, "the deadline of the request passed %v ago", time.Since(label.Deadline))
+	return object.NewError(object.SlowDown, "the deadline of the request passed %v ago", time.Since(label.Deadline))
 }

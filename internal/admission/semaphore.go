@@ -30,14 +30,24 @@ func (s *Semaphore) tryAcquire(amount int64, _ time.Time) (Permit, bool) {
 // Acquire waits for amount, which is at most the size, for the request of ctx. It fails with
 // object.SlowDown, or with object.ServiceUnavailable if ctx ends.
 func (s *Semaphore) Acquire(ctx context.Context, amount int64) error {
+	r := findRequest(ctx)
+	return s.acquireAmount(ctx, GetLabel(ctx), amount, r == nil || r.isStarted.Load())
+}
+
+// AcquireWithLabel is Acquire for work that a gateway has admitted, which overload does not refuse.
+func (s *Semaphore) AcquireWithLabel(ctx context.Context, label Label, amount int64) error {
+	return s.acquireAmount(ctx, label, amount, true)
+}
+
+func (s *Semaphore) acquireAmount(ctx context.Context, label Label, amount int64, isStarted bool) error {
 	s.queue.mutex.Lock()
 	if s.queue.isEmpty() && amount <= s.available {
 		s.available -= amount
 		s.queue.mutex.Unlock()
+		s.queue.metrics.RecordDelay(s.queue.cause, label.Class, 0)
 		return nil
 	}
-	r := findRequest(ctx)
-	_, err := s.queue.waitForGrant(ctx, GetLabel(ctx), amount, r == nil || r.isStarted.Load(), time.Now())
+	_, err := s.queue.waitForGrant(ctx, label, amount, isStarted, time.Now())
 	return err
 }
 

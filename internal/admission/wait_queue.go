@@ -137,7 +137,7 @@ func (q *waitQueue) waitForGrant(ctx context.Context, label Label, cost int64, i
 		q.mutex.Unlock()
 		err = <-w.result
 	}
-	q.metrics.recordDelay(q.cause, label.Class, time.Since(now))
+	q.metrics.RecordDelay(q.cause, label.Class, time.Since(now))
 	return w.permit, err
 }
 

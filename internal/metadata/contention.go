@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/replica"
 )
@@ -21,8 +22,8 @@ const (
 // contentionTable lets one conditional writer per key store its bytes at a time. It affects only
 // cost: apply evaluates every precondition again.
 type contentionTable struct {
-	// read is replica.Store.Read.
-	read func(keys.RangeKey, replica.Reader)
+	// read is replica.Store.ReadWithLabel.
+	read func(admission.Label, keys.RangeKey, replica.Reader)
 
 	mutex    sync.Mutex
 	contests map[string]*contest
@@ -117,7 +118,7 @@ func (t *contentionTable) visitTurn(key keys.RangeKey, visit func(*contest)) {
 
 // startRead delays a read of a key with waiting writers until the holder of the turn has committed.
 // The reader is probably the next writer, and would lose with the current ETag.
-func (t *contentionTable) startRead(key keys.RangeKey, done replica.Reader) {
+func (t *contentionTable) startRead(label admission.Label, key keys.RangeKey, done replica.Reader) {
 	isDelayed := false
 	t.visitTurn(key, func(c *contest) {
 		if isDelayed = c.contenderCount > 0 && len(c.turn.readers) < maxDelayedReadCount; isDelayed {
@@ -125,7 +126,7 @@ func (t *contentionTable) startRead(key keys.RangeKey, done replica.Reader) {
 		}
 	})
 	if !isDelayed {
-		t.read(key, done)
+		t.read(label, key, done)
 	}
 }
 
@@ -145,6 +146,6 @@ func (t *contentionTable) endTurn(key keys.RangeKey) {
 		}
 	})
 	for _, done := range readers {
-		t.read(key, done)
+		t.read(admission.Label{}, key, done)
 	}
 }

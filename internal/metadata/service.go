@@ -14,7 +14,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -42,6 +44,8 @@ type Options struct {
 	// AuditLogger receives the operator's splits and disk confirmations.
 	AuditLogger *slog.Logger
 	Logger      *slog.Logger
+	// Admission may be nil.
+	Admission *admission.Metrics
 }
 
 type service struct {
@@ -62,7 +66,7 @@ func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
 
 // RegisterService adds the methods of a metadata node to options.Server.
 func RegisterService(options Options) {
-	s := &service{Options: options, contention: contentionTable{read: options.Store.Read}}
+	s := &service{Options: options, contention: contentionTable{read: options.Store.ReadWithLabel}}
 	rpc.ExecuteRange.HandleAsync(s.Server, s.executeRequest)
 	queryReplica.Handle(s.Server, s.answerReplicaQuery)
 	rpc.ChangeRange.Handle(s.Server, s.changeRange)
@@ -90,16 +94,10 @@ func (s *service) executeRequest(request *pb.RangeRequest, _ buffer.Slice, reply
 		if readers := s.contention.takeReaders(key); readers != nil {
 			s.Store.ProposeAndRead(key, request.Body, readers, done)
 		} else {
-			s.Store.Propose(key, request.Body, done)
+			s.Store.ProposeWithLabel(reply.GetLabel(), key, request.Body, done)
 		}
 	case pb.RequestKind_REQUEST_KIND_QUERY:
-		s.contention.startRead(key, func(view statemachine.View, err error) {
-			var result []byte
-			if err == nil {
-				result, err = runQuery(view, key, request.Body)
-			}
-			reply.Send(s.makeResponse(key, result, err))
-		})
+		s.startQuery(key, request.Body, reply)
 	case pb.RequestKind_REQUEST_KIND_CONFIRMED_QUERY:
 		reply.Run(s.Server, func(ctx context.Context) (*pb.RangeResponse, error) {
 			result, err := s.runConfirmedQuery(ctx, key, request.Body)
@@ -120,6 +118,22 @@ func (s *service) executeRequest(request *pb.RangeRequest, _ buffer.Slice, reply
 	default:
 		reply.Send(nil, object.NewError(object.NotImplemented, "request kind %d is unknown", request.Kind))
 	}
+}
+
+func (s *service) startQuery(key keys.RangeKey, query []byte, reply rangeReply) {
+	arrivedAt := time.Now()
+	s.contention.startRead(reply.GetLabel(), key, func(view statemachine.View, err error) {
+		var result []byte
+		if err == nil {
+			s.Admission.RecordDelay(admission.CauseMetadata, reply.GetLabel().Class, time.Since(arrivedAt))
+			if err = s.Admission.CheckDeadline(reply.GetLabel()); err == nil {
+				result, err = runQuery(view, key, query)
+			} else {
+				err = errors.Join(err, view.Iterator.Close())
+			}
+		}
+		reply.Send(s.makeResponse(key, result, err))
+	})
 }
 
 // checkCommand keeps a command that this build cannot apply out of the log, where it would stop every replica.

@@ -40,6 +40,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	var startedController atomic.Pointer[controller.Controller]
 	historyChanges := continuity.NewSignal()
 	store, err := replica.Open(replica.Options{
+		Admission: n.admission,
 		Directory: options.Directory, FS: options.FS, Address: n.address, Server: n.server, Client: n.client, Clock: n.options.Clock,
 		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: logger, OnFatal: n.reportFailure,
 		OnHistoryChange: historyChanges.NotifyWaiter,
@@ -92,7 +93,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), CheckWitness: witnessed.CheckWitness})
 	startedController.Store(control)
 	control.NotifyLeadershipChange()
-	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger,
+	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger, Admission: n.admission,
 		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
 		AuditLogger: logger.With("log", "audit"), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,

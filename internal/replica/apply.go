@@ -123,7 +123,7 @@ func (r *replica) commitCommands() error {
 	r.releaseProposals(a.proposals)
 	for index, result := range a.results {
 		if request := &a.proposals[index]; result.isOutside {
-			r.store.Propose(request.key, request.command, request.done)
+			r.store.ProposeWithLabel(request.label, request.key, request.command, request.done)
 		} else {
 			request.done(result.data, nil)
 		}

@@ -1,13 +1,16 @@
 package replica
 
-import "sync"
+import (
+	"sync"
 
-// workQueue is a FIFO queue served by a pool of goroutines. Its producers bound its length.
+	"github.com/rangestore/rangestore/internal/admission"
+)
+
+// workQueue is served by a pool of goroutines, in FIFO order among items of one label. Its producers bound its length.
 type workQueue[Item any] struct {
 	mutex    sync.Mutex
 	nonEmpty sync.Cond
-	items    []Item
-	head     int
+	items    admission.FairQueue[Item]
 	isClosed bool
 	handle   func(Item)
 }
@@ -18,32 +21,27 @@ func newWorkQueue[Item any](handle func(Item)) *workQueue[Item] {
 	return queue
 }
 
-func (q *workQueue[Item]) pushItem(item Item) {
+func (q *workQueue[Item]) pushItem(item Item) { q.pushLabeledItem(admission.Label{}, item) }
+
+func (q *workQueue[Item]) pushLabeledItem(label admission.Label, item Item) {
 	q.mutex.Lock()
-	if len(q.items) == cap(q.items) && q.head > len(q.items)/2 {
-		length := copy(q.items, q.items[q.head:])
-		clear(q.items[length:])
-		q.items, q.head = q.items[:length], 0
-	}
-	q.items = append(q.items, item)
+	q.items.PushItem(label, item)
 	q.mutex.Unlock()
 	q.nonEmpty.Signal()
 }
 
-// handleNextItem handles the oldest item and reports whether there was one. If shouldWait is set, it
+// handleNextItem handles the next item and reports whether there was one. If shouldWait is set, it
 // waits for an item until the queue is closed.
 func (q *workQueue[Item]) handleNextItem(shouldWait bool) bool {
 	q.mutex.Lock()
-	for q.head == len(q.items) {
+	for q.items.IsEmpty() {
 		if !shouldWait || q.isClosed {
 			q.mutex.Unlock()
 			return false
 		}
 		q.nonEmpty.Wait()
 	}
-	item := q.items[q.head]
-	clear(q.items[q.head : q.head+1])
-	q.head++
+	item := q.items.PopItem()
 	q.mutex.Unlock()
 	q.handle(item)
 	return true

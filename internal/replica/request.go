@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
@@ -34,15 +35,17 @@ type proposal struct {
 	command []byte
 	done    func(result []byte, err error)
 	tick    uint64
+	label   admission.Label
 }
 
 // Reader receives the view of a read, or its error.
 type Reader = func(statemachine.View, error)
 
 type read struct {
-	key  keys.RangeKey
-	done Reader
-	tick uint64
+	key   keys.RangeKey
+	done  Reader
+	tick  uint64
+	label admission.Label
 }
 
 // confirmedRead is ready for a reader goroutine: to be served, or to be refused with err.
@@ -80,11 +83,16 @@ type requestState struct {
 // retains key and command until it calls done, exactly once; done must not block. After a
 // *RedirectError the command may or may not be applied; after any other error it is not.
 func (s *Store) Propose(key keys.RangeKey, command []byte, done func(result []byte, err error)) {
+	s.ProposeWithLabel(admission.Label{}, key, command, done)
+}
+
+// ProposeWithLabel is Propose for client work, which is dropped if its deadline passes before it is logged.
+func (s *Store) ProposeWithLabel(label admission.Label, key keys.RangeKey, command []byte, done func(result []byte, err error)) {
 	if len(command) > MaxCommandSize {
 		done(nil, object.NewError(object.InvalidRequest, "the command has %d bytes; the limit is %d", len(command), MaxCommandSize))
 		return
 	}
-	request := proposal{key, command, done, s.getTick()}
+	request := proposal{key, command, done, s.getTick(), label}
 	if err := s.admitRequest(key, len(command), func(in *inbox) { in.proposals = append(in.proposals, request) }); err != nil {
 		done(nil, err)
 	}
@@ -93,8 +101,11 @@ func (s *Store) Propose(key keys.RangeKey, command []byte, done func(result []by
 // Read calls done, exactly once, with a view that reflects every command acknowledged before the
 // call. It does not block, and retains key until then. With a view, done runs on a goroutine where
 // it may scan for milliseconds, and must close the iterator.
-func (s *Store) Read(key keys.RangeKey, done Reader) {
-	request := read{key, done, s.getTick()}
+func (s *Store) Read(key keys.RangeKey, done Reader) { s.ReadWithLabel(admission.Label{}, key, done) }
+
+// ReadWithLabel is Read for client work. The reader goroutines are shared fairly by label.
+func (s *Store) ReadWithLabel(label admission.Label, key keys.RangeKey, done Reader) {
+	request := read{key, done, s.getTick(), label}
 	if err := s.admitRequest(key, 0, func(in *inbox) { in.reads = append(in.reads, request) }); err != nil {
 		done(statemachine.View{}, err)
 	}
@@ -176,6 +187,9 @@ func (r *replica) proposeCommands() bool {
 	if len(q.queuedProposals) == 0 || len(q.entries) >= maxInflightEntries {
 		return false
 	}
+	if r.selectProposals(); len(q.queuedProposals) == 0 {
+		return false
+	}
 	count, size := 0, 1+binary.MaxVarintLen64
 	for ; count < min(len(q.queuedProposals), maxEntryCommandCount) && size < targetEntrySize; count++ {
 		size += len(q.queuedProposals[count].key) + len(q.queuedProposals[count].command) + 6
@@ -213,7 +227,7 @@ func (r *replica) serveReads() bool {
 	q := &r.requests
 	for len(q.rounds) > 0 && q.rounds[0].index != 0 && q.rounds[0].index <= r.applied.Index {
 		for _, request := range q.rounds[0].reads {
-			r.store.readQueue.pushItem(confirmedRead{read: request, replica: r})
+			r.store.readQueue.pushLabeledItem(request.label, confirmedRead{read: request, replica: r})
 		}
 		q.rounds = slices.Delete(q.rounds, 0, 1)
 	}
@@ -258,7 +272,7 @@ func (s *Store) serveRead(request confirmedRead) {
 		request.done(view, err)
 	} else {
 		// The key moved to the right side of a split, whose leadership has not been confirmed.
-		s.Read(request.key, request.done)
+		s.ReadWithLabel(request.label, request.key, request.done)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -73,6 +74,8 @@ type Options struct {
 	// OnFatal, if set, is called once when a storage failure or an unsupported entry stops the store; see
 	// ErrQuarantined. It must not wait for Close.
 	OnFatal func(error)
+	// Admission may be nil.
+	Admission *admission.Metrics
 }
 
 // Store holds the replicas of one node. It is safe for concurrent use.

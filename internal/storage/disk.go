@@ -64,7 +64,7 @@ func isDiskError(err error) bool {
 func isDeviceError(err error) bool { return isDiskError(err) && !volumefile.IsOutOfSpace(err) }
 
 func openDisk(options Options, directory string) (_ *disk, err error) {
-	d := &disk{options: options, directory: directory, scheduler: newScheduler(), clusterKeyChanged: make(chan struct{}, 1)}
+	d := &disk{options: options, directory: directory, scheduler: newScheduler(options.Admission), clusterKeyChanged: make(chan struct{}, 1)}
 	if err := options.FS.MakeDirectory(directory); err != nil {
 		return nil, err
 	}

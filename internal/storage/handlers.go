@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -51,7 +52,11 @@ func (s *Service) writeShard(request *pooledWriteRequest, payload buffer.Slice, 
 		reply.Send(nil, err)
 	case !request.IsRepair:
 		d.scheduler.recordActivity(priorityClient)
-		member.WriteShard(request.Header, payload, false, func(err error) { reply.Send(nil, err) })
+		if done := func(err error) { reply.Send(nil, err) }; reply.GetLabel().Class == admission.ClassInteractive {
+			member.WriteUrgentShard(request.Header, payload, done)
+		} else {
+			member.WriteShard(request.Header, payload, false, done)
+		}
 	default:
 		header := request.Header.CloneVT()
 		go func() {
@@ -89,7 +94,7 @@ func (s *Service) readShard(request *pb.ReadShardRequest, payload buffer.Slice, 
 		// A member under recovery must not occupy the read slots.
 		err := member.LoadIndex()
 		if err == nil {
-			err = d.scheduler.runRead(s.ctx, level, int64(request.Length), func() (err error) {
+			err = d.scheduler.runRead(s.ctx, level, reply.GetLabel(), int64(request.Length), func() (err error) {
 				if request.IsSequential {
 					member.PrefetchShard(id, int(request.Offset), int(request.Length))
 				}
@@ -232,7 +237,7 @@ func (s *Service) listShards(ctx context.Context, request *pb.ListShardsRequest)
 		return nil, err
 	}
 	limit := clampPageSize(request.Limit)
-	err = d.scheduler.runRead(ctx, priorityRepair, int64(limit)*256, func() (err error) {
+	err = d.scheduler.runRead(ctx, priorityRepair, admission.Label{}, int64(limit)*256, func() (err error) {
 		if response, err = member.ListShards(after, limit); err == nil {
 			response.BootId = s.options.BootID
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 )
@@ -33,7 +34,7 @@ type priorityClass struct {
 	// contendedRate, in bytes per second, applies while a higher priority is active.
 	contendedRate int64
 	// readSlots bounds the concurrent reads, and with them the blocked threads.
-	readSlots chan struct{}
+	readSlots *admission.Semaphore
 	// maxQueuedCost bounds queuedCost, the bytes that admitted requests hold.
 	maxQueuedCost int64
 	queuedCost    atomic.Int64
@@ -48,14 +49,18 @@ type priorityClass struct {
 // scheduler shares one disk. A priority runs at full speed unless a higher one is active, and is
 // then limited to a fraction of a hard disk's bandwidth.
 type scheduler struct {
+	metrics *admission.Metrics
 	origin  time.Time
 	classes [priorityCount]priorityClass
 }
 
-func newScheduler() *scheduler {
-	return &scheduler{origin: time.Now().Add(-activityWindow), classes: [priorityCount]priorityClass{
-		priorityClient:      {readSlots: make(chan struct{}, 32), maxQueuedCost: 8192 * minRequestCost},
-		priorityRepair:      {contendedRate: 48 << 20, readSlots: make(chan struct{}, 4), maxQueuedCost: 256 << 20},
+func newScheduler(metrics *admission.Metrics) *scheduler {
+	newSlots := func(count int64) *admission.Semaphore {
+		return admission.NewSemaphore(admission.CauseStorage, count, 1, metrics)
+	}
+	return &scheduler{metrics: metrics, origin: time.Now().Add(-activityWindow), classes: [priorityCount]priorityClass{
+		priorityClient:      {readSlots: newSlots(32), maxQueuedCost: 8192 * minRequestCost},
+		priorityRepair:      {contendedRate: 48 << 20, readSlots: newSlots(4), maxQueuedCost: 256 << 20},
 		priorityMaintenance: {contendedRate: 12 << 20},
 	}}
 }
@@ -104,12 +109,18 @@ func (s *scheduler) waitForTurn(ctx context.Context, level priority, size int64)
 	return clock.WaitForDuration(ctx, start-now)
 }
 
-// runRead runs read in one of the priority's read slots, after waitForTurn.
-func (s *scheduler) runRead(ctx context.Context, level priority, size int64, read func() error) error {
+// runRead runs read in one of the priority's read slots, after waitForTurn, unless the deadline of label passes first.
+func (s *scheduler) runRead(ctx context.Context, level priority, label admission.Label, size int64, read func() error) error {
 	if err := s.waitForTurn(ctx, level, size); err != nil {
 		return err
 	}
-	s.classes[level].readSlots <- struct{}{}
-	defer func() { <-s.classes[level].readSlots }()
+	slots := s.classes[level].readSlots
+	if err := slots.AcquireWithLabel(ctx, label, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+	if err := s.metrics.CheckDeadline(label); err != nil {
+		return err
+	}
 	return read()
 }

@@ -13,7 +13,7 @@ import (
 
 func TestLowerPriorityIsPacedOnlyWhileAHigherOneIsActive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScheduler()
+		s := newScheduler(nil)
 		// measureTransfer returns the simulated time for 48 MiB at level while competitor is active.
 		measureTransfer := func(level, competitor priority) time.Duration {
 			time.Sleep(time.Second)
@@ -32,7 +32,7 @@ func TestLowerPriorityIsPacedOnlyWhileAHigherOneIsActive(t *testing.T) {
 }
 
 func TestQueuesAreBoundedByPriority(t *testing.T) {
-	s := newScheduler()
+	s := newScheduler(nil)
 	require.NoError(t, s.admitRequest(priorityRepair, 200<<20))
 	require.ErrorIs(t, s.admitRequest(priorityRepair, 100<<20), object.SlowDown)
 	require.NoError(t, s.admitRequest(priorityClient, 0))

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -47,6 +48,8 @@ type Options struct {
 	Logger                    *slog.Logger
 	// IsDiskSlow reports whether a disk is excluded for its sync latency. It may be nil.
 	IsDiskSlow func(diskID uint64) bool
+	// Admission may be nil.
+	Admission *admission.Metrics
 }
 
 // Service is the storage side of one node. It is safe for concurrent use.

@@ -14,6 +14,8 @@ import (
 const (
 	// maxBatchSize bounds the time for which one batch occupies the disk.
 	maxBatchSize = 8 << 20
+	// maxUrgentBatchSize leaves room for urgent shards in a batch that a large shard has filled.
+	maxUrgentBatchSize = 2*maxBatchSize + 2<<20
 	// A batch is also full once it has staged maxStagedSize, so that its buffer can be reused.
 	maxStagedSize      = 4 << 20
 	maxStagingCapacity = maxStagedSize + 2*alignedPayloadSize
@@ -58,7 +60,17 @@ var headerScratchPool = sync.Pool{New: func() any { return new(headerScratch) }}
 // payload, and does not retain header. done is called once, after the sync or with an error, and must
 // not block. A sealed member accepts only repair writes. A second write of a chunk replaces the first.
 func (m *Member) WriteShard(header *pb.ShardHeader, payload buffer.Slice, isRepair bool, done func(error)) {
-	err := m.stageShard(header, payload, isRepair, done)
+	m.writeShard(header, payload, isRepair, false, done)
+}
+
+// WriteUrgentShard is WriteShard for a client's shard that joins the member's next batch, and takes
+// the disk ahead of other members.
+func (m *Member) WriteUrgentShard(header *pb.ShardHeader, payload buffer.Slice, done func(error)) {
+	m.writeShard(header, payload, false, true, done)
+}
+
+func (m *Member) writeShard(header *pb.ShardHeader, payload buffer.Slice, isRepair, isUrgent bool, done func(error)) {
+	err := m.stageShard(header, payload, isRepair, isUrgent, done)
 	payload.Release()
 	if err != nil {
 		done(err)
@@ -67,7 +79,7 @@ func (m *Member) WriteShard(header *pb.ShardHeader, payload buffer.Slice, isRepa
 
 // stageShard checksums and copies a payload on the caller's goroutine, while it is in the CPU cache;
 // see journal/group-commit.md.
-func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, isRepair bool, done func(error)) error {
+func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, isRepair, isUrgent bool, done func(error)) error {
 	id, err := getChunkID(header)
 	if err != nil {
 		return err
@@ -90,7 +102,7 @@ func (m *Member) stageShard(header *pb.ShardHeader, payload buffer.Slice, isRepa
 		return object.NewError(object.MemberSealed, "member of volume %d is sealed", m.volumeID)
 	}
 	size := int64(operationOverhead + len(payload.Bytes))
-	group, err := m.joinGroup(true, size, done)
+	group, err := m.joinGroup(true, isUrgent, size, done)
 	if err != nil {
 		return err
 	}
@@ -119,7 +131,7 @@ func (m *Member) SealWrites() error {
 func (m *Member) commitMarks(deletedIDs []ChunkID, damagedEntries []entry) error {
 	result := make(chan error, 1)
 	m.mutex.Lock()
-	group, err := m.joinGroup(false, int64(len(deletedIDs)*operationOverhead), func(err error) { result <- err })
+	group, err := m.joinGroup(false, false, int64(len(deletedIDs)*operationOverhead), func(err error) { result <- err })
 	if err == nil {
 		group.deletedIDs = append(group.deletedIDs, deletedIDs...)
 		group.damagedEntries = append(group.damagedEntries, damagedEntries...)
@@ -133,7 +145,7 @@ func (m *Member) commitMarks(deletedIDs []ChunkID, damagedEntries []entry) error
 
 // joinGroup adds an operation of size bytes to a queued group, which the caller fills before it
 // releases mutex. A shard may overtake queued marks, which are concurrent with it.
-func (m *Member) joinGroup(isShard bool, size int64, done func(error)) (*commitGroup, error) {
+func (m *Member) joinGroup(isShard, isUrgent bool, size int64, done func(error)) (*commitGroup, error) {
 	if m.closeErr != nil {
 		return nil, m.closeErr
 	}
@@ -145,8 +157,13 @@ func (m *Member) joinGroup(isShard bool, size int64, done func(error)) (*commitG
 	for isShard && index >= 0 && !m.queue[index].hasShards() {
 		index--
 	}
-	if index < 0 || m.queue[index].hasShards() != isShard || m.queue[index].isFull() {
+	if isUrgent && index >= 0 && m.queue[0].hasShards() && m.queue[0].queuedSize+size <= maxUrgentBatchSize {
+		index = 0
+	} else if index < 0 || m.queue[index].hasShards() != isShard || m.queue[index].isFull() {
 		index, m.queue = len(m.queue), append(m.queue, m.store.takeGroup())
+	}
+	if isUrgent && index == 0 {
+		m.hasUrgentWrite.Store(true)
 	}
 	group := m.queue[index]
 	group.callbacks, group.queuedSize = append(group.callbacks, done), group.queuedSize+size
@@ -182,6 +199,7 @@ func (m *Member) drainQueue() {
 func (m *Member) takeNextGroup() *commitGroup {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.hasUrgentWrite.Store(false)
 	group := m.queue[0]
 	m.queue = slices.Delete(m.queue, 0, 1)
 	return group
@@ -203,7 +221,7 @@ func (m *Member) commitNextGroup() (group *commitGroup, err error) {
 	if err != nil {
 		return m.takeNextGroup(), err
 	}
-	defer m.store.releaseCommitSlot(m.store.acquireCommitSlot())
+	defer m.store.releaseCommitSlot(m.store.acquireCommitSlot(&m.hasUrgentWrite))
 	if group = m.takeNextGroup(); group.hasShards() {
 		defer m.store.syncs.RecordSync(time.Now(), group.queuedSize)
 	}

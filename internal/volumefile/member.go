@@ -28,6 +28,8 @@ type Member struct {
 	nextPathCheck atomic.Int64
 	// hasGarbage means that the member may have space to reclaim.
 	hasGarbage atomic.Bool
+	// hasUrgentWrite means that the first group of queue has an urgent shard.
+	hasUrgentWrite atomic.Bool
 
 	// maintenanceMutex serializes ReclaimSpace and removal.
 	maintenanceMutex sync.Mutex

@@ -55,7 +55,7 @@ type Store struct {
 	useCount                  atomic.Int64
 
 	openedAt    time.Time
-	commitSlots chan int
+	commitSlots slotPool
 	// commitStarts holds for each slot the time since openedAt at which it was acquired, or 0.
 	commitStarts [commitSlotCount]atomic.Int64
 	syncs        syncmeter.Meter
@@ -79,11 +79,11 @@ func Open(options Options) (*Store, error) {
 	options.MaxLoadedMembers = cmp.Or(options.MaxLoadedMembers, 128)
 	options.IdleDelay = cmp.Or(options.IdleDelay, 5*time.Second)
 	s := &Store{
-		options: options, openedAt: time.Now(), commitSlots: make(chan int, commitSlotCount), spareGroups: make(chan *commitGroup, maxSpareGroups),
+		options: options, openedAt: time.Now(), spareGroups: make(chan *commitGroup, maxSpareGroups),
 		members: map[uint64]*Member{}, loaded: map[*Member]struct{}{},
 	}
 	for slot := range commitSlotCount {
-		s.commitSlots <- slot
+		s.commitSlots.releaseSlot(slot)
 	}
 	if err := options.FS.MakeDirectory(options.Directory); err != nil {
 		return nil, err
@@ -280,15 +280,15 @@ func (s *Store) recycleGroup(group *commitGroup) {
 	}
 }
 
-func (s *Store) acquireCommitSlot() int {
-	slot := <-s.commitSlots
+func (s *Store) acquireCommitSlot(isUrgent *atomic.Bool) int {
+	slot := s.commitSlots.acquireSlot(isUrgent)
 	s.commitStarts[slot].Store(int64(max(time.Since(s.openedAt), 1)))
 	return slot
 }
 
 func (s *Store) releaseCommitSlot(slot int) {
 	s.commitStarts[slot].Store(0)
-	s.commitSlots <- slot
+	s.commitSlots.releaseSlot(slot)
 }
 
 // GetCommitAge returns for how long the oldest running batch has been running. Time in the queue
