@@ -74,7 +74,7 @@ type Permit struct {
 // NewLimiter returns the limiter of a gateway with coreCount cores. It starts no goroutine. metrics may be nil.
 func NewLimiter(coreCount int, metrics *Metrics) *Limiter {
 	l := &Limiter{controller: newDelayController(coreCount), intake: newIntakeBudget(coreCount)}
-	l.queue = waitQueue{resource: l, cause: CauseOverload, costUnit: 1, metrics: metrics}
+	l.queue = waitQueue{resource: l, cause: CauseOverload, metrics: metrics}
 	metrics.setLimit(l.controller.limit)
 	return l
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -110,7 +111,7 @@ func (m *Metrics) dropWork(ctx context.Context) error {
 	if m != nil {
 		m.dropped.WithLabelValues("canceled").Inc()
 	}
-	return object.NewError(object.ServiceUnavailable, "the request ended before it was admitted: %v", context.Cause(ctx))
+	return errors.Join(object.NewError(object.ServiceUnavailable, "the request ended before it was admitted"), context.Cause(ctx))
 }
 
 // CheckDeadline returns object.SlowDown, and counts the work as dropped, if the deadline of label has passed.

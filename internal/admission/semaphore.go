@@ -12,10 +12,10 @@ type Semaphore struct {
 	available int64
 }
 
-// NewSemaphore returns a semaphore of size. costUnit is the size of a small acquisition. metrics may be nil.
-func NewSemaphore(cause Cause, size, costUnit int64, metrics *Metrics) *Semaphore {
+// NewSemaphore returns a semaphore of size. metrics may be nil.
+func NewSemaphore(cause Cause, size int64, metrics *Metrics) *Semaphore {
 	s := &Semaphore{available: size}
-	s.queue = waitQueue{resource: s, cause: cause, costUnit: costUnit, metrics: metrics}
+	s.queue = waitQueue{resource: s, cause: cause, metrics: metrics}
 	return s
 }
 
@@ -27,14 +27,14 @@ func (s *Semaphore) tryAcquire(amount int64, _ time.Time) (Permit, bool) {
 	return Permit{}, true
 }
 
-// Acquire waits for amount, which is at most the size, for the request of ctx. It fails with
+// Acquire waits for one unit for the request of ctx. It fails with
 // object.SlowDown, or with object.ServiceUnavailable if ctx ends.
-func (s *Semaphore) Acquire(ctx context.Context, amount int64) error {
+func (s *Semaphore) Acquire(ctx context.Context) error {
 	r := findRequest(ctx)
-	return s.acquireAmount(ctx, GetLabel(ctx), amount, r == nil || r.isStarted.Load())
+	return s.acquireAmount(ctx, GetLabel(ctx), 1, r == nil || r.isStarted.Load())
 }
 
-// AcquireWithLabel is Acquire for work that a gateway has admitted, which overload does not refuse.
+// AcquireWithLabel waits for amount, at most the size, for work that a gateway has admitted. Overload does not refuse that.
 func (s *Semaphore) AcquireWithLabel(ctx context.Context, label Label, amount int64) error {
 	return s.acquireAmount(ctx, label, amount, true)
 }
@@ -49,16 +49,6 @@ func (s *Semaphore) acquireAmount(ctx context.Context, label Label, amount int64
 	}
 	_, err := s.queue.waitForGrant(ctx, label, amount, isStarted, time.Now())
 	return err
-}
-
-// TryAcquire takes amount if it is available and no request waits.
-func (s *Semaphore) TryAcquire(amount int64) (isAcquired bool) {
-	s.queue.mutex.Lock()
-	defer s.queue.mutex.Unlock()
-	if s.queue.isEmpty() {
-		_, isAcquired = s.tryAcquire(amount, time.Time{})
-	}
-	return isAcquired
 }
 
 // Release returns amount.

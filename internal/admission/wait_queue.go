@@ -27,8 +27,6 @@ type waiter struct {
 	result chan error
 }
 
-var waiterPool = sync.Pool{New: func() any { return &waiter{result: make(chan error, 1)} }}
-
 // listIndex selects the links of a waiter.
 type listIndex int
 
@@ -93,10 +91,9 @@ type resource interface {
 type waitQueue struct {
 	resource resource
 	// cause names the queue in errors and metrics.
-	cause Cause
-	// costUnit is the amount of the resource that has the cost 1 in the fair order.
-	costUnit int64
-	metrics  *Metrics
+	cause        Cause
+	metrics      *Metrics
+	spareWaiters sync.Pool
 
 	mutex     sync.Mutex
 	scheduler flowScheduler[waiterBacklog]
@@ -116,8 +113,11 @@ func (q *waitQueue) isEmpty() bool { return len(q.scheduler.backlogged) == 0 }
 
 // waitForGrant is called with the mutex, and releases it. A grant may precede the end of ctx.
 func (q *waitQueue) waitForGrant(ctx context.Context, label Label, cost int64, isStarted bool, now time.Time) (Permit, error) {
-	w := waiterPool.Get().(*waiter)
-	defer waiterPool.Put(w)
+	w, isReused := q.spareWaiters.Get().(*waiter)
+	if !isReused {
+		w = &waiter{result: make(chan error, 1)}
+	}
+	defer q.spareWaiters.Put(w)
 	w.flow, w.cost, w.enqueuedAt, w.isStarted, w.permit = q.scheduler.getFlow(label), cost, now, isStarted, Permit{}
 	w.flow.backlog.getList(w).appendWaiter(flowList, w)
 	q.all.getList(w).appendWaiter(queueList, w)
@@ -179,7 +179,7 @@ func (q *waitQueue) grantWaiters(now time.Time) {
 			return
 		}
 		if isFairTurn {
-			q.scheduler.chargeNextFlow(1 + (w.cost-1)/q.costUnit)
+			q.scheduler.chargeNextFlow(w.cost)
 			q.overdueCredit = min(q.overdueCredit, 0) + w.cost
 		} else {
 			q.overdueCredit -= w.cost

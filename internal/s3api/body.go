@@ -99,7 +99,7 @@ func (c *call) readVerifiedBody(body gateway.Body) ([]byte, error) {
 		return nil, newDocumentSizeError()
 	}
 	if body.Size > smallDocumentSize || body.Size == gateway.UnknownSize {
-		if err := c.server.largeDocumentSlots.Acquire(c.Context, 1); err != nil {
+		if err := c.server.largeDocumentSlots.Acquire(c.Context); err != nil {
 			return nil, err
 		}
 		c.holdsLargeDocumentSlot = true

@@ -81,7 +81,7 @@ func NewServer(options Options) (*Server, error) {
 		gateway: options.Gateway, limiter: options.Limiter,
 		cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster), scheme: "http",
 		logger: options.Logger, auditLogger: options.AuditLogger,
-		largeDocumentSlots: admission.NewSemaphore(admission.CauseDocumentMemory, maxLargeDocumentCount, 1, options.Admission),
+		largeDocumentSlots: admission.NewSemaphore(admission.CauseDocumentMemory, maxLargeDocumentCount, options.Admission),
 	}
 	if s.auditLogger == nil {
 		s.auditLogger = s.logger

@@ -56,7 +56,7 @@ type scheduler struct {
 
 func newScheduler(metrics *admission.Metrics) *scheduler {
 	newSlots := func(count int64) *admission.Semaphore {
-		return admission.NewSemaphore(admission.CauseStorage, count, 1, metrics)
+		return admission.NewSemaphore(admission.CauseStorage, count, metrics)
 	}
 	return &scheduler{metrics: metrics, origin: time.Now().Add(-activityWindow), classes: [priorityCount]priorityClass{
 		priorityClient:      {readSlots: newSlots(32), maxQueuedCost: 8192 * minRequestCost},

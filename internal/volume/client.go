@@ -21,17 +21,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
 const (
-	// maxLargeWriteBytes bounds the large chunks that one client has in flight. More would only
-	// lengthen the disks' queues.
+	// maxLargeWriteBytes bounds the memory of the large chunks that one client has in flight, which includes
+	// those whose requests have ended.
 	maxLargeWriteBytes = 96 << 20
 	maxCachedRecords   = 1 << 16
 	maxTrackedChunks   = 1 << 12
@@ -83,7 +83,7 @@ type Client struct {
 	writtenBytes atomic.Int64
 	// writeCount is the number of chunks that are being written.
 	writeCount              atomic.Int64
-	largeWrites             *semaphore.Weighted
+	largeWrites             *admission.Semaphore
 	writeHedges, readHedges hedgeBudget
 	// codedOutageStart is nil unless the last search for a coded volume failed.
 	codedOutageStart atomic.Pointer[time.Time]
@@ -100,7 +100,7 @@ type Client struct {
 func NewClient(options Options) *Client {
 	c := &Client{
 		options:         options,
-		refreshRequests: make(chan struct{}, 1), largeWrites: semaphore.NewWeighted(maxLargeWriteBytes),
+		refreshRequests: make(chan struct{}, 1), largeWrites: admission.NewSemaphore(admission.CauseStorage, maxLargeWriteBytes, nil),
 		records:   newCache[uint64](maxCachedRecords, func(*volumeRecord) int64 { return 1 }),
 		chunks:    newCache[ChunkAddress](options.CacheSize, func(content []byte) int64 { return int64(cap(content)) + 128 }),
 		readSizes: newCache[ChunkAddress](maxTrackedChunks, func(int64) int64 { return 1 }),

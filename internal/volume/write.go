@@ -48,7 +48,7 @@ func (c *Client) WriteChunk(ctx context.Context, chunk *pb.ChunkReference, data 
 		return 0, object.NewError(object.InvalidArgument, "chunk has %d bytes, and the limit is %d", size, object.MaxStoredChunkSize)
 	}
 	if !object.IsSmallChunk(size) {
-		if err := c.largeWrites.Acquire(ctx, size); err != nil {
+		if err := c.largeWrites.AcquireWithLabel(ctx, admission.GetLabel(ctx), size); err != nil {
 			return 0, err
 		}
 	}

@@ -1,0 +1,93 @@
+package admission
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+func TestFairQueueServesPriorityClassesFirstAndTenantsInTurn(t *testing.T) {
+	var queue FairQueue[string]
+	for range 3 {
+		queue.PushItem(Label{Tenant: 1, Class: ClassBulk}, "a")
+	}
+	order := []string{queue.PopItem()}
+	queue.PushItem(Label{Tenant: 2, Class: ClassBulk}, "b")
+	queue.PushItem(Label{Tenant: 1, Class: ClassInteractive}, "1")
+	queue.PushItem(Label{Tenant: 1, Class: ClassInteractive}, "2")
+	for !queue.IsEmpty() {
+		order = append(order, queue.PopItem())
+	}
+	require.Equal(t, "a12baa", strings.Join(order, ""))
+}
+
+func TestIdleFlowsAreRemoved(t *testing.T) {
+	var queue FairQueue[Tenant]
+	for tenant := range Tenant(10 * minSweptFlowCount) {
+		queue.PushItem(Label{Tenant: tenant}, tenant)
+		require.Equal(t, tenant, queue.PopItem())
+	}
+	require.LessOrEqual(t, len(queue.scheduler.flows), minSweptFlowCount)
+}
+
+func TestOverloadRefusesOnlyRequestsThatHaveNotStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore, start := NewSemaphore(CauseDocumentMemory, 1, nil), time.Now()
+		require.NoError(t, semaphore.Acquire(t.Context()))
+		started := WithRequest(t.Context(), 1, ClassBulk)
+		_, err := NewLimiter(1, nil).AdmitCall(started, OperationTransfer, 8<<20)
+		require.NoError(t, err)
+		result := make(chan error)
+		go func() { result <- semaphore.Acquire(started) }()
+
+		require.ErrorIs(t, semaphore.Acquire(WithRequest(t.Context(), 1, ClassBulk)), object.SlowDown)
+		require.InDelta(t, OverloadQueueTimeout+overloadInterval, time.Since(start), float64(tickInterval), "a shorter stall refuses nothing")
+		require.ErrorIs(t, <-result, object.SlowDown)
+		require.InDelta(t, QueueTimeout, time.Since(start), float64(tickInterval))
+		time.Sleep(2 * overloadInterval)
+		synctest.Wait()
+		require.False(t, semaphore.queue.isOverloaded || semaphore.queue.isTicking)
+	})
+}
+
+func TestCanceledWaiterTakesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore := NewSemaphore(CauseStorage, 1, nil)
+		require.NoError(t, semaphore.Acquire(t.Context()))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, semaphore.Acquire(ctx), context.DeadlineExceeded)
+		semaphore.Release(1)
+		require.NoError(t, semaphore.Acquire(t.Context()))
+	})
+}
+
+func TestTimeoutsAreOrdered(t *testing.T) {
+	// The AWS CLI and SDKs for Python wait 60 s for a response.
+	const shortClientTimeout, defaultClientTimeout = 2 * time.Second, 60 * time.Second
+	for reason, pair := range map[string][2]time.Duration{
+		"an overdue request is helped before it is refused":   {overdueDelay, OverloadQueueTimeout},
+		"stalled calls free the limit before any is refused":  {2 * permitEpoch, OverloadQueueTimeout},
+		"started requests leave new ones a turn":              {startedPrecedence, OverloadQueueTimeout},
+		"the longest admitted wait leaves time for the work":  {OverloadQueueTimeout + tickInterval + maxBaseline, shortClientTimeout},
+		"abandoned work is dropped before its turn":           {DisconnectDelay, OverloadQueueTimeout},
+		"a failover is no overload":                           {MetadataHedgeDelay + MetadataRefusalTimeout, overloadInterval},
+		"overload refuses before the queue's own timeout":     {OverloadQueueTimeout + overloadInterval, QueueTimeout},
+		"a refusal is reported before a range is unavailable": {MetadataRefusalTimeout, MetadataTimeout},
+		"a full disk is reported before an attempt moves":     {StorageFullTimeout, ChunkAttemptTimeout},
+		"a write has time for three volumes":                  {2 * ChunkAttemptTimeout, ChunkWriteTimeout},
+		"a read outlasts its retries and a disk's queue":      {max(ChunkReadRetryTimeout, QueueTimeout), ChunkReadTimeout},
+		"slow disks get longer than unresponsive ones":        {ChunkWriteTimeout, SlowChunkWriteTimeout},
+		"a client sees the failure of a queued call":          {QueueTimeout + max(MetadataTimeout, ChunkWriteTimeout), defaultClientTimeout},
+		"a client sees the failure of a slow write":           {OverloadQueueTimeout + overloadInterval + SlowChunkWriteTimeout, defaultClientTimeout},
+		"an idle connection outlasts a stalled request":       {max(ClientProgressTimeout, defaultClientTimeout), ClientIdleTimeout},
+	} {
+		require.Less(t, pair[0], pair[1], reason)
+	}
+}
