@@ -5,14 +5,14 @@ import "time"
 // journal/admission.md has the measurements behind these values.
 const (
 	// The lowest limit keeps batches large when the delay has another cause than the gateway's own calls.
-	minLimitPerCore = 40
+	minLimitPerCore = 32
 	maxMinLimit     = 320
 	maxLimit        = 1 << 16
 	// A call is late if it exceeds twice its operation's baseline by targetDelay, plus delayPerCost for its size.
-	targetDelay = 30 * time.Millisecond
+	targetDelay = 40 * time.Millisecond
 	// Reads wait for no sync and gain little from large batches, so their target is lower.
 	readTargetDelay = 15 * time.Millisecond
-	delayPerCost    = 250 * time.Microsecond
+	delayPerCost    = 200 * time.Microsecond
 	// A round lasts at least minRoundDuration, and until calls of the limit's cost have both begun and ended in it.
 	minRoundDuration = 50 * time.Millisecond
 	// The baseline is the shortest call of each baselineInterval, up to maxBaseline.
@@ -40,7 +40,7 @@ type baseline struct {
 }
 
 func newDelayController(coreCount int) delayController {
-	minLimit := min(int64(coreCount)*minLimitPerCore, maxMinLimit)
+	minLimit := min(int64(coreCount+1)*minLimitPerCore, maxMinLimit)
 	return delayController{limit: minLimit, minLimit: minLimit}
 }
 

@@ -5,7 +5,7 @@ import "time"
 const (
 	// During a backlog, a gateway accepts one connection for each costPerConnection that it admits, and
 	// minConnectionRatePerCore more per second.
-	costPerConnection        = 3
+	costPerConnection        = 6
 	minConnectionRatePerCore = 100
 	maxConnectionBurst       = 64
 	intakeRetryDelay         = 10 * time.Millisecond

@@ -190,7 +190,7 @@ func TestLimitFollowsQueuingDelayAndNotTheBaseline(t *testing.T) {
 
 // fillLimiter takes the limit and the bulk reserve with calls that do not end.
 func fillLimiter(t *testing.T, limiter *Limiter) {
-	for range minLimitPerCore + reserveSize {
+	for range limiter.controller.limit + reserveSize {
 		_, err := limiter.AdmitCall(WithRequest(t.Context(), 1, ClassBulk), OperationCommand, 0)
 		require.NoError(t, err)
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"runtime"
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
@@ -27,6 +28,11 @@ func runAdmitted[Result any](
 		return result, err
 	}
 	result, err = call()
+	if operation == admission.OperationChunkRead && !object.IsSmallChunk(size) {
+		// A local or coalesced read is quick, and the work is in sending its bytes. Passing through the run
+		// queue under the permit makes that work count as delay.
+		runtime.Gosched()
+	}
 	permit.FinishCall(err == nil || ctx.Err() == nil)
 	if errors.Is(err, object.SlowDown) {
 		cause := admission.CauseMetadata

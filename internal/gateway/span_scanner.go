@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -29,6 +30,7 @@ type spanScanner struct {
 	entries     []*pb.ListEntry
 	// speculative holds scans that began ahead of cursor, in key order.
 	speculative []*rangeScan
+	running     sync.WaitGroup
 }
 
 type rangeScan struct {
@@ -41,6 +43,7 @@ type rangeScan struct {
 
 func (s *spanScanner) collectEntries(ctx context.Context) ([]*pb.ListEntry, error) {
 	ctx, cancel := context.WithCancel(ctx)
+	defer s.running.Wait()
 	defer cancel()
 	fanout := minScanFanout
 	for scanCount := 0; len(s.entries) < s.limit && s.cursor != nil; scanCount++ {
@@ -83,10 +86,10 @@ func (s *spanScanner) startSpeculativeScans(ctx context.Context, fanout int) {
 		}
 		scan := &rangeScan{start: span.Start, limit: s.limit - len(s.entries), done: make(chan struct{})}
 		s.speculative = append(s.speculative, scan)
-		go func() {
+		s.running.Go(func() {
 			s.runScan(ctx, scan, false)
 			close(scan.done)
-		}()
+		})
 	}
 }
 
