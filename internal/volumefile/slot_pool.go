@@ -16,7 +16,7 @@ type slotPool struct {
 }
 
 type slotWaiter struct {
-	// isUrgent may be set during the wait.
+	// isUrgent may be set during the wait, and is nil if it never is.
 	isUrgent *atomic.Bool
 	granted  chan int
 }
@@ -43,7 +43,7 @@ func (p *slotPool) releaseSlot(slot int) {
 	}
 	index := 0
 	if !p.wasOvertaken {
-		index = max(0, slices.IndexFunc(p.waiters, func(waiter slotWaiter) bool { return waiter.isUrgent.Load() }))
+		index = max(0, slices.IndexFunc(p.waiters, func(waiter slotWaiter) bool { return waiter.isUrgent != nil && waiter.isUrgent.Load() }))
 	}
 	p.waiters[index].granted <- slot
 	p.waiters, p.wasOvertaken = slices.Delete(p.waiters, index, index+1), index > 0

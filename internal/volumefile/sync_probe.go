@@ -12,7 +12,7 @@ func (s *Store) GetSyncTotals() *pb.SyncTotals { return s.syncs.GetTotals(s.GetC
 
 // ProbeSync measures a disk that gets no writes: it syncs one block to a temporary file at path, as a batch would.
 func (s *Store) ProbeSync(path string) error {
-	defer s.releaseCommitSlot(s.acquireCommitSlot())
+	defer s.releaseCommitSlot(s.acquireCommitSlot(nil))
 	file, err := s.options.FS.CreateFile(path)
 	if err != nil {
 		return err
