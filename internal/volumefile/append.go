@@ -61,9 +61,12 @@ func (f *memberFile) appendShards(shards *batch) error {
 	if err := f.appendBatch(shards, digest); err != nil {
 		return err
 	}
+	f.isSettled = false
 	var err error
 	for _, record := range records {
 		record.offset += start
+		header := shards.staging[record.position:][:record.headerSize]
+		f.cacheDescriptor(record.layout, header[fixedHeaderSize:len(header)-getChecksumTableSize(int(record.payloadSize))])
 		err = errors.Join(err, f.putEntry(record.entry))
 	}
 	return err

@@ -44,8 +44,8 @@ func (g *commitGroup) hasChanges() bool {
 	return g.hasShards() || len(g.deletedIDs)+len(g.damagedEntries) > 0
 }
 
-func (g *commitGroup) isFull() bool {
-	return g.queuedSize >= maxBatchSize || len(g.shards.staging) >= maxStagedSize
+func (g *commitGroup) isFull(batchSize int64) bool {
+	return g.queuedSize >= batchSize || len(g.shards.staging) >= maxStagedSize
 }
 
 // headerScratch holds the encoded parts of one shard's header.
@@ -159,7 +159,7 @@ func (m *Member) joinGroup(isShard, isUrgent bool, size int64, done func(error))
 	}
 	if isUrgent && index >= 0 && m.queue[0].hasShards() && m.queue[0].queuedSize+size <= maxUrgentBatchSize {
 		index = 0
-	} else if index < 0 || m.queue[index].hasShards() != isShard || m.queue[index].isFull() {
+	} else if index < 0 || m.queue[index].hasShards() != isShard || m.queue[index].isFull(m.store.pacer.getBatchSize()) {
 		index, m.queue = len(m.queue), append(m.queue, m.store.takeGroup())
 	}
 	if isUrgent && index == 0 {

@@ -9,7 +9,7 @@
 //  3. Every returned byte is covered by a checksum that is bound to the disk, volume, slot, file
 //     offset and chunk ID.
 //  4. Only a member created by this Store accepts client writes. Members found on disk are sealed.
-//  5. The footer is derived data: scanning the records rebuilds it.
+//  5. The footer and its header table are derived data: scanning the records rebuilds them.
 //  6. Space is deallocated only after the deletion or replacement that frees it is synced. On a full
 //     disk a deletion takes effect first, and is acknowledged once its record fits.
 //  7. A failed read is damage unless its cause is known to be harmless, and affects only its member.

@@ -32,6 +32,8 @@ type FS interface {
 	RemoveFile(path string) error
 	// GetSpace excludes from both values the blocks that are reserved for other users.
 	GetSpace(path string) (capacity, available int64, err error)
+	// GetMountDistance returns how many levels path, which need not exist, is below the root of its file system.
+	GetMountDistance(path string) (int, error)
 }
 
 // File is an open file. Its methods may be called concurrently.
@@ -138,6 +140,27 @@ func (OSFS) GetSpace(path string) (capacity, available int64, err error) {
 	}
 	available = int64(statistics.Bavail) * statistics.Bsize
 	return int64(statistics.Blocks-statistics.Bfree)*statistics.Bsize + available, available, nil
+}
+
+// GetMountDistance implements FS.
+func (o OSFS) GetMountDistance(path string) (int, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return 0, err
+	}
+	resolved, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		distance, err := o.GetMountDistance(filepath.Dir(path))
+		return distance + 1, err
+	}
+	for distance := 0; err == nil; distance, resolved = distance+1, filepath.Dir(resolved) {
+		var own, parent unix.Stat_t
+		err = errors.Join(unix.Stat(resolved, &own), unix.Stat(filepath.Dir(resolved), &parent))
+		if err == nil && (own.Dev != parent.Dev || own.Ino == parent.Ino) {
+			return distance, nil
+		}
+	}
+	return 0, err
 }
 
 // osFile has one descriptor for cached reads and one for direct I/O.

@@ -21,10 +21,10 @@ var errFooterDamaged error = object.NewError(object.ShardDamaged, "footer is dam
 
 // footer is the part of a footer that stays in memory: 20 bytes per page of 127 shards.
 type footer struct {
-	// The pages fill [pagesOffset, offset), and the footer record and its trailer fill [offset, end).
-	// All are 0 if the file has no footer.
-	pagesOffset, offset, end int64
-	firstIDs                 []ChunkID
+	// The header table, if any, fills [start, pagesOffset), the pages fill [pagesOffset, offset), and the
+	// footer record and its trailer fill [offset, end). All are 0 if the file has no footer.
+	start, pagesOffset, offset, end int64
+	firstIDs                        []ChunkID
 }
 
 // findPage returns the index of the only page that can contain id, or -1.
@@ -44,6 +44,13 @@ func decodeEntry(content []byte) entry {
 		offset: int64(packed & (1<<40 - 1)), headerSize: uint16(packed >> 40), flags: uint8(packed >> 56),
 		payloadSize: binary.LittleEndian.Uint32(content[28:]),
 	}}
+}
+
+// prefetchPages loads up to count pages with one read.
+func (f *memberFile) prefetchPages(firstIndex, count int) {
+	if count = min(count, len(f.footer.firstIDs)-firstIndex); count > 1 {
+		f.file.Prefetch(f.footer.pagesOffset+int64(firstIndex)*BlockSize, int64(count)*BlockSize)
+	}
 }
 
 // readPage reads a page into destination and returns its encoded entries.
@@ -90,15 +97,25 @@ func (f *memberFile) findFooterEntry(id ChunkID) (entry, bool, error) {
 // isFooterDue reports whether a sealed member needs a new footer. The thresholds bound the delta's
 // memory and the log that a load replays, and grow with the footer to bound write amplification.
 func (f *memberFile) isFooterDue() bool {
-	footerSize := f.footer.end - f.footer.pagesOffset
+	footerSize, logSize := f.footer.end-f.footer.start, f.end-f.footer.end
 	return f.footer.offset == 0 || f.isTailTorn ||
 		int64(f.delta.Len()) > min(max(1024, f.totals.ShardCount/8), 65536) ||
-		f.end-f.footer.end > max(64<<20, 16*footerSize)
+		logSize > max(64<<20, 16*footerSize) || f.isSettled && logSize > max(2*maxReadSize, footerSize)
+}
+
+// isCheckpointDue reports whether an open member needs a footer, which bounds the seeks of the scan
+// after a crash. A member of small shards is scanned sequentially, and its footer would delay many writes.
+func (f *memberFile) isCheckpointDue(maxMemberSize int64) bool {
+	return f.end-f.footer.end > max(16<<20, maxMemberSize/16) && f.totals.ShardCount*alignedPayloadSize <= f.end
 }
 
 // appendFooter durably appends the whole index. The caller passes the result to installFooter.
 func (f *memberFile) appendFooter() (footer, error) {
-	next := footer{pagesOffset: f.end, offset: f.end}
+	tableEnd, err := f.appendHeaderTable()
+	if err != nil {
+		return footer{}, err
+	}
+	next := footer{start: f.end, pagesOffset: tableEnd, offset: tableEnd}
 	pages := AllocateBlocks(min(256, len(f.footer.firstIDs)+f.delta.Len()/entriesPerPage+1) * BlockSize)[:0]
 	var pending []entry
 	for position := (cursor{}); !position.isDone; {
@@ -125,6 +142,9 @@ func (f *memberFile) appendFooter() (footer, error) {
 	if err != nil {
 		return footer{}, err
 	}
+	if tableSize := next.pagesOffset - next.start; tableSize > 0 {
+		descriptor = binary.LittleEndian.AppendUint32(descriptor, uint32(tableSize))
+	}
 	var record, closing batch
 	record.addIDs(kindFooter, descriptor, next.firstIDs)
 	segments, end := record.encodeSegments(f.seed, next.offset, nil)
@@ -148,7 +168,8 @@ func (f *memberFile) appendPage(pages []byte, entries []entry, offset int64) []b
 }
 
 func (f *memberFile) installFooter(next footer) {
-	f.holes.addExtent(f.footer.pagesOffset, f.footer.end)
+	f.holes.addExtent(f.footer.start, f.footer.end)
+	f.deltaHeaders = nil
 	f.footer, f.delta, f.isTailTorn, f.unsavedMarks = next, newDelta(), false, nil
 	f.setEnd(next.end)
 }
@@ -157,7 +178,8 @@ func (f *memberFile) installFooter(next footer) {
 func (f *memberFile) loadFooter(reader *sequentialReader, offset int64) error {
 	header, ok := reader.readHeader(offset)
 	var stored totals
-	if _, err := binary.Decode(header.descriptor, binary.LittleEndian, &stored); err != nil || !ok || header.kind != kindFooter {
+	totalsSize, err := binary.Decode(header.descriptor, binary.LittleEndian, &stored)
+	if err != nil || !ok || header.kind != kindFooter {
 		return errFooterDamaged
 	}
 	payload, ok := reader.readPayload(header.layout)
@@ -165,8 +187,15 @@ func (f *memberFile) loadFooter(reader *sequentialReader, offset int64) error {
 	if pageCount := int64(len(firstIDs)); !ok || uint64(stored.ShardCount) > uint64(pageCount*entriesPerPage) || pageCount >= offset/BlockSize {
 		return errFooterDamaged
 	}
+	pagesOffset, tableSize := offset-int64(len(firstIDs))*BlockSize, int64(0)
+	if extension := header.descriptor[totalsSize:]; len(extension) >= 4 {
+		tableSize = int64(binary.LittleEndian.Uint32(extension))
+	}
+	if tableSize >= min(pagesOffset, 2*maxPayloadSize) {
+		return errFooterDamaged
+	}
 	f.totals = stored
-	f.footer = footer{offset - int64(len(firstIDs))*BlockSize, offset, alignUp(header.getEnd()) + BlockSize, firstIDs}
+	f.footer = footer{pagesOffset - tableSize, pagesOffset, offset, alignUp(header.getEnd()) + BlockSize, firstIDs}
 	return nil
 }
 

@@ -54,12 +54,18 @@ type memberFile struct {
 	totals totals
 	// isTailTorn means that recovery found an incomplete batch, and that no footer follows it yet.
 	isTailTorn bool
-	holes      holeTracker
+	// isSettled means that no further shards are expected, so a footer is due after a shorter log.
+	isSettled bool
+	// prefetchedEnd is the end of the range that PrefetchNeighbors has loaded last.
+	prefetchedEnd atomic.Int64
+	holes         holeTracker
 	// unsavedMarks are applied to the index, but the disk had no space for their records.
 	unsavedMarks map[recordKind][]ChunkID
 
 	deltaMutex sync.Mutex
 	delta      *btree.BTreeG[entry]
+	// deltaHeaders has the rows of the records after the footer.
+	deltaHeaders headerTable
 }
 
 func newMemberFile(file File, seed checksumSeed) *memberFile {

@@ -88,17 +88,22 @@ func (m *Member) isDamaged() bool {
 	return m.totals.DamagedCount > 0 || m.hasLostRecords || m.loadErr != nil
 }
 
+// LoadTotals recovers the member unless that has succeeded before.
+func (m *Member) LoadTotals() error {
+	m.mutex.Lock()
+	isKnown := m.hasTotals && m.loadErr == nil
+	m.mutex.Unlock()
+	if isKnown {
+		return nil
+	}
+	return m.LoadIndex()
+}
+
 // GetInfo summarizes the member. The first call after a restart waits for its recovery. A member
 // whose file is missing or unreadable is object.NoSuchMember. After another failure to load, it is damaged.
 func (m *Member) GetInfo() (*pb.MemberInfo, error) {
 	m.checkPath()
-	m.mutex.Lock()
-	isKnown := m.hasTotals && m.loadErr == nil
-	m.mutex.Unlock()
-	var err error
-	if !isKnown {
-		err = m.LoadIndex()
-	}
+	err := m.LoadTotals()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if err != nil && (m.loadErr == nil || errors.Is(err, object.NoSuchMember)) {
@@ -113,6 +118,12 @@ func (m *Member) GetInfo() (*pb.MemberInfo, error) {
 // ConfirmRepair stops reporting records whose chunk IDs were lost with their headers. The caller
 // has read lossCount, then compared the inventory with the other members' and restored what was missing.
 func (m *Member) ConfirmRepair(lossCount uint64) {
+	m.commitMutex.Lock()
+	if m.reloadIfChanged(); m.file != nil { // Every later load would replay the rebuilt shards.
+		m.file.isSettled = true
+		m.writeFooterIfDue()
+	}
+	m.commitMutex.Unlock()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.hasLostRecords = m.hasLostRecords && m.lossCount != lossCount
@@ -200,7 +211,7 @@ func (m *Member) loadFile(useFooter bool) error {
 func (m *Member) recoverPath(useFooter bool) (loaded *memberFile, lostDigest uint64, err error) {
 	file, err := m.store.options.FS.OpenFile(m.path)
 	if err == nil {
-		if loaded, lostDigest, err = recoverFile(file, m.seed, useFooter); err == nil && loaded.end != loaded.footer.end {
+		if loaded, lostDigest, err = recoverFile(pacedFile{file, &m.store.pacer}, m.seed, useFooter); err == nil && loaded.end != loaded.footer.end {
 			// After a process crash the tail may be readable and still not durable.
 			if err = file.Sync(); err != nil {
 				err = m.store.FailDisk(err)
@@ -244,7 +255,10 @@ func (m *Member) writeFooterIfDue() {
 	m.mutex.Lock()
 	isDrained := m.isSealed && !slices.ContainsFunc(m.queue, func(group *commitGroup) bool { return group.hasClientWrites })
 	m.mutex.Unlock()
-	if !isDrained || m.file == nil || !m.file.isFooterDue() || m.store.GetFailure() != nil {
+	if m.file == nil || m.store.GetFailure() != nil {
+		return
+	}
+	if isDue := isDrained && m.file.isFooterDue() || m.file.isCheckpointDue(m.store.options.MaxMemberSize) && !isDrained; !isDue {
 		return
 	}
 	next, err := m.file.appendFooter()
@@ -272,6 +286,9 @@ func (m *Member) tryUnload() bool {
 	}
 	if !m.file.isChanged(m.path, true) {
 		_ = m.file.punchHoles() // A rewrite returns the space that remains.
+		if size, allocated, err := m.file.file.GetSize(); err == nil && !m.file.totals.isWasteful(size, allocated, idleWasteDivisor) {
+			m.hasGarbage.Store(false) // ReclaimSpace would load the member again to find that out.
+		}
 	}
 	m.replaceFile(nil)
 	return true

@@ -273,6 +273,9 @@ func (m *MemoryFS) GetSpace(path string) (capacity, available int64, err error) 
 	return capacity, available, err
 }
 
+// GetMountDistance implements FS. Every directory is a mount point.
+func (*MemoryFS) GetMountDistance(string) (int, error) { return 0, nil }
+
 func (m *MemoryFS) getAvailable() int64 {
 	available := m.capacity
 	for _, node := range m.files {

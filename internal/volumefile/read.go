@@ -9,8 +9,10 @@ import (
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
-	"github.com/rangestore/rangestore/internal/pb"
 )
+
+// maxScanSize bounds one read of the scrubber or a rewrite. It holds two shards of a whole chunk at 4 data shards.
+const maxScanSize = 5 << 20
 
 var errRecordDamaged = errors.New("record is damaged")
 
@@ -21,10 +23,21 @@ func (m *Member) LoadIndex() error { return m.useFile(func(*memberFile) error { 
 // The caller releases the result. Damage is recorded, and returned as object.ShardDamaged.
 func (m *Member) ReadShard(id ChunkID, offset, length int) (content buffer.Slice, err error) {
 	m.checkPathIfDue()
-	var found entry
+	found, err := m.readEntry(id, func(f *memberFile, found entry) (err error) {
+		content, err = f.readRange(found, offset, length)
+		return err
+	})
+	if errors.Is(err, errRecordDamaged) {
+		m.markDamaged([]entry{found})
+		err = object.NewError(object.ShardDamaged, "shard %v at offset %d of %q fails verification", id, found.offset, m.path)
+	}
+	return content, err
+}
+
+// readEntry calls read with the current entry of id. A concurrent deletion or replacement may deallocate
+// the record, so the result is errRecordDamaged only if the entry is still the same after that failure.
+func (m *Member) readEntry(id ChunkID, read func(*memberFile, entry) error) (found entry, err error) {
 	err = m.useFile(func(f *memberFile) (err error) {
-		// A concurrent deletion or replacement may deallocate the record, so a failure counts as
-		// damage only if the entry is still the same afterward.
 		for failed := (entry{}); ; failed = found {
 			var exists bool
 			if found, exists, err = f.findEntry(id); err != nil {
@@ -34,16 +47,22 @@ func (m *Member) ReadShard(id ChunkID, offset, length int) (content buffer.Slice
 			} else if found == failed {
 				return errRecordDamaged
 			}
-			if content, err = f.readRange(found, offset, length); !errors.Is(err, errRecordDamaged) {
+			if err = read(f, found); !errors.Is(err, errRecordDamaged) {
 				return err
 			}
 		}
 	})
-	if errors.Is(err, errRecordDamaged) {
-		m.markDamaged([]entry{found})
-		err = object.NewError(object.ShardDamaged, "shard %v at offset %d of %q fails verification", id, found.offset, m.path)
-	}
-	return content, err
+	return found, err
+}
+
+// PrefetchNeighbors starts loading the records around a small shard, for a caller that reads the whole member.
+func (m *Member) PrefetchNeighbors(id ChunkID) {
+	_, _ = m.readEntry(id, func(f *memberFile, found entry) error { // The read that follows reports any error.
+		if end := found.offset&^(maxReadSize-1) + maxReadSize; found.payloadSize < alignedPayloadSize && f.prefetchedEnd.Swap(end) != end {
+			f.file.Prefetch(end-maxReadSize, maxReadSize)
+		}
+		return nil
+	})
 }
 
 // markDamaged records damage durably or, on a full disk, in memory.
@@ -127,57 +146,6 @@ func (f *memberFile) readRange(found entry, offset, length int) (buffer.Slice, e
 	return buffer.Slice{Bytes: blocks[offset-start:][:length], Owner: owner}, nil
 }
 
-// ListShards returns at most limit shards in chunk ID order, starting after an optional ID.
-func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, error) {
-	m.checkPath()
-	response := &pb.ListShardsResponse{}
-	var position cursor
-	if after != nil {
-		position.next = *after
-	}
-	var damaged []entry
-	for !position.isDone && !response.HasMore {
-		err := m.useFile(func(f *memberFile) error {
-			entries, err := f.readEntries(&position)
-			for _, found := range entries {
-				if after != nil && found.id == *after {
-					continue
-				}
-				if response.HasMore = len(response.Shards) == limit; response.HasMore {
-					break
-				}
-				header, err := f.readShardHeader(found)
-				isDamaged := errors.Is(err, errRecordDamaged)
-				if isDamaged {
-					damaged = append(damaged, found)
-					header = &pb.ShardHeader{Chunk: &pb.ChunkReference{WriteId: found.id[:object.IDSize], ChunkIndex: found.id.getIndex()}}
-				} else if err != nil {
-					return err
-				}
-				response.Shards = append(response.Shards, &pb.ShardInfo{Header: header, IsDamaged: isDamaged || found.isDamaged()})
-			}
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	m.markDamaged(damaged)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	response.HasFullHistory, response.HasLostRecords = m.hasFullHistory, m.hasLostRecords
-	return response, nil
-}
-
-func (f *memberFile) readShardHeader(found entry) (*pb.ShardHeader, error) {
-	header, err := f.readEntryHeader(make([]byte, found.headerSize), found)
-	if err != nil {
-		return nil, err
-	}
-	decoded, _, err := header.decodeShardHeader()
-	return decoded, err
-}
-
 // Throttle delays background work that has just transferred size bytes. An error ends the work.
 type Throttle func(ctx context.Context, size int64) error
 
@@ -199,6 +167,7 @@ func (m *Member) visitShards(ctx context.Context, throttle Throttle, visit func(
 		first := position
 		err := m.useFile(func(f *memberFile) (err error) {
 			source, entries, position = f, nil, first
+			f.prefetchPages(max(0, f.footer.findPage(first.next)), 4096/entriesPerPage+2)
 			for len(entries) < 4096 && !position.isDone && err == nil {
 				var page []entry
 				page, err = f.readEntries(&position)
@@ -209,26 +178,30 @@ func (m *Member) visitShards(ctx context.Context, throttle Throttle, visit func(
 		if err != nil {
 			return err
 		}
-		slices.SortFunc(entries, func(left, right entry) int { return cmp.Compare(left.offset, right.offset) })
+		slices.SortFunc(entries, compareOffsets)
 		if reader == nil {
 			reader = &sequentialReader{seed: m.seed}
 		}
 		// The window may predate these entries' batches.
 		reader.file, reader.size, reader.window = source.file, source.size.Load(), reader.window[:0]
-		for len(entries) > 0 {
+		for spans := splitSpans(entries, layout.getEnd, maxScanSize); len(spans) > 0; {
 			var size int64
 			var damaged []entry
 			err := m.useFile(func(f *memberFile) error {
 				if f != source { // The file was reloaded or rewritten, so the offsets may be stale.
-					entries, position = nil, first
+					spans, position = nil, first
 					return nil
 				}
-				for ; len(entries) > 0 && size < maxReadSize; entries = entries[1:] {
-					size += entries[0].getStoredSize()
-					if header, payload, ok := reader.readRecord(entries[0].layout); ok {
-						visit(entries[0], header, payload)
+				span := spans[0]
+				spans, size = spans[1:], span[len(span)-1].getEnd()-span[0].offset
+				if len(span) > 1 { // After a failure each record is read by itself.
+					reader.readBytes(span[0].offset, int(size))
+				}
+				for _, found := range span {
+					if header, payload, ok := reader.readRecord(found.layout); ok {
+						visit(found, header, payload)
 					} else {
-						damaged = append(damaged, entries[0])
+						damaged = append(damaged, found)
 					}
 				}
 				return reader.err

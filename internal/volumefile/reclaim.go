@@ -85,15 +85,23 @@ func (m *Member) isRewriteDue() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	needed := current.StoredBytes + current.ShardCount*(encodedEntrySize+1)
+	if !current.isWasteful(size, allocated, wasteDivisor) {
+		return false, nil
+	}
+	needed := current.getNeededSize()
+	_, available, err := m.store.options.FS.GetSpace(m.store.options.Directory)
+	return err == nil && available > needed+needed/4+minRewriteGain, err
+}
+
+func (t totals) getNeededSize() int64 { return t.StoredBytes + t.ShardCount*(encodedEntrySize+1) }
+
+// isWasteful reports whether a rewrite of a file with these totals would gain enough.
+func (t totals) isWasteful(size, allocated, wasteDivisor int64) bool {
+	needed := t.getNeededSize()
 	// Space beyond the end, from a large allocation unit or preallocation, would be allocated to the copy too.
 	allocated = min(allocated, size)
 	// A file of mostly holes has many extents and is slow to scan, and cheap to rewrite.
-	if allocated-needed < max(needed/wasteDivisor, minRewriteGain) && size-needed < max(8*needed, 1<<30) {
-		return false, nil
-	}
-	_, available, err := m.store.options.FS.GetSpace(m.store.options.Directory)
-	return err == nil && available > needed+needed/4+minRewriteGain, err
+	return allocated-needed >= max(needed/wasteDivisor, minRewriteGain) || size-needed >= max(8*needed, 1<<30)
 }
 
 // rewriteFile copies the shards to a new file while the member keeps serving, catches up with the

@@ -39,6 +39,8 @@ const (
 	kindDamage
 	kindFooter
 	kindTrailer
+	// kindHeaderTable has a headerTable as its payload.
+	kindHeaderTable
 )
 
 const (
@@ -172,7 +174,7 @@ func parseLayout(content []byte, offset int64) (layout, bool) {
 	}
 	kind, flags := recordKind(content[6]), content[7]
 	payloadSize, descriptorSize := binary.LittleEndian.Uint32(content[8:]), binary.LittleEndian.Uint16(content[12:])
-	if kind < kindShard || kind > kindTrailer || flags > flagBatchEnd || payloadSize > maxPayloadSize || descriptorSize > maxDescriptorSize {
+	if kind < kindShard || kind > kindHeaderTable || flags > flagBatchEnd || payloadSize > maxPayloadSize || descriptorSize > maxDescriptorSize {
 		return layout{}, false
 	}
 	return newLayout(offset, int(descriptorSize), int(payloadSize), flags), true

@@ -183,8 +183,12 @@ func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, l
 		err = f.loadFooter(reader, last.footerOffset)
 	}
 	f.end = max(BlockSize, alignUp(size))
+	f.isSettled = true
 	isComplete := false
 	if err == nil {
+		if f.footer.end < size { // Each replayed record is looked up in a page.
+			f.prefetchPages(0, maxReadSize/BlockSize)
+		}
 		lostDigest, isComplete, err = f.replayLog(reader, last, lastEnd, size)
 	}
 	if reader.err != nil {
@@ -246,11 +250,12 @@ func (f *memberFile) replayRecord(reader *sequentialReader, header recordHeader,
 	switch header.kind {
 	case kindShard:
 		_, id, err := header.decodeShardHeader()
-		isIntact := err == nil
+		isIntact, descriptor := err == nil, bytes.Clone(header.descriptor) // Reading the payload replaces the window.
 		if isIntact && !isSynced {
 			_, isIntact = reader.readPayload(header.layout)
 		}
 		if isIntact {
+			f.cacheDescriptor(header.layout, descriptor)
 			return f.putEntry(entry{layout: header.layout, id: id})
 		}
 		f.isTailTorn = true

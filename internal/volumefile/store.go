@@ -60,6 +60,8 @@ type Store struct {
 	commitStarts [commitSlotCount]atomic.Int64
 	syncs        syncmeter.Meter
 
+	pacer writePacer
+
 	// spareGroups keeps staging buffers for reuse.
 	spareGroups chan *commitGroup
 
@@ -82,6 +84,7 @@ func Open(options Options) (*Store, error) {
 		options: options, openedAt: time.Now(), spareGroups: make(chan *commitGroup, maxSpareGroups),
 		members: map[uint64]*Member{}, loaded: map[*Member]struct{}{},
 	}
+	s.pacer.turn = make(chan struct{}, 1)
 	for slot := range commitSlotCount {
 		s.commitSlots.releaseSlot(slot)
 	}
@@ -124,7 +127,7 @@ func (s *Store) createFile(path string, seed checksumSeed) (*memberFile, error) 
 	if err != nil {
 		return nil, s.convertWriteError(err)
 	}
-	created := newMemberFile(file, seed)
+	created := newMemberFile(pacedFile{file, &s.pacer}, seed)
 	if err := created.writeDurably([][]byte{encodeFileHeader(formatVersion)}, 0); err != nil {
 		return nil, errors.Join(s.convertWriteError(err), file.Close(), s.options.FS.RemoveFile(path))
 	}
@@ -302,6 +305,9 @@ func (s *Store) GetCommitAge() (age time.Duration) {
 	return age
 }
 
+// GetQueuedBytes returns the size of the writes that wait for the disk or are in progress.
+func (s *Store) GetQueuedBytes() int64 { return s.queuedBytes.Load() }
+
 // GetWrittenBytes returns the size of all batches since Open.
 func (s *Store) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
 
@@ -326,6 +332,7 @@ func (s *Store) GetFailure() error {
 type Summary struct {
 	// StoredBytes covers the members that were loaded at least once.
 	StoredBytes int64
+	MemberCount int
 	// OpenVolumeIDs and DamagedVolumeIDs are ascending.
 	OpenVolumeIDs, DamagedVolumeIDs []uint64
 }
@@ -334,6 +341,7 @@ type Summary struct {
 func (s *Store) GetSummary() (summary Summary) {
 	for _, member := range s.ListMembers() {
 		member.mutex.Lock()
+		summary.MemberCount++
 		summary.StoredBytes += member.totals.StoredBytes
 		if !member.isSealed {
 			summary.OpenVolumeIDs = append(summary.OpenVolumeIDs, member.volumeID)

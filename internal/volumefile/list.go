@@ -1,0 +1,166 @@
+package volumefile
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// maxListingReadCount bounds the seeks of one page, so that a hard disk answers within seconds.
+	maxListingReadCount = 128
+	// maxSpanGap is the distance between records up to which one read is cheaper than a seek.
+	maxSpanGap = 256 << 10
+)
+
+func compareOffsets(left, right entry) int { return cmp.Compare(left.offset, right.offset) }
+
+func (l layout) getHeaderEnd() int64 { return l.offset + int64(l.headerSize) }
+
+// splitSpans groups entries, which are in file order, into spans that one read of at most maxSize
+// bytes covers. A larger entry is a span of its own.
+func splitSpans(entries []entry, getEnd func(layout) int64, maxSize int64) (spans [][]entry) {
+	for len(entries) > 0 {
+		count := 1
+		for count < len(entries) && entries[count].offset-getEnd(entries[count-1].layout) <= maxSpanGap &&
+			getEnd(entries[count].layout)-entries[0].offset <= maxSize {
+			count++
+		}
+		spans, entries = append(spans, entries[:count]), entries[count:]
+	}
+	return spans
+}
+
+// ListShards returns at most limit shards in chunk ID order, starting after an optional ID. It returns
+// fewer, with HasMore, if their headers would take many seeks. A damaged member verifies the header of
+// every shard, so that one repair finds the whole extent of the damage.
+func (m *Member) ListShards(after *ChunkID, limit int) (*pb.ListShardsResponse, error) {
+	m.checkPath()
+	m.mutex.Lock()
+	useTable := !m.isDamaged()
+	m.mutex.Unlock()
+	var entries []entry
+	var descriptors map[int64][]byte
+	err := m.useFile(func(f *memberFile) (err error) {
+		var table headerTable
+		if useTable {
+			table = f.readHeaderTable()
+		}
+		entries, err = f.listEntries(after, limit+1)
+		descriptors = selectDescriptors(table, entries)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	count := min(len(entries), limit)
+	spans := planHeaderReads(entries[:count], descriptors)
+	for len(spans) > maxListingReadCount {
+		count = min(count-1, max(count/2, count*maxListingReadCount/len(spans)))
+		spans = planHeaderReads(entries[:count], descriptors)
+	}
+	for _, span := range spans {
+		if err := m.useFile(func(f *memberFile) error { f.readDescriptors(span, descriptors); return nil }); err != nil {
+			return nil, err
+		}
+	}
+	response := &pb.ListShardsResponse{HasMore: count < len(entries)}
+	if response.Shards, err = m.describeShards(entries[:count], descriptors); err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	response.HasFullHistory, response.HasLostRecords = m.hasFullHistory, m.hasLostRecords
+	return response, nil
+}
+
+func (f *memberFile) listEntries(after *ChunkID, limit int) (entries []entry, err error) {
+	var position cursor
+	if after != nil {
+		position.next = *after
+	}
+	f.prefetchPages(max(0, f.footer.findPage(position.next)), limit/entriesPerPage+2)
+	for !position.isDone && len(entries) < limit {
+		page, err := f.readEntries(&position)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, slices.DeleteFunc(page, func(e entry) bool { return after != nil && e.id == *after })...)
+	}
+	return entries[:min(len(entries), limit)], nil
+}
+
+// selectDescriptors returns the descriptors of entries by record offset, with nil for those that table lacks.
+func selectDescriptors(table headerTable, entries []entry) map[int64][]byte {
+	descriptors := make(map[int64][]byte, len(entries))
+	for _, e := range entries {
+		descriptors[e.offset] = nil
+	}
+	for offset, descriptor := range table.listRows() {
+		if _, isListed := descriptors[offset]; isListed {
+			descriptors[offset] = descriptor
+		}
+	}
+	return descriptors
+}
+
+func planHeaderReads(entries []entry, descriptors map[int64][]byte) [][]entry {
+	missing := slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return descriptors[e.offset] != nil })
+	slices.SortFunc(missing, compareOffsets)
+	return splitSpans(missing, layout.getHeaderEnd, maxReadSize)
+}
+
+// readDescriptors adds to descriptors those of span that one read returns intact.
+func (f *memberFile) readDescriptors(span []entry, descriptors map[int64][]byte) {
+	start := alignDown(span[0].offset)
+	content := AllocateBlocks(int(span[len(span)-1].getHeaderEnd() - start))
+	count, err := f.file.ReadDirectAt(content, start)
+	if err != nil {
+		return
+	}
+	for _, e := range span {
+		header, ok := f.seed.parseHeader(content[min(int(e.offset-start), count):count], e.offset)
+		if ok && header.kind == kindShard && header.payloadSize == e.payloadSize {
+			descriptors[e.offset] = slices.Clone(header.descriptor)
+		}
+	}
+}
+
+// describeShards decodes the descriptors of entries. It looks up again each shard that has none: that shard is
+// damaged, or was deleted or moved since it was listed.
+func (m *Member) describeShards(entries []entry, descriptors map[int64][]byte) (shards []*pb.ShardInfo, err error) {
+	var damaged []entry
+	for _, found := range entries {
+		header, id, err := recordHeader{descriptor: descriptors[found.offset]}.decodeShardHeader()
+		if err != nil || id != found.id {
+			found, err = m.readEntry(found.id, func(f *memberFile, current entry) (err error) {
+				header, err = f.readShardHeader(current)
+				return err
+			})
+		}
+		switch {
+		case errors.Is(err, errRecordDamaged):
+			damaged = append(damaged, found)
+			header = &pb.ShardHeader{Chunk: &pb.ChunkReference{WriteId: found.id[:object.IDSize], ChunkIndex: found.id.getIndex()}}
+		case errors.Is(err, object.NoSuchShard):
+			continue
+		case err != nil:
+			return nil, err
+		}
+		shards = append(shards, &pb.ShardInfo{Header: header, IsDamaged: err != nil || found.isDamaged()})
+	}
+	m.markDamaged(damaged)
+	return shards, nil
+}
+
+func (f *memberFile) readShardHeader(found entry) (*pb.ShardHeader, error) {
+	header, err := f.readEntryHeader(make([]byte, found.headerSize), found)
+	if err != nil {
+		return nil, err
+	}
+	decoded, _, err := header.decodeShardHeader()
+	return decoded, err
+}
