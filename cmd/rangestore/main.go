@@ -35,6 +35,7 @@ type commandLine struct {
 
 	Status     statusCommand     `cmd:"" group:"Operate" help:"Show the health of the cluster."`
 	Node       nodeCommands      `cmd:"" group:"Operate" help:"List, drain and decommission nodes."`
+	Disk       diskCommands      `cmd:"" group:"Operate" help:"List and drain the disks of storage nodes."`
 	Range      rangeCommands     `cmd:"" group:"Operate" help:"List and split metadata ranges."`
 	Bucket     bucketCommands    `cmd:"" group:"Operate" help:"Show and change the settings of a bucket."`
 	Key        keyCommands       `cmd:"" group:"Operate" help:"Manage access keys and their grants."`

@@ -94,7 +94,7 @@ func getCheckDefinition(code string) checkDefinition {
 		checkNodesSlow: {warning, false, "Nodes and disks that are avoided because they are much slower than their peers",
 			"Check the named disk, or the node's network and host. It is used again once it has been normal for 10 s, or longer after a relapse."},
 		checkDisksFailed: {warning, false, "Failed disks",
-			"Once the node is safe to stop, restart it with an empty disk instead. Keep the failed disk until the cluster is healthy."},
+			"Mount an empty disk at the same directory; the node uses it within seconds. Keep the failed disk until the cluster is healthy."},
 		checkDisksFull: {critical, false, "Disks that are full",
 			"Add disks, or nodes of the same role. These disks refuse new objects and parts; a metadata node also exits when it has no space left."},
 		checkDisksFilling: {warning, false, "Disks that are nearly full",
@@ -109,7 +109,7 @@ func getCheckDefinition(code string) checkDefinition {
 			"Two clusters share addresses and a secret, and the other one may hold your data. Erase nothing. If `init` ran on erased nodes, stop " +
 				"them and start the former metadata nodes with their data directories. Otherwise correct `join`, or stop the other cluster's nodes."},
 		checkNodeRemovalBlocked: {warning, false, "Drains or decommissions that make no progress",
-			"Remove the cause, or cancel with `rangestore node activate NAME`."},
+			"Remove the cause, or cancel with `rangestore node activate NAME` or `rangestore disk activate NAME DISK`."},
 	}[code]
 }
 

@@ -62,6 +62,7 @@ type volumePlanner interface {
 	HandleRequest(ctx context.Context, request *pb.VolumeControlRequest) (*pb.VolumeControlResponse, error)
 	GetStatus() *pb.VolumeStatus
 	CheckDecommission(address string) error
+	CheckDiskDrain(address string, diskID uint64) error
 	CheckErasureCode(code *pb.RedundancyCode) error
 	CheckRemoval(address string) error
 	CheckStop(address string) error

@@ -31,6 +31,9 @@ func (t *term) setNodeState(change *pb.SetNodeState, requestID []byte) error {
 	if err != nil {
 		return err
 	}
+	if change.DiskId != 0 {
+		return t.setDiskState(node, change, requestID)
+	}
 	switch change.State {
 	case pb.NodeState_NODE_STATE_ACTIVE, pb.NodeState_NODE_STATE_DRAINING:
 	case pb.NodeState_NODE_STATE_DECOMMISSIONING:
@@ -78,8 +81,12 @@ func (t *term) storeNodeState(change *pb.SetNodeState, requestID []byte) error {
 	if _, err := t.proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_SetNodeState{SetNodeState: change}}); err != nil {
 		return err
 	}
-	t.logAudit("node state changed", "name", change.Name, "state", change.State.String())
-	delete(t.removalStarts, change.Name)
+	if change.DiskId != 0 {
+		t.logAudit("disk state changed", "name", change.Name, "disk_id", formatID(change.DiskId), "state", change.State.String())
+	} else {
+		t.logAudit("node state changed", "name", change.Name, "state", change.State.String())
+		delete(t.removalStarts, change.Name)
+	}
 	err := t.readView(func(view statemachine.View) error {
 		records, err := systemstate.ReadNodes(view)
 		t.nodes.setStates(records)

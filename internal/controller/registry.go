@@ -39,7 +39,9 @@ type node struct {
 	// registration is what the system range holds; nil if it holds nothing yet.
 	registration *pb.NodeReport
 	state        pb.NodeState
-	hasReported  bool
+	// drainingDiskIDs is immutable.
+	drainingDiskIDs []uint64
+	hasReported     bool
 	// receivedAt is the monotonic time of the last heartbeat, or of the start of the term.
 	receivedAt              time.Duration
 	sequence, configVersion uint64
@@ -64,7 +66,8 @@ type admission struct {
 func newRegistry(local clock.Clock, records []*pb.NodeRecord) *registry {
 	r := &registry{clock: local, byName: make(map[string]*node), byAddress: make(map[string]*node)}
 	for _, record := range records {
-		r.indexNode(&node{report: record.Report, registration: record.Report, state: record.State, receivedAt: local.GetMonotonic()})
+		r.indexNode(&node{report: record.Report, registration: record.Report, state: record.State,
+			drainingDiskIDs: record.DrainingDiskIds, receivedAt: local.GetMonotonic()})
 	}
 	return r
 }
@@ -159,7 +162,7 @@ func (r *registry) setStates(records []*pb.NodeRecord) {
 	defer r.mutex.Unlock()
 	for _, record := range records {
 		if current := r.byName[record.Report.Name]; current != nil {
-			current.state = record.State
+			current.state, current.drainingDiskIDs = record.State, record.DrainingDiskIds
 		}
 	}
 }
@@ -217,7 +220,7 @@ func (r *registry) getNode(name string) (*pb.NodeStatus, error) {
 func (n *node) getStatus(now time.Duration) *pb.NodeStatus {
 	silence := now - n.receivedAt
 	return &pb.NodeStatus{
-		Report: n.report, State: n.state, HasReported: n.hasReported,
+		Report: n.report, State: n.state, HasReported: n.hasReported, DrainingDiskIds: n.drainingDiskIDs,
 		IsLive: silence < livenessTimeout && !n.isChallenged, SilenceUs: silence.Microseconds(),
 	}
 }

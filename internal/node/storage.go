@@ -40,6 +40,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		return err
 	}
 	n.stopSteps = append(n.stopSteps, service.Close)
+	n.metrics.MustRegister(service.GetMetrics())
 	// No handler may outlive the service.
 	n.closeOnStop(n.server.Close)
 	n.credentials.SetClusterID(service.GetClusterID())

@@ -1100,8 +1100,11 @@ type DiskReport struct {
 	// Members in which a read or the scrubber found damage that is not repaired yet; at most 256.
 	DamagedVolumeIds []uint64    `protobuf:"varint,8,rep,packed,name=damaged_volume_ids,json=damagedVolumeIds,proto3" json:"damaged_volume_ids,omitempty"`
 	Syncs            *SyncTotals `protobuf:"bytes,130,opt,name=syncs,proto3" json:"syncs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The boot of the node, or a new value for a disk that has joined it since. Wherever a request
+	// about a member names a boot, it means this one.
+	BootId        uint64 `protobuf:"fixed64,140,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskReport) Reset() {
@@ -1195,6 +1198,13 @@ func (x *DiskReport) GetSyncs() *SyncTotals {
 		return x.Syncs
 	}
 	return nil
+}
+
+func (x *DiskReport) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
 }
 
 // DiskProgress lets a writer tell a busy disk from a stalled one.
@@ -1331,7 +1341,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"b\n" +
 	"\x13ListMembersResponse\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.rangestore.MemberInfoR\amembers\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xce\x02\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xe8\x02\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x12\n" +
@@ -1342,7 +1352,8 @@ const file_storage_proto_rawDesc = "" +
 	"\tis_failed\x18\x06 \x01(\bR\bisFailed\x12&\n" +
 	"\x0fopen_volume_ids\x18\a \x03(\x04R\ropenVolumeIds\x12,\n" +
 	"\x12damaged_volume_ids\x18\b \x03(\x04R\x10damagedVolumeIds\x12-\n" +
-	"\x05syncs\x18\x82\x01 \x01(\v2\x16.rangestore.SyncTotalsR\x05syncs\"2\n" +
+	"\x05syncs\x18\x82\x01 \x01(\v2\x16.rangestore.SyncTotalsR\x05syncs\x12\x18\n" +
+	"\aboot_id\x18\x8c\x01 \x01(\x06R\x06bootId\"2\n" +
 	"\fDiskProgress\x12\"\n" +
 	"\rcommit_age_us\x18\x01 \x01(\x03R\vcommitAgeUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 

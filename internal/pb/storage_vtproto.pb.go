@@ -383,6 +383,7 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	r.StoredBytes = m.StoredBytes
 	r.IsFailed = m.IsFailed
 	r.Syncs = m.Syncs.CloneVT()
+	r.BootId = m.BootId
 	if rhs := m.OpenVolumeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -961,6 +962,9 @@ func (this *DiskReport) EqualVT(that *DiskReport) bool {
 		}
 	}
 	if !this.Syncs.EqualVT(that.Syncs) {
+		return false
+	}
+	if this.BootId != that.BootId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2011,6 +2015,14 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.Syncs != nil {
 		size, err := m.Syncs.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2544,6 +2556,9 @@ func (m *DiskReport) SizeVT() (n int) {
 	if m.Syncs != nil {
 		l = m.Syncs.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BootId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5074,6 +5089,16 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7683,6 +7708,16 @@ func (m *DiskReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

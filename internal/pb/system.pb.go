@@ -666,6 +666,7 @@ type NodeStatus struct {
 	StoredBytes       int64        `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	RequestsPerSecond uint64       `protobuf:"varint,8,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	Exclusions        []*Exclusion `protobuf:"bytes,130,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
+	DrainingDiskIds   []uint64     `protobuf:"fixed64,140,rep,packed,name=draining_disk_ids,json=drainingDiskIds,proto3" json:"draining_disk_ids,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -759,6 +760,13 @@ func (x *NodeStatus) GetRequestsPerSecond() uint64 {
 func (x *NodeStatus) GetExclusions() []*Exclusion {
 	if x != nil {
 		return x.Exclusions
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDrainingDiskIds() []uint64 {
+	if x != nil {
+		return x.DrainingDiskIds
 	}
 	return nil
 }
@@ -1716,7 +1724,9 @@ type SetNodeState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// ACTIVE (which cancels a drain or decommission), DRAINING or DECOMMISSIONING.
-	State         NodeState `protobuf:"varint,2,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
+	State NodeState `protobuf:"varint,2,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
+	// If set, state is that of this disk of the node: ACTIVE, or DRAINING, which moves its members away.
+	DiskId        uint64 `protobuf:"fixed64,140,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1763,6 +1773,13 @@ func (x *SetNodeState) GetState() NodeState {
 		return x.State
 	}
 	return NodeState_NODE_STATE_ACTIVE
+}
+
+func (x *SetNodeState) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
 }
 
 // HealthCheck is a check that does not pass.
@@ -2393,11 +2410,12 @@ func (x *SystemState) GetHasBucketHeaders() bool {
 
 // NodeRecord is a node's registration. Its report holds identity only, no measurements.
 type NodeRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        *NodeReport            `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	State         NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Report          *NodeReport            `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	State           NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
+	DrainingDiskIds []uint64               `protobuf:"fixed64,140,rep,packed,name=draining_disk_ids,json=drainingDiskIds,proto3" json:"draining_disk_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -2442,6 +2460,13 @@ func (x *NodeRecord) GetState() NodeState {
 		return x.State
 	}
 	return NodeState_NODE_STATE_ACTIVE
+}
+
+func (x *NodeRecord) GetDrainingDiskIds() []uint64 {
+	if x != nil {
+		return x.DrainingDiskIds
+	}
+	return nil
 }
 
 type PendingBucketChange struct {
@@ -3390,7 +3415,7 @@ const file_system_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x01 \x01(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12%\n" +
-	"\x0erequest_counts\x18\x03 \x03(\x04R\rrequestCounts\"\xf3\x02\n" +
+	"\x0erequest_counts\x18\x03 \x03(\x04R\rrequestCounts\"\xa0\x03\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -3404,7 +3429,8 @@ const file_system_proto_rawDesc = "" +
 	"\x13requests_per_second\x18\b \x01(\x04R\x11requestsPerSecond\x126\n" +
 	"\n" +
 	"exclusions\x18\x82\x01 \x03(\v2\x15.rangestore.ExclusionR\n" +
-	"exclusions\"\xe3\x02\n" +
+	"exclusions\x12+\n" +
+	"\x11draining_disk_ids\x18\x8c\x01 \x03(\x06R\x0fdrainingDiskIds\"\xe3\x02\n" +
 	"\tHeartbeat\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x04node\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12#\n" +
@@ -3482,10 +3508,11 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"ListRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"O\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"i\n" +
 	"\fSetNodeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\"\xb5\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\x12\x18\n" +
+	"\adisk_id\x18\x8c\x01 \x01(\x06R\x06diskId\"\xb5\x01\n" +
 	"\vHealthCheck\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x120\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x14.rangestore.SeverityR\bseverity\x12\x18\n" +
@@ -3548,11 +3575,12 @@ const file_system_proto_rawDesc = "" +
 	"\vroot_key_id\x18\x06 \x01(\tR\trootKeyId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
 	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\x12,\n" +
-	"\x12has_bucket_headers\x18\x14 \x01(\bR\x10hasBucketHeaders\"i\n" +
+	"\x12has_bucket_headers\x18\x14 \x01(\bR\x10hasBucketHeaders\"\x96\x01\n" +
 	"\n" +
 	"NodeRecord\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\"\xb0\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\x12+\n" +
+	"\x11draining_disk_ids\x18\x8c\x01 \x03(\x06R\x0fdrainingDiskIds\"\xb0\x01\n" +
 	"\x13PendingBucketChange\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +

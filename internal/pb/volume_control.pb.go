@@ -291,7 +291,8 @@ type VolumeStatus struct {
 	// Why new volumes do not have the configured erasure code, unless the cause is transient.
 	ErasureCodeProblem string `protobuf:"bytes,22,opt,name=erasure_code_problem,json=erasureCodeProblem,proto3" json:"erasure_code_problem,omitempty"`
 	// Volumes with fewer than 2 parity shards.
-	WeakCount     uint64 `protobuf:"varint,23,opt,name=weak_count,json=weakCount,proto3" json:"weak_count,omitempty"`
+	WeakCount     uint64       `protobuf:"varint,23,opt,name=weak_count,json=weakCount,proto3" json:"weak_count,omitempty"`
+	DiskDrains    []*DiskDrain `protobuf:"bytes,140,rep,name=disk_drains,json=diskDrains,proto3" json:"disk_drains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +418,84 @@ func (x *VolumeStatus) GetWeakCount() uint64 {
 	return 0
 }
 
+func (x *VolumeStatus) GetDiskDrains() []*DiskDrain {
+	if x != nil {
+		return x.DiskDrains
+	}
+	return nil
+}
+
+// DiskDrain is the progress of a disk whose members are moving away.
+type DiskDrain struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	DiskId               uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	RemainingMemberCount uint64                 `protobuf:"varint,2,opt,name=remaining_member_count,json=remainingMemberCount,proto3" json:"remaining_member_count,omitempty"`
+	// Empty unless progress is blocked.
+	BlockingCause string `protobuf:"bytes,3,opt,name=blocking_cause,json=blockingCause,proto3" json:"blocking_cause,omitempty"`
+	// No volume uses or needs the disk.
+	IsDrained     bool `protobuf:"varint,4,opt,name=is_drained,json=isDrained,proto3" json:"is_drained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskDrain) Reset() {
+	*x = DiskDrain{}
+	mi := &file_volume_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskDrain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskDrain) ProtoMessage() {}
+
+func (x *DiskDrain) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskDrain.ProtoReflect.Descriptor instead.
+func (*DiskDrain) Descriptor() ([]byte, []int) {
+	return file_volume_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DiskDrain) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *DiskDrain) GetRemainingMemberCount() uint64 {
+	if x != nil {
+		return x.RemainingMemberCount
+	}
+	return 0
+}
+
+func (x *DiskDrain) GetBlockingCause() string {
+	if x != nil {
+		return x.BlockingCause
+	}
+	return ""
+}
+
+func (x *DiskDrain) GetIsDrained() bool {
+	if x != nil {
+		return x.IsDrained
+	}
+	return false
+}
+
 var File_volume_control_proto protoreflect.FileDescriptor
 
 const file_volume_control_proto_rawDesc = "" +
@@ -438,7 +517,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
 	"\toperation\"S\n" +
 	"\x15VolumeControlResponse\x12:\n" +
-	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xf2\x04\n" +
+	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xab\x05\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -454,10 +533,18 @@ const file_volume_control_proto_rawDesc = "" +
 	"\rexposed_count\x18\x15 \x01(\x04R\fexposedCount\x120\n" +
 	"\x14erasure_code_problem\x18\x16 \x01(\tR\x12erasureCodeProblem\x12\x1d\n" +
 	"\n" +
-	"weak_count\x18\x17 \x01(\x04R\tweakCount\x1a?\n" +
+	"weak_count\x18\x17 \x01(\x04R\tweakCount\x127\n" +
+	"\vdisk_drains\x18\x8c\x01 \x03(\v2\x15.rangestore.DiskDrainR\n" +
+	"diskDrains\x1a?\n" +
 	"\x11MemberCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x01\n" +
+	"\tDiskDrain\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x124\n" +
+	"\x16remaining_member_count\x18\x02 \x01(\x04R\x14remainingMemberCount\x12%\n" +
+	"\x0eblocking_cause\x18\x03 \x01(\tR\rblockingCause\x12\x1d\n" +
+	"\n" +
+	"is_drained\x18\x04 \x01(\bR\tisDrainedB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_volume_control_proto_rawDescOnce sync.Once
@@ -471,27 +558,29 @@ func file_volume_control_proto_rawDescGZIP() []byte {
 	return file_volume_control_proto_rawDescData
 }
 
-var file_volume_control_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_volume_control_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_volume_control_proto_goTypes = []any{
 	(*GetOpenVolumes)(nil),        // 0: rangestore.GetOpenVolumes
 	(*OpenVolumes)(nil),           // 1: rangestore.OpenVolumes
 	(*VolumeControlRequest)(nil),  // 2: rangestore.VolumeControlRequest
 	(*VolumeControlResponse)(nil), // 3: rangestore.VolumeControlResponse
 	(*VolumeStatus)(nil),          // 4: rangestore.VolumeStatus
-	nil,                           // 5: rangestore.VolumeStatus.MemberCountsEntry
-	(*Volume)(nil),                // 6: rangestore.Volume
+	(*DiskDrain)(nil),             // 5: rangestore.DiskDrain
+	nil,                           // 6: rangestore.VolumeStatus.MemberCountsEntry
+	(*Volume)(nil),                // 7: rangestore.Volume
 }
 var file_volume_control_proto_depIdxs = []int32{
-	6, // 0: rangestore.OpenVolumes.replicated:type_name -> rangestore.Volume
-	6, // 1: rangestore.OpenVolumes.coded:type_name -> rangestore.Volume
+	7, // 0: rangestore.OpenVolumes.replicated:type_name -> rangestore.Volume
+	7, // 1: rangestore.OpenVolumes.coded:type_name -> rangestore.Volume
 	0, // 2: rangestore.VolumeControlRequest.get_open_volumes:type_name -> rangestore.GetOpenVolumes
 	1, // 3: rangestore.VolumeControlResponse.open_volumes:type_name -> rangestore.OpenVolumes
-	5, // 4: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 4: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
+	5, // 5: rangestore.VolumeStatus.disk_drains:type_name -> rangestore.DiskDrain
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_volume_control_proto_init() }
@@ -509,7 +598,7 @@ func file_volume_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_control_proto_rawDesc), len(file_volume_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

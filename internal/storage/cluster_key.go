@@ -27,35 +27,50 @@ func checkClusterKey(options Options, directory string) error {
 
 // SetClusterKey makes every disk store the wrapped key in the background.
 func (s *Service) SetClusterKey(wrapped []byte) {
-	for _, d := range s.disks {
-		d.clusterKey.Store(&clusterKeyState{wrapped})
-		select {
-		case d.clusterKeyChanged <- struct{}{}:
-		default:
-		}
+	s.slotMutex.Lock()
+	defer s.slotMutex.Unlock()
+	s.clusterKey = &clusterKeyState{wrapped}
+	for _, d := range s.listDisks() {
+		d.clusterKey.Store(s.clusterKey)
+		d.notifyStateWriter()
 	}
 }
 
-func (d *disk) runClusterKeyWriter(ctx context.Context) {
+func (d *disk) notifyStateWriter() {
+	select {
+	case d.stateChanged <- struct{}{}:
+	default:
+	}
+}
+
+func (d *disk) runStateWriter(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-d.clusterKeyChanged:
-			d.saveClusterKey()
+		case <-d.stateChanged:
+			d.saveNodeState()
 		}
 	}
 }
 
-// saveClusterKey rewrites the file if it is missing, damaged or outdated.
-func (d *disk) saveClusterKey() {
-	state := d.clusterKey.Load()
-	if state == nil || d.store.GetFailure() != nil {
+// saveNodeState rewrites the files that every disk of the node has, if they are missing, damaged or outdated.
+func (d *disk) saveNodeState() {
+	if state := d.clusterKey.Load(); state != nil {
+		d.saveStateFile(clusterKeyFileName, state)
+	}
+	if state := d.mounts.Load(); state != nil {
+		d.saveStateFile(mountsFileName, state)
+	}
+}
+
+func (d *disk) saveStateFile(name string, state any) {
+	if d.store.GetFailure() != nil {
 		return
 	}
 	d.identityFileMutex.Lock()
 	defer d.identityFileMutex.Unlock()
-	if err := repairStateFile(d.options.FS, filepath.Join(d.directory, clusterKeyFileName), state); err != nil {
-		d.options.Logger.Warn("saving the cluster key failed", "directory", d.directory, "error", err)
+	if err := repairStateFile(d.options.FS, filepath.Join(d.directory, name), state); err != nil {
+		d.options.Logger.Warn("saving a state file failed", "directory", d.directory, "name", name, "error", err)
 	}
 }

@@ -5,7 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,13 +35,24 @@ type disk struct {
 	options   Options
 	directory string
 	id        uint64
-	lock      io.Closer
+	// bootID is that of the node, unless the disk has joined later.
+	bootID    uint64
 	store     *volumefile.Store
 	scheduler *scheduler
 	space     atomic.Pointer[spaceSample]
 
-	clusterKey        atomic.Pointer[clusterKeyState]
-	clusterKeyChanged chan struct{}
+	// These two may be called more than once.
+	unlockDirectory, closeDisk func() error
+
+	mountDistance int
+	// storedMounts is what the disk held when it was opened.
+	storedMounts mountDistances
+	mounts       atomic.Pointer[mountDistances]
+	clusterKey   atomic.Pointer[clusterKeyState]
+	stateChanged chan struct{}
+
+	// unscrubbedCount is the number of members that the running scrub pass has left.
+	unscrubbedCount atomic.Int64
 
 	monitorRoundCount atomic.Int64
 	// identityFileMutex serializes the writers of the identity files. identityMutex is never held during I/O.
@@ -63,38 +75,61 @@ func isDiskError(err error) bool {
 // isDeviceError reports whether the failure of a write, or of a call on a directory, fails the disk.
 func isDeviceError(err error) bool { return isDiskError(err) && !volumefile.IsOutOfSpace(err) }
 
-func openDisk(options Options, directory string) (_ *disk, err error) {
-	d := &disk{options: options, directory: directory, scheduler: newScheduler(options.Admission), clusterKeyChanged: make(chan struct{}, 1)}
-	if err := options.FS.MakeDirectory(directory); err != nil {
+// openPolicy decides what openDisk may do with a directory.
+type openPolicy struct {
+	bootID uint64
+	// checkFormat precedes the formatting of a directory without an identity.
+	checkFormat func(formerMembers []string) error
+	// checkDisk precedes any change to the members.
+	checkDisk func(diskIdentity) error
+}
+
+func (s *Service) openDisk(directory string, policy openPolicy) (_ *disk, err error) {
+	options := s.options
+	d := &disk{options: options, directory: directory, bootID: policy.bootID, scheduler: newScheduler(options.Admission),
+		stateChanged: make(chan struct{}, 1)}
+	lock, err := options.FS.LockDirectory(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, cmp.Or(policy.checkFormat(nil), err)
+	} else if err != nil {
 		return nil, err
 	}
-	if d.lock, err = options.FS.LockDirectory(directory); err != nil {
-		return nil, err
-	}
+	d.unlockDirectory = sync.OnceValue(lock.Close)
+	d.closeDisk = d.unlockDirectory
 	defer func() {
 		if err != nil {
-			err = errors.Join(err, d.lock.Close())
+			err = errors.Join(err, d.closeDisk())
 		}
 	}()
 	if err := checkClusterKey(options, directory); err != nil {
 		return nil, err
 	}
-	if err := d.loadIdentity(); err != nil {
+	if err := d.loadIdentity(policy); err != nil {
 		return nil, err
 	}
+	if err := s.claimDiskID(d.id, directory); err != nil {
+		return nil, err
+	}
+	d.closeDisk = sync.OnceValue(func() error {
+		if d.store != nil {
+			d.store.Close()
+		}
+		s.releaseDiskID(d.id)
+		return d.unlockDirectory()
+	})
+	if d.mountDistance, err = options.FS.GetMountDistance(directory); err != nil {
+		return nil, err
+	}
+	_ = readStateFile(options.FS, filepath.Join(directory, mountsFileName), &d.storedMounts) // The other disks have it too.
 	d.store, err = volumefile.Open(volumefile.Options{
-		FS: options.FS, Directory: d.getMemberDirectory(), DiskID: d.id, MaxMemberSize: options.MaxMemberSize, Logger: options.Logger,
+		FS: s.metrics.newMeteredFS(options.FS, directory), Directory: d.getMemberDirectory(), DiskID: d.id,
+		MaxMemberSize: options.MaxMemberSize, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, err
 	}
 	d.checkIdentity()
 	return d, d.sampleSpace()
-}
-
-func (d *disk) closeDisk() error {
-	d.store.Close()
-	return d.lock.Close()
 }
 
 func (d *disk) sampleSpace() (err error) {
@@ -125,7 +160,7 @@ func (d *disk) checkSpace(isRepair bool) error {
 }
 
 func (d *disk) getReport() *pb.DiskReport {
-	report := &pb.DiskReport{DiskId: d.id, Path: d.directory, IsFailed: d.store.GetFailure() != nil}
+	report := &pb.DiskReport{DiskId: d.id, Path: d.directory, BootId: d.bootID, IsFailed: d.store.GetFailure() != nil}
 	report.CapacityBytes, report.AvailableBytes = d.getSpace()
 	if !report.IsFailed {
 		report.Syncs = d.store.GetSyncTotals()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
@@ -15,7 +16,11 @@ import (
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
 
-const maxPageSize = 10_000
+const (
+	maxPageSize = 10_000
+	// maxMemberPageTime ends a page of members early, because after a restart each takes seeks to load.
+	maxMemberPageTime = 5 * time.Second
+)
 
 // ConfirmRepair tells a member that its inventory was compared with the other members' and completed.
 // That ends the report of damage whose chunk IDs are unknown. Damaged shards stay reported.
@@ -91,12 +96,19 @@ func (s *Service) readShard(request *pb.ReadShardRequest, payload buffer.Slice, 
 	go func() {
 		defer d.scheduler.finishRequest(level, 0)
 		var content buffer.Slice
+		if !request.IsRepair {
+			d.store.BeginClientRead()
+			defer d.store.EndClientRead()
+		}
 		// A member under recovery must not occupy the read slots.
 		err := member.LoadIndex()
 		if err == nil {
 			err = d.scheduler.runRead(s.ctx, level, reply.GetLabel(), int64(request.Length), func() (err error) {
 				if request.IsSequential {
 					member.PrefetchShard(id, int(request.Offset), int(request.Length))
+				}
+				if request.IsRepair {
+					member.PrefetchNeighbors(id)
 				}
 				content, err = member.ReadShard(id, int(request.Offset), int(request.Length))
 				return err
@@ -134,9 +146,9 @@ func (s *Service) openMember(_ context.Context, request *pb.OpenMemberRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if !request.IsSealed && request.BootId != s.options.BootID {
-		return nil, object.NewError(object.MemberSealed, "volume %d was planned for boot %016x, and node %s is in boot %016x",
-			request.Member.VolumeId, request.BootId, s.options.Address, s.options.BootID)
+	if !request.IsSealed && request.BootId != d.bootID {
+		return nil, object.NewError(object.MemberSealed, "volume %d was planned for boot %016x, and the disk on node %s is in boot %016x",
+			request.Member.VolumeId, request.BootId, s.options.Address, d.bootID)
 	}
 	if err := d.checkSpace(request.IsSealed); err != nil {
 		return nil, err
@@ -189,9 +201,10 @@ func (s *Service) listMembers(ctx context.Context, request *pb.ListMembersReques
 		return nil, err
 	}
 	members := slices.DeleteFunc(d.store.ListMembers(), func(member *volumefile.Member) bool { return member.GetVolumeID() < request.FirstVolumeId })
-	response := &pb.ListMembersResponse{}
+	response, start := &pb.ListMembersResponse{}, time.Now()
 	for _, member := range members {
-		if response.HasMore = len(response.Members) == clampPageSize(request.Limit); response.HasMore {
+		isOverdue := len(response.Members) > 0 && time.Since(start) > maxMemberPageTime
+		if response.HasMore = isOverdue || len(response.Members) == clampPageSize(request.Limit); response.HasMore {
 			break
 		}
 		if info, err := member.GetInfo(); err == nil {
@@ -239,7 +252,7 @@ func (s *Service) listShards(ctx context.Context, request *pb.ListShardsRequest)
 	limit := clampPageSize(request.Limit)
 	err = d.scheduler.runRead(ctx, priorityRepair, admission.Label{}, int64(limit)*256, func() (err error) {
 		if response, err = member.ListShards(after, limit); err == nil {
-			response.BootId = s.options.BootID
+			response.BootId = d.bootID
 		}
 		return err
 	})

@@ -36,17 +36,19 @@ func formatMemberDirectory(diskID uint64) string {
 }
 
 // loadIdentity reads the identity, or formats the disk if it has none.
-func (d *disk) loadIdentity() error {
+func (d *disk) loadIdentity(policy openPolicy) error {
 	err := readStateFile(d.options.FS, d.getIdentityPath(), &d.identity)
 	if err == nil || isStateLost(err) {
-		err = d.reconcileIdentity(err)
+		err = d.reconcileIdentity(err, policy.checkFormat)
 	}
 	if err == nil && d.identity.Address != d.options.Address {
 		return fmt.Errorf("the disk was formatted with the advertised address %q and keeps it for life, but the node advertises %q",
 			d.identity.Address, d.options.Address)
 	}
-	d.id = d.identity.DiskID
-	return err
+	if d.id = d.identity.DiskID; err != nil {
+		return err
+	}
+	return policy.checkDisk(d.identity)
 }
 
 func (d *disk) readIdentityBackup(directoryName string) (backup diskIdentity, err error) {
@@ -59,7 +61,7 @@ func (d *disk) readIdentityBackup(directoryName string) (backup diskIdentity, er
 
 // reconcileIdentity prefers a backup to an identity file that is lost (readErr), older than the backup, or from
 // another disk. Without either it formats the disk, unless a read has failed: that may succeed at the next start.
-func (d *disk) reconcileIdentity(readErr error) error {
+func (d *disk) reconcileIdentity(readErr error, checkFormat func(formerMembers []string) error) error {
 	names, err := d.options.FS.ListDirectory(d.directory)
 	if err != nil {
 		return err
@@ -90,7 +92,11 @@ func (d *disk) reconcileIdentity(readErr error) error {
 		return nil
 	case isDiskError(cause) && !errors.Is(cause, fs.ErrNotExist):
 		return cause
-	case len(names) > 0:
+	}
+	if err := checkFormat(names); err != nil {
+		return err
+	}
+	if len(names) > 0 {
 		d.options.Logger.Warn("formatting a disk without a readable identity; remove its former members once the cluster is healthy",
 			"directory", d.directory, "former_members", names, "error", cause)
 	}

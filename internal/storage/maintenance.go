@@ -50,7 +50,7 @@ func (d *disk) reportError(ctx context.Context, action string, member *volumefil
 func (d *disk) runReclaimer(ctx context.Context) {
 	members := d.store.ListMembers()
 	for index := len(members) - 1; index >= 0 && ctx.Err() == nil && d.store.GetFailure() == nil; index-- {
-		d.reportError(ctx, "recover", members[index], members[index].LoadIndex())
+		d.reportError(ctx, "recover", members[index], members[index].LoadTotals())
 	}
 	d.runPeriodically(ctx, reclaimInterval, func() {
 		for _, member := range d.store.ListMembers() {
@@ -90,16 +90,18 @@ func (d *disk) runScrubber(ctx context.Context) {
 			state = scrubState{PassStart: now, IsRunning: true}
 		}
 		d.checkIdentity()
-		d.saveClusterKey()
+		d.saveNodeState()
 		// The rate lets a pass finish in half of the interval.
 		rate := max(minScrubRate, 2*float64(d.store.GetSummary().StoredBytes)/interval.Seconds())
 		throttle := func(ctx context.Context, size int64) error {
 			return cmp.Or(clock.WaitForDuration(ctx, time.Duration(float64(size)/rate*float64(time.Second))), d.throttleMaintenance(ctx, size))
 		}
-		for _, member := range d.store.ListMembers() {
+		members := d.store.ListMembers()
+		for index, member := range members {
 			if member.GetVolumeID() < state.NextVolumeID {
 				continue
 			}
+			d.unscrubbedCount.Store(int64(len(members) - index))
 			d.reportError(ctx, "scrub", member, member.ScrubShards(ctx, throttle))
 			if ctx.Err() != nil || d.store.GetFailure() != nil {
 				return
@@ -108,6 +110,7 @@ func (d *disk) runScrubber(ctx context.Context) {
 				saveState()
 			}
 		}
+		d.unscrubbedCount.Store(0)
 		state.IsRunning = false
 		saveState()
 	})

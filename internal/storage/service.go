@@ -3,8 +3,9 @@
 // Invariants:
 //
 //  1. A disk has a random ID, belongs to one cluster and keeps its node's address for life. An empty
-//     or unidentifiable directory becomes a new disk.
-//  2. A member accepts client writes only in the boot that the controller named when it opened it.
+//     or unidentifiable directory becomes a new disk, unless the file system of its last disk is not mounted.
+//  2. A member accepts client writes only in the boot that the controller named when it opened it. A disk
+//     that joins a running node has a boot ID of its own, so the cluster treats it as restarted.
 //  3. object.NoSuchDisk means that the disk is absent or has failed, never that the node is starting
 //     or stopping. A failed disk serves nothing, and does not affect the others.
 //  4. Clients come before repair, and repair before scrubbing and rewriting, but none starves.
@@ -45,19 +46,21 @@ type Options struct {
 	MaxMemberSize int64
 	// A disk fails if it hangs for OpenTimeout (default 20 s) at startup, or for StallTimeout (2 minutes) later.
 	OpenTimeout, StallTimeout time.Duration
-	Logger                    *slog.Logger
 	// IsDiskSlow reports whether a disk is excluded for its sync latency. It may be nil.
 	IsDiskSlow func(diskID uint64) bool
 	// Admission may be nil.
 	Admission *admission.Metrics
+	// ProbeInterval is the time between attempts to open a directory without a working disk. The default is 5 s.
+	ProbeInterval time.Duration
+	Logger        *slog.Logger
 }
 
 // Service is the storage side of one node. It is safe for concurrent use.
 type Service struct {
 	options Options
-	disks   []*disk
-	// unusableDisks reports the directories that could not be opened.
-	unusableDisks []*pb.DiskReport
+	// slots has one entry per directory.
+	slots   []*diskSlot
+	metrics *Metrics
 	// ctx ends with Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -66,6 +69,14 @@ type Service struct {
 	// mutex serializes SetClusterID, the start of Run, and Close.
 	mutex   sync.Mutex
 	workers sync.WaitGroup
+
+	// slotMutex serializes the changes of slots with those of clusterKey. It is never held during I/O.
+	slotMutex  sync.Mutex
+	clusterKey *clusterKeyState
+	// openDirectories maps the ID of each disk that is not closed to its directory.
+	openDirectories sync.Map
+	historyMutex    sync.Mutex
+	history         map[uint64]diskHistory
 }
 
 // Open locks the directories, formats the empty ones and registers the RPC handlers. A directory that
@@ -74,7 +85,11 @@ func Open(options Options) (_ *Service, err error) {
 	if options.FS == nil {
 		options.FS = volumefile.OSFS{}
 	}
-	s := &Service{options: options}
+	s := &Service{options: options, history: map[uint64]diskHistory{}}
+	s.metrics = newMetrics(s)
+	for _, directory := range options.Directories {
+		s.slots = append(s.slots, &diskSlot{directory: directory, placeholderID: object.NewRandomID()})
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	defer func() {
 		if err != nil {
@@ -84,7 +99,7 @@ func Open(options Options) (_ *Service, err error) {
 	if err := s.openDisks(); err != nil {
 		return nil, err
 	}
-	for _, d := range s.disks {
+	for _, d := range s.listDisks() {
 		if clusterID := d.getClusterID(); clusterID != 0 {
 			if err := s.SetClusterID(clusterID); err != nil {
 				return nil, err
@@ -104,12 +119,12 @@ func (s *Service) GetClusterID() uint64 { return s.clusterID.Load() }
 func (s *Service) SetClusterID(clusterID uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, d := range s.disks {
+	for _, d := range s.listDisks() {
 		if current := d.getClusterID(); current != 0 && current != clusterID {
 			return fmt.Errorf("data directory %q belongs to cluster %016x, not to cluster %016x", d.directory, current, clusterID)
 		}
 	}
-	for _, d := range s.disks {
+	for _, d := range s.listDisks() {
 		if d.getClusterID() == 0 && d.store.GetFailure() == nil {
 			if err := d.joinCluster(clusterID); err != nil {
 				_ = d.store.FailDisk(err)
@@ -122,29 +137,23 @@ func (s *Service) SetClusterID(clusterID uint64) error {
 
 // ListDisks returns a report for each directory, without waiting for any disk.
 func (s *Service) ListDisks() (reports []*pb.DiskReport) {
-	for _, d := range s.disks {
-		reports = append(reports, d.getReport())
-	}
-	for _, report := range s.unusableDisks {
-		reports = append(reports, report.CloneVT())
+	s.slotMutex.Lock()
+	defer s.slotMutex.Unlock()
+	for _, slot := range s.slots {
+		reports = append(reports, slot.getReport())
 	}
 	return reports
 }
 
-// Run recovers, monitors, scrubs and compacts the disks until ctx ends or the service is closed.
+// Run recovers, monitors, scrubs, compacts and replaces the disks until ctx ends or the service is closed.
 func (s *Service) Run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 	s.mutex.Lock()
 	if s.ctx.Err() == nil {
-		for _, d := range s.disks {
-			s.workers.Go(func() { d.runMonitor(ctx) })
-			s.workers.Go(func() { d.runWatchdog(ctx) })
-			s.workers.Go(func() { d.runSyncProbe(ctx) })
-			s.workers.Go(func() { d.runReclaimer(ctx) })
-			s.workers.Go(func() { d.runScrubber(ctx) })
-			s.workers.Go(func() { d.runClusterKeyWriter(ctx) })
+		for _, slot := range s.slots {
+			s.workers.Go(func() { s.runSlot(ctx, slot) })
 		}
 	}
 	s.mutex.Unlock()
@@ -160,18 +169,29 @@ func (s *Service) Close() error {
 	}
 	s.cancel()
 	s.workers.Wait()
-	failures := make([]error, len(s.disks))
+	disks := s.listDisks()
+	failures := make([]error, len(disks))
 	var closing sync.WaitGroup
-	for index, d := range s.disks {
+	for index, d := range disks {
 		closing.Go(func() { failures[index] = d.closeDisk() })
 	}
 	closing.Wait()
 	return errors.Join(failures...)
 }
 
+// listDisks returns the current disk of each slot that has one. It may have failed.
+func (s *Service) listDisks() (disks []*disk) {
+	for _, slot := range s.slots {
+		if d := slot.current.Load(); d != nil {
+			disks = append(disks, d)
+		}
+	}
+	return disks
+}
+
 func (s *Service) findDisk(diskID uint64) *disk {
-	for _, d := range s.disks {
-		if d.id == diskID {
+	for _, slot := range s.slots {
+		if d := slot.current.Load(); d != nil && d.id == diskID {
 			return d
 		}
 	}

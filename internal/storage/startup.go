@@ -5,15 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/rangestore/rangestore/internal/object"
-	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // defaultOpenTimeout leaves a hard disk time to spin up.
 const defaultOpenTimeout = 20 * time.Second
 
-var errOpenTimeout = errors.New("the disk did not answer while the node was starting")
+var (
+	errOpenTimeout = errors.New("the disk did not answer in time")
+	errUnformatted = errors.New("the directory has no identity")
+)
 
 type openResult struct {
 	index int
@@ -21,41 +21,67 @@ type openResult struct {
 	err   error
 }
 
-// openDisks opens all directories in parallel. One that fails with a disk error, or hangs, is reported as failed.
+// openDisks opens all directories in parallel. One that fails with a disk error, hangs or is not mounted is
+// reported as failed. Formatting comes second, because the other disks know whether a directory was a mount point.
 func (s *Service) openDisks() (err error) {
 	lastCause := errors.New("no data directory is configured")
-	for index, result := range s.waitForDisks() {
-		directory := s.options.Directories[index]
-		switch cause := fmt.Errorf("open data directory %q: %w", directory, result.err); {
-		case result.err == nil:
-			if duplicate := s.findDisk(result.disk.id); duplicate != nil {
-				err = fmt.Errorf("data directories %q and %q have the same disk ID %016x", duplicate.directory, directory, duplicate.id)
+	pending := s.slots
+	for _, mayFormat := range []bool{false, true} {
+		var unformatted []*diskSlot
+		for index, result := range s.waitForDisks(pending, mayFormat) {
+			slot := pending[index]
+			switch cause := fmt.Errorf("open data directory %q: %w", slot.directory, result.err); {
+			case result.err == nil:
+				slot.setDisk(result.disk)
+			case errors.Is(result.err, errUnformatted):
+				unformatted = append(unformatted, slot)
+			case isDiskError(result.err) || errors.Is(result.err, errOpenTimeout) || errors.Is(result.err, errNotMounted):
+				s.options.Logger.Error("a disk has failed", "directory", slot.directory, "error", result.err)
+				lastCause = cause
+			default:
+				err = cmp.Or(err, cause)
 			}
-			s.disks = append(s.disks, result.disk)
-		case isDiskError(result.err) || errors.Is(result.err, errOpenTimeout):
-			s.options.Logger.Error("a disk has failed", "directory", directory, "error", result.err)
-			s.unusableDisks = append(s.unusableDisks, &pb.DiskReport{DiskId: object.NewRandomID(), Path: directory, IsFailed: true})
-			lastCause = cause
-		default:
-			err = cmp.Or(err, cause)
 		}
+		if err != nil {
+			return err
+		}
+		s.loadMounts()
+		pending = unformatted
 	}
-	if err == nil && len(s.disks) == 0 {
+	if len(s.listDisks()) == 0 {
 		return lastCause
 	}
-	return err
+	s.publishMounts()
+	return nil
 }
 
-// waitForDisks returns a result for each directory. The timeout starts with the first disk that opens,
+// openAtStartup creates a missing directory only together with formatting it.
+func (s *Service) openAtStartup(slot *diskSlot, mayFormat bool) (*disk, error) {
+	policy := openPolicy{bootID: s.options.BootID, checkDisk: func(diskIdentity) error { return nil }}
+	if !mayFormat {
+		policy.checkFormat = func([]string) error { return errUnformatted }
+		return s.openDisk(slot.directory, policy)
+	}
+	if err := s.checkMount(slot); err != nil {
+		return nil, err
+	}
+	if err := s.options.FS.MakeDirectory(slot.directory); err != nil {
+		return nil, err
+	}
+	policy.checkFormat = func([]string) error { return nil }
+	return s.openDisk(slot.directory, policy)
+}
+
+// waitForDisks returns a result for each slot. The timeout starts with the first usable directory,
 // because the node is of no use before that.
-func (s *Service) waitForDisks() []openResult {
-	results := make([]openResult, len(s.options.Directories))
+func (s *Service) waitForDisks(slots []*diskSlot, mayFormat bool) []openResult {
+	results := make([]openResult, len(slots))
 	finished, abandoned := make(chan openResult), make(chan struct{})
 	defer close(abandoned)
-	for index, directory := range s.options.Directories {
+	for index, slot := range slots {
 		results[index].err = errOpenTimeout
 		go func() {
-			opened, err := openDisk(s.options, directory)
+			opened, err := s.openAtStartup(slot, mayFormat)
 			select {
 			case finished <- openResult{index, opened, err}:
 			case <-abandoned:
@@ -66,12 +92,13 @@ func (s *Service) waitForDisks() []openResult {
 		}()
 	}
 	var timeout <-chan time.Time
-	for range results {
+	for hasUsable, remainingCount := len(s.listDisks()) > 0, len(slots); remainingCount > 0; remainingCount-- {
+		if hasUsable && timeout == nil {
+			timeout = time.After(cmp.Or(s.options.OpenTimeout, defaultOpenTimeout))
+		}
 		select {
 		case result := <-finished:
-			if results[result.index] = result; result.err == nil && timeout == nil {
-				timeout = time.After(cmp.Or(s.options.OpenTimeout, defaultOpenTimeout))
-			}
+			results[result.index], hasUsable = result, result.err == nil || errors.Is(result.err, errUnformatted)
 		case <-timeout:
 			return results
 		}

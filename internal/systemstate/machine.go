@@ -17,6 +17,7 @@ package systemstate
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -166,7 +167,14 @@ func (t *transaction) setNodeState(change *pb.SetNodeState) (*pb.SystemResult, e
 	if !t.getRecord(key, record) {
 		return nil, object.NewError(object.NotFound, "no node is named %q", change.GetName())
 	}
-	record.State = change.GetState()
+	if diskID := change.GetDiskId(); diskID == 0 {
+		record.State = change.GetState()
+	} else {
+		record.DrainingDiskIds = slices.DeleteFunc(record.DrainingDiskIds, func(id uint64) bool { return id == diskID })
+		if change.State == pb.NodeState_NODE_STATE_DRAINING {
+			record.DrainingDiskIds = append(record.DrainingDiskIds, diskID)
+		}
+	}
 	t.putRecord(key, record)
 	return &pb.SystemResult{Node: record}, nil
 }

@@ -84,6 +84,7 @@ func listFileClasses() []fileClass {
 		{roleStorage, "disk-identity", regexp.MustCompile(`^disk-identity$`), nil, append(anywhere, region{"first-copy", selectHead(64)})},
 		{roleStorage, "identity-backup", regexp.MustCompile(`^members-\w+/disk-identity$`), nil, []region{{"first-copy", selectHead(64)}}},
 		{roleStorage, "cluster-key", regexp.MustCompile(`^cluster-key$`), nil, []region{{"first-copy", selectHead(64)}}},
+		{roleStorage, "mounts", regexp.MustCompile(`^mounts$`), nil, []region{{"first-copy", selectHead(64)}}},
 		{roleStorage, "witness", regexp.MustCompile(`^witness$`), nil, append(anywhere, region{"first-frame", selectHead(32)})},
 		{roleStorage, "scrub-state", regexp.MustCompile(`^scrub-state$`), nil, anywhere},
 		{roleStorage, "open-member", memberPattern, selectMembers(true), memberRegions},

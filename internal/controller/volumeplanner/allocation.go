@@ -153,7 +153,7 @@ func (p *Planner) checkOpenVolumes() {
 		isBroken, isConfirmed := false, true
 		for _, d := range open.disks {
 			if d.condition != conditionUnknown {
-				isBroken = isBroken || !d.isReachable() || d.isFull() || open.kind == poolCoded && !d.isActive()
+				isBroken = isBroken || !d.isReachable() || d.isFull() || d.isDraining || open.kind == poolCoded && !d.isActive()
 				isConfirmed = isConfirmed && slices.Contains(d.report.GetOpenVolumeIds(), id)
 			}
 		}

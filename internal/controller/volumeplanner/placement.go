@@ -189,7 +189,7 @@ func (p *Planner) chooseRepairTarget(v *volume, slot int, isMove bool) *disk {
 		domainLimit = v.getDomainLimit()
 	}
 	candidates := p.listWritableNodes(nil)
-	if current := v.disks[slot]; current != nil && current.condition == conditionOnline {
+	if current := v.disks[slot]; current != nil && current.condition == conditionOnline && !current.isDraining {
 		candidates = slices.DeleteFunc(candidates, func(n *node) bool { return n == current.node })
 	}
 	n, rank := chooseNode(candidates, others, domainLimit, func(n *node) float64 {

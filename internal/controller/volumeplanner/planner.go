@@ -6,7 +6,7 @@
 //     stale, and two planners may run at once: either costs a conflict and a reload, never data.
 //  2. A record is created after all its members exist, on distinct nodes, at least two of them.
 //  3. A member counts toward redundancy only if its disk is online and undamaged, and it was opened,
-//     rebuilt or compared with its peers during the current boot of its node.
+//     rebuilt or compared with its peers during its current boot.
 //  4. A volume is degraded while its record lists an unchecked member. The planner removes that entry
 //     only if the disk is lost or its node is decommissioned.
 //  5. The planner deletes nothing. Package repair verifies each task against the current record.

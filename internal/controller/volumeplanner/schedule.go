@@ -158,7 +158,7 @@ func (p *Planner) listRepairs(v *volume) []action {
 			repairs = append(repairs, action{kind: actionReplace, priority: level, slot: slot})
 		}
 	}
-	evacuated := v.selectSlots(func(d *disk) bool { return d != nil && d.node.isEvacuating() })
+	evacuated := v.selectSlots((*disk).isEvacuating)
 	for slot := range (evacuated &^ replaced).listSlots() {
 		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: slot})
 	}

@@ -28,6 +28,8 @@ type simulatedDisk struct {
 	members      map[uint64]*pb.MemberInfo
 	usedBytes    int64
 	comparedBoot uint64
+	// bootID is 0 for the boot of the node.
+	bootID uint64
 }
 
 type simulatedNode struct {
@@ -35,9 +37,10 @@ type simulatedNode struct {
 	bootID          uint64
 	isLive          bool
 	// isSilentInTerm means that the controller has only the registration of the node.
-	isSilentInTerm bool
-	state          pb.NodeState
-	disks          map[uint64]*simulatedDisk
+	isSilentInTerm  bool
+	state           pb.NodeState
+	disks           map[uint64]*simulatedDisk
+	drainingDiskIDs []uint64
 	// report is nil after a change, until the next heartbeat is built.
 	report *pb.NodeReport
 }
@@ -250,7 +253,7 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 		if n.report == nil {
 			n.report = &pb.NodeReport{Name: n.address, Address: n.address, FailureDomain: n.domain, BootId: n.bootID}
 			for _, id := range slices.Sorted(maps.Keys(n.disks)) {
-				report := &pb.DiskReport{DiskId: id, CapacityBytes: simulatedCapacity}
+				report := &pb.DiskReport{DiskId: id, BootId: n.disks[id].bootID, CapacityBytes: simulatedCapacity}
 				for _, member := range n.disks[id].members {
 					report.StoredBytes += member.StoredBytes
 					if !member.IsSealed {
@@ -262,7 +265,8 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 			}
 		}
 		hasReported := n.isLive || !n.isSilentInTerm
-		statuses = append(statuses, &pb.NodeStatus{Report: n.report, State: n.state, IsLive: n.isLive, HasReported: hasReported})
+		statuses = append(statuses, &pb.NodeStatus{Report: n.report, State: n.state, DrainingDiskIds: n.drainingDiskIDs,
+			IsLive: n.isLive, HasReported: hasReported})
 	}
 	return statuses
 }

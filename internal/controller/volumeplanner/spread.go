@@ -25,7 +25,9 @@ func (n *node) isInService() bool { return n.isRegistered && !n.isEvacuating() }
 
 // hasSpace is true for a node that has not reported in this term.
 func (n *node) hasSpace() bool {
-	return n.report == nil || slices.ContainsFunc(n.disks, func(d *disk) bool { return d.condition != conditionLost && !d.isFull() })
+	return n.report == nil || slices.ContainsFunc(n.disks, func(d *disk) bool {
+		return d.condition != conditionLost && !d.isFull() && !d.isDraining
+	})
 }
 
 // isPresent reports whether a member on d is there, or is expected to return. d may be nil.

@@ -31,7 +31,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		for _, n := range p.nodeList {
 			status.MemberCounts[n.address] = uint64(n.getMemberCount())
 		}
-		status.BlockingCause = p.getBlockingCause()
+		status.BlockingCause, status.DiskDrains = p.getBlockingCause(), p.listDrains()
 		isCounted := map[*volume]bool{}
 		countVolume := func(v *volume) {
 			if !v.isDegraded && !v.isMisplaced && !isCounted[v] {
@@ -111,8 +111,8 @@ func (p *Planner) CheckDecommission(address string) error {
 		for _, other := range p.nodeList {
 			isRemaining := slices.Contains(remaining, other)
 			for _, d := range other.disks {
-				if isRemaining && d.isReachable() {
-					availableBytes += max(0, d.report.GetAvailableBytes()-d.report.GetCapacityBytes()/100*minAvailablePercent)
+				if isRemaining && d.isReachable() && !d.isDraining {
+					availableBytes += d.getUsableBytes()
 				} else if len(d.volumes) > 0 {
 					requiredBytes += d.report.GetStoredBytes()
 				}

@@ -81,6 +81,7 @@ func (p *Planner) startRepair(v *volume, next action) {
 	v.isBusy = true
 	p.runningRepairCount++
 	target, term := next.target, p.term
+	target.repairCount++
 	request := &pb.RepairMemberRequest{
 		Target:          &pb.MemberID{DiskId: target.id, VolumeId: v.id},
 		Generation:      v.generation,
@@ -105,6 +106,7 @@ func (p *Planner) startRepair(v *volume, next action) {
 		reloaded := p.reloadAfterError(term, request.Target.VolumeId, err)
 		return func() {
 			p.runningRepairCount--
+			target.repairCount--
 			p.finishMove(v)
 			// The task may have withdrawn the comparison, without which the next planner knows no complete member on the disk.
 			if target.inspection == inspectionRecorded {

@@ -82,6 +82,10 @@ type disk struct {
 	// volumes are those whose record names the disk.
 	volumes         []*volume
 	poolMemberCount [poolCount]int
+	// isDraining means that the disk gets no members, not even as a last resort, and that its own move away.
+	isDraining bool
+	// repairCount counts the running tasks that may put the disk into a record.
+	repairCount int
 	// suspendedUntil excludes the disk from placement after it failed a request.
 	suspendedUntil time.Duration
 
@@ -114,7 +118,7 @@ func (d *disk) isFull() bool {
 }
 
 func (d *disk) isActive() bool {
-	return d.condition == conditionOnline && d.node.state == pb.NodeState_NODE_STATE_ACTIVE
+	return d.condition == conditionOnline && d.node.state == pb.NodeState_NODE_STATE_ACTIVE && !d.isDraining
 }
 
 // isReachable includes the disks of draining and decommissioning nodes.
@@ -124,7 +128,7 @@ func (d *disk) isReachable() bool {
 
 // canTakeMember is also true on a node that is not active. See getPlacementRank for when that gets members.
 func (d *disk) canTakeMember(now time.Duration) bool {
-	return d.isReachable() && !d.isFull() && now >= d.suspendedUntil
+	return d.isReachable() && !d.isDraining && !d.isFull() && now >= d.suspendedUntil
 }
 
 func (p *Planner) getOrAddNode(address string) *node {
@@ -205,7 +209,9 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 		}
 	}
 	for _, d := range n.disks {
-		p.observeDisk(d, isStateChanged)
+		wasDraining := d.isDraining
+		d.isDraining = slices.Contains(status.GetDrainingDiskIds(), d.id)
+		p.observeDisk(d, isStateChanged || d.isDraining != wasDraining)
 		if p.isLoaded && d.condition == conditionOnline && d.observedReport != d.report {
 			d.observedReport = d.report
 			p.observeReportedMembers(d)
@@ -218,14 +224,15 @@ func (p *Planner) observeDisk(d *disk, isStateChanged bool) {
 	if d.node.report != nil && (d.report == nil || d.report.IsFailed) {
 		current = conditionLost
 	}
-	isNewBoot := d.report != nil && d.bootID != d.node.report.BootId
+	bootID := cmp.Or(d.report.GetBootId(), d.node.report.GetBootId())
+	isNewBoot := d.report != nil && d.bootID != bootID
 	if current == d.condition && !isNewBoot && !isStateChanged {
 		return
 	}
 	d.condition, p.topologyChangedAt = current, p.now
 	isRestart := isNewBoot && d.bootID != 0
 	if isNewBoot {
-		d.bootID, d.inspection, d.inspectAt, d.hasInspectionFailed = d.node.report.BootId, inspectionPending, 0, false
+		d.bootID, d.inspection, d.inspectAt, d.hasInspectionFailed = bootID, inspectionPending, 0, false
 	}
 	for _, v := range d.volumes {
 		if isNewBoot {

@@ -30,6 +30,8 @@ const (
 	// A mark is written at once, or after writeInterval under load, and synced within syncInterval.
 	writeInterval = 250 * time.Millisecond
 	syncInterval  = time.Second
+	// diskCheckInterval bounds the time for which the file stays open on a failed disk.
+	diskCheckInterval = 5 * time.Second
 	// loadTimeout is how long a disk that hangs keeps the node from answering.
 	loadTimeout = 10 * time.Second
 )
@@ -63,7 +65,9 @@ type Keeper struct {
 	unwritten map[[2]string]*pb.Mark
 
 	// These belong to the goroutine of Run. Each failure moves the file to the next disk.
-	file         *markFile
+	file *markFile
+	// fileDisk holds file.
+	fileDisk     *pb.DiskReport
 	failureCount int
 	isFailing    bool
 }
@@ -109,6 +113,8 @@ func (k *Keeper) Run(ctx context.Context) {
 	k.loadMarks(ctx)
 	throttle := witness.Throttle{Interval: writeInterval}
 	var syncDue <-chan time.Time
+	diskChecks := time.NewTicker(diskCheckInterval)
+	defer diskChecks.Stop()
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
@@ -116,6 +122,10 @@ func (k *Keeper) Run(ctx context.Context) {
 			_ = throttle.WaitForTurn(ctx) // The marks are written even if ctx has ended.
 			if k.writeMarks(false); syncDue == nil {
 				syncDue = time.After(syncInterval)
+			}
+		case <-diskChecks.C:
+			if k.closeFileOnFailedDisk(); k.isFailing && syncDue == nil {
+				syncDue = time.After(0)
 			}
 		case <-syncDue:
 			if k.writeMarks(true); k.isFailing {
@@ -129,21 +139,27 @@ func (k *Keeper) Run(ctx context.Context) {
 	k.closeFile()
 }
 
-func (k *Keeper) listDirectories() (directories []string) {
-	for _, disk := range k.options.Disks.ListDisks() {
-		if !disk.IsFailed {
-			directories = append(directories, disk.Path)
-		}
+func (k *Keeper) listWorkingDisks() []*pb.DiskReport {
+	return slices.DeleteFunc(slices.Clone(k.options.Disks.ListDisks()), (*pb.DiskReport).GetIsFailed)
+}
+
+// closeFileOnFailedDisk lets that disk be unmounted, and has the table written to another.
+func (k *Keeper) closeFileOnFailedDisk() {
+	if k.file != nil && !slices.ContainsFunc(k.listWorkingDisks(), func(disk *pb.DiskReport) bool {
+		return disk.DiskId == k.fileDisk.DiskId && disk.BootId == k.fileDisk.BootId
+	}) {
+		k.closeFile()
+		k.isFailing = true
 	}
-	return directories
 }
 
 func (k *Keeper) loadMarks(ctx context.Context) {
 	loading, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	directories, clusterID := k.listDirectories(), k.options.Disks.GetClusterID()
-	finished := make(chan struct{}, len(directories))
-	for _, directory := range directories {
+	disks, clusterID := k.listWorkingDisks(), k.options.Disks.GetClusterID()
+	finished := make(chan struct{}, len(disks))
+	for _, disk := range disks {
+		directory := disk.Path
 		go func() {
 			frames, err := readFrames(k.options.FS, directory)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -159,7 +175,7 @@ func (k *Keeper) loadMarks(ctx context.Context) {
 			finished <- struct{}{}
 		}()
 	}
-	for range directories {
+	for range disks {
 		select {
 		case <-finished:
 		case <-loading.Done():
@@ -181,11 +197,12 @@ func (k *Keeper) writeMarks(shouldSync bool) {
 	k.mutex.Unlock()
 
 	var err error
-	if directories, clusterID := k.listDirectories(), k.options.Disks.GetClusterID(); len(directories) == 0 {
+	if disks, clusterID := k.listWorkingDisks(), k.options.Disks.GetClusterID(); len(disks) == 0 {
 		return
 	} else if needsRewrite && len(marks) > 0 {
 		k.closeFile()
-		k.file, err = createFile(k.options.FS, directories[k.failureCount%len(directories)], clusterID, marks)
+		k.fileDisk = disks[k.failureCount%len(disks)]
+		k.file, err = createFile(k.options.FS, k.fileDisk.Path, clusterID, marks)
 	} else if k.file != nil {
 		if err = k.file.appendMarks(clusterID, marks); err == nil && shouldSync {
 			err = k.file.Sync()

@@ -52,8 +52,9 @@ func (n *Node) Stop(t testing.TB) {
 // OpenMember creates a member on one of the node's disks.
 func (n *Node) OpenMember(t testing.TB, diskIndex int, volumeID uint64, slot int, isSealed bool) *pb.MemberID {
 	t.Helper()
-	member := &pb.MemberID{DiskId: n.Service.ListDisks()[diskIndex].DiskId, VolumeId: volumeID}
-	request := &pb.OpenMemberRequest{Member: member, BootId: n.Options.BootID, Slot: uint32(slot), IsSealed: isSealed}
+	disk := n.Service.ListDisks()[diskIndex]
+	member := &pb.MemberID{DiskId: disk.DiskId, VolumeId: volumeID}
+	request := &pb.OpenMemberRequest{Member: member, BootId: disk.BootId, Slot: uint32(slot), IsSealed: isSealed}
 	_, err := rpc.OpenMember.Call(t.Context(), n.Client, n.Address, request)
 	require.NoError(t, err)
 	return member

@@ -1,0 +1,117 @@
+package volumeplanner
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// isEvacuating reports whether the members of d are to move. d may be nil.
+func (d *disk) isEvacuating() bool { return d != nil && (d.isDraining || d.node.isEvacuating()) }
+
+// getUsableBytes returns the space that new members may take.
+func (d *disk) getUsableBytes() int64 {
+	return max(0, d.report.GetAvailableBytes()-d.report.GetCapacityBytes()/100*minAvailablePercent)
+}
+
+// CheckDiskDrain returns why the other disks cannot take over the members of a disk of the storage node at
+// address, together with those of the disks that are draining already, or nil.
+func (p *Planner) CheckDiskDrain(address string, diskID uint64) error {
+	return p.checkNode(address, func(*node) error {
+		leaving := p.disks[diskID]
+		if leaving == nil {
+			return object.NewError(object.ServiceUnavailable, "node %s has not reported disk %016x to the new controller", address, diskID)
+		}
+		var sources []*disk
+		usableBytes := map[*node]int64{}
+		for _, n := range p.nodeList {
+			for _, d := range n.disks {
+				if d == leaving || d.isDraining {
+					sources = append(sources, d)
+				} else if d.isReachable() && n.isInService() {
+					usableBytes[n] += d.getUsableBytes()
+				}
+			}
+		}
+		for _, source := range sources {
+			if err := p.reserveTargets(source, usableBytes); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// reserveTargets subtracts each member of source, at their mean size, from a node that may take it.
+func (p *Planner) reserveTargets(source *disk, usableBytes map[*node]int64) error {
+	memberSize := source.report.GetStoredBytes() / int64(max(1, len(source.volumes)))
+	for _, v := range source.volumes {
+		others, domainLimit := v.getOtherMembers(slices.Index(v.disks, source)), noDomainLimit
+		if p.canSpread(v) {
+			domainLimit = v.getDomainLimit()
+		}
+		// The source's own node comes last, because it is the only one that suits every member.
+		var target *node
+		for _, n := range p.nodeList {
+			if usableBytes[n] <= memberSize || target != nil && target != source.node && (n == source.node || usableBytes[n] <= usableBytes[target]) {
+				continue
+			}
+			if domainCount, hasMember := countConflicts(n, others); !hasMember && domainCount < domainLimit {
+				target = n
+			}
+		}
+		if target == nil {
+			return object.NewError(object.Conflict,
+				"the %d members of disk %016x hold %d bytes, and no other disk has the space and the placement for that of volume %d; "+
+					"add a disk to its node, or add a node", len(source.volumes), source.id, source.report.GetStoredBytes(), v.id)
+		}
+		usableBytes[target] -= memberSize
+	}
+	return nil
+}
+
+// listDrains describes the disks that are draining.
+func (p *Planner) listDrains() (drains []*pb.DiskDrain) {
+	for _, n := range p.nodeList {
+		for _, d := range n.disks {
+			if d.isDraining {
+				drains = append(drains, p.describeDrain(d))
+			}
+		}
+	}
+	return drains
+}
+
+func (p *Planner) describeDrain(d *disk) *pb.DiskDrain {
+	// A member that has moved stays until its successor is known to have every chunk.
+	remaining := map[uint64]bool{}
+	for key := range p.isStale {
+		if key.diskID == d.id {
+			remaining[key.volumeID] = true
+		}
+	}
+	drain := &pb.DiskDrain{DiskId: d.id}
+	for _, v := range d.volumes {
+		if cause := p.blockingCauses[v]; cause != "" && drain.BlockingCause == "" {
+			drain.BlockingCause = fmt.Sprintf("volume %d: %s", v.id, cause)
+		}
+		remaining[v.id] = true
+	}
+	for id, open := range p.openVolumes {
+		if slices.Contains(open.disks, d) {
+			remaining[id] = true
+		}
+	}
+	for key, cause := range p.keptMembers {
+		if key.diskID == d.id && drain.BlockingCause == "" {
+			drain.BlockingCause = cause
+		}
+	}
+	drain.RemainingMemberCount = uint64(len(remaining))
+	// Only the inspection finds the stale members that an earlier controller has left.
+	isInspected := d.condition == conditionLost || d.inspection != inspectionPending
+	drain.IsDrained = p.isLoaded && isInspected && len(remaining) == 0 && d.repairCount == 0
+	return drain
+}
