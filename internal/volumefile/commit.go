@@ -15,7 +15,7 @@ const (
 	// maxBatchSize bounds the time for which one batch occupies the disk.
 	maxBatchSize = 8 << 20
 	// maxUrgentBatchSize leaves room for urgent shards in a batch that a large shard has filled.
-	maxUrgentBatchSize = 2*maxBatchSize + 2<<20
+	maxUrgentBatchSize = pacedBatchSize + maxBatchSize + 2<<20
 	// A batch is also full once it has staged maxStagedSize, so that its buffer can be reused.
 	maxStagedSize      = 4 << 20
 	maxStagingCapacity = maxStagedSize + 2*alignedPayloadSize
