@@ -26,3 +26,14 @@ part is a window into one random array instead. A store that deduplicates at arb
 
 A failed request goes to the next endpoint under the same `amz-sdk-invocation-id`. Other stores ignore that ID, so a refusal
 after a retry counts as an unknown outcome, not as a wrong answer.
+
+## Slow links
+
+- **Achieved rate.** An 8 MiB part takes 42 s at 200 KB/s, so counting the parts acknowledged within a 2-minute window reports 70% for a
+  perfect server. Counting bytes written to the socket credits parts that later fail. The rate is therefore each agent's acknowledged bytes over
+  the time from its first transfer to the end of its last, summed over the agents.
+- **Pacing** is 10 slices a second. Idle time is credited up to 100 ms only: with a token bucket, an agent would make up for a stalled
+  server and hide it. A paced socket has a small receive buffer, because the kernel would otherwise absorb megabytes of a download.
+- **The wait between slices is a read** with a deadline, so a `SlowDown` sent before the body is read ends the attempt at once.
+- **Hashing** of large bodies is limited to all cores but one. 1,000 agents start with 8 GiB of MD5, and the second tenant's goroutines would
+  queue behind them. An agent's clock starts after its first hash. Omitting Content-MD5 was rejected: AWS requires it under object lock.

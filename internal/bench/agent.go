@@ -41,6 +41,8 @@ type image struct {
 type agent struct {
 	customer *customer
 	prefix   string
+	// meter belongs to the agent's worker.
+	meter *transferMeter
 
 	mutex sync.Mutex
 	// Both lists only grow, and their elements are immutable. requested includes committed.
@@ -60,6 +62,7 @@ func (a *agent) addImage(list *[]*image, added image) {
 }
 
 func (w *workload) runAgent(ctx context.Context, c *client, random *rand.Rand, host *agent) {
+	c.link.rate = w.options.UploadRate
 	for sequence := 0; time.Now().Before(w.deadline) && ctx.Err() == nil; sequence++ {
 		partCount := min(1+random.IntN(2*w.options.PartsPerImage-1), object.MaxPartCount)
 		upload := imageUpload{workload: w, client: c, host: host, image: image{
@@ -133,11 +136,12 @@ func (u *imageUpload) createUpload(ctx context.Context) bool {
 }
 
 func (u *imageUpload) uploadPart(ctx context.Context, index int64) bool {
-	w, start := u.workload, time.Now()
+	w := u.workload
 	answer, err := u.sendRequest(ctx, &request{
 		operation: "UploadPart", method: http.MethodPut, query: "partNumber=" + strconv.FormatInt(index+1, 10) + "&" + u.query,
 		body: w.payload.getPart(u.image.contentSeed, index),
 	})
+	u.host.meter.recordTransfer(answer.sentAt, time.Now(), err == nil)
 	if err != nil {
 		u.checkUploadExists(&answer)
 		return false
@@ -146,7 +150,7 @@ func (u *imageUpload) uploadPart(ctx context.Context, index int64) bool {
 		w.reportWrongAnswer("part ETag", "part %d of %s has ETag %q, expected %q", index+1, u.image.key, answer.getETag(), expected)
 		return false
 	}
-	w.statistics.partLatency.AddSample(time.Since(start))
+	w.statistics.partLatency.AddSample(time.Since(answer.sentAt))
 	w.statistics.acknowledgedPartCount.Add(1)
 	u.partMD5s = append(u.partMD5s, answer.requestMD5[:]...)
 	u.image.size += w.payload.partSize

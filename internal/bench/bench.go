@@ -1,9 +1,10 @@
 // Package bench runs a verified nightly backup against any S3 service.
 //
 // Agents upload multipart images under COMPLIANCE retention, and abort a few. For each customer a
-// catalog rewrites one manifest with If-Match. Listings and ranged restores run beside them. Every
-// answer is compared with what was acknowledged before its request began. A failed request is
-// counted and retried on the next endpoint; it is never a wrong answer.
+// catalog rewrites one manifest with If-Match. Listings and ranged restores run beside them, and
+// optionally whole downloads and a second tenant. Every answer is compared with what was acknowledged
+// before its request began. A failed request is counted and retried on the next endpoint; it is never
+// a wrong answer. No agent has a buffer of the size of a part or a download.
 package bench
 
 import (
@@ -16,6 +17,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +34,9 @@ const (
 	setupConcurrency = 8
 )
 
+// readerStep is one operation of a worker that runs at a fixed rate.
+type readerStep func(context.Context, *client, *rand.Rand)
+
 // workload is the shared state of one run.
 type workload struct {
 	options   Options
@@ -44,6 +49,11 @@ type workload struct {
 	agents      []*agent
 	deadline    time.Time
 	statistics  statistics
+	hashSlots   chan struct{}
+	// downloadPayload is the content of the objects that download agents restore.
+	downloadPayload payloadSource
+	// secondTenant is nil without Options.SecondTenant.
+	secondTenant *secondTenant
 }
 
 // Run executes the workload in new buckets or in Options.Bucket, leaves its data behind, and reports its progress on
@@ -54,11 +64,8 @@ func Run(ctx context.Context, options Options, progress io.Writer) (*Result, err
 		return nil, err
 	}
 	display := newDisplay(progress)
-	if options.Bucket == "" {
-		display.showMessage("Creating %d buckets with object lock", len(w.customers))
-		if err := w.visitCustomers(ctx, w.createBucket); err != nil {
-			return nil, err
-		}
+	if err := w.setUpBuckets(ctx, display); err != nil {
+		return nil, err
 	}
 	display.showMessage("Backing up with %d agents for %v", options.Agents, options.Duration)
 	partRates := w.runWindow(ctx, display)
@@ -69,7 +76,35 @@ func Run(ctx context.Context, options Options, progress io.Writer) (*Result, err
 	if err := w.visitCustomers(ctx, w.verifyCustomer); err != nil {
 		return nil, err
 	}
-	return w.statistics.buildResult(&options, partRates), nil
+	var tenantResult *TenantResult
+	if w.secondTenant != nil {
+		if err := w.secondTenant.verifyBucket(ctx); err != nil {
+			return nil, err
+		}
+		tenantResult = w.secondTenant.buildResult()
+	}
+	return w.statistics.buildResult(&options, partRates, tenantResult), nil
+}
+
+func (w *workload) setUpBuckets(ctx context.Context, display *display) error {
+	if w.options.Bucket == "" && len(w.customers) > 0 {
+		display.showMessage("Creating %d buckets with object lock", len(w.customers))
+		if err := w.visitCustomers(ctx, w.createBucket); err != nil {
+			return err
+		}
+	}
+	if w.options.DownloadAgents > 0 {
+		display.showMessage("Storing %d objects to download", len(w.customers))
+		w.downloadPayload = newPayloadSource(int64(w.options.DownloadSize))
+		if err := w.visitCustomers(ctx, w.storeDownloadObject); err != nil {
+			return err
+		}
+	}
+	if w.secondTenant == nil {
+		return nil
+	}
+	display.showMessage("Filling the second tenant's bucket")
+	return w.secondTenant.setUpBucket(ctx)
 }
 
 func newWorkload(options Options) (*workload, error) {
@@ -90,8 +125,14 @@ func newWorkload(options Options) (*workload, error) {
 			return nil, fmt.Errorf("CA file %s holds no PEM certificate", options.CAFile)
 		}
 	}
+	w.hashSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
+	w.statistics.uploadMeters = make([]transferMeter, options.Agents)
+	w.statistics.downloadMeters = make([]transferMeter, options.DownloadAgents)
 	runID := rand.Uint32()
-	for index := range min(options.Customers, options.Agents) {
+	if options.SecondTenant {
+		w.secondTenant = newSecondTenant(w, fmt.Sprintf("bench-%08x-tenant", runID))
+	}
+	for index := range min(options.Customers, max(options.Agents, options.DownloadAgents)) {
 		owner := &customer{bucket: fmt.Sprintf("bench-%08x-%d", runID, index), hasBacklog: make(chan struct{}, 1)}
 		if options.Bucket != "" {
 			owner.bucket, owner.keyPrefix = options.Bucket, owner.bucket+"/"
@@ -104,19 +145,29 @@ func newWorkload(options Options) (*workload, error) {
 	for index := range options.Agents {
 		owner := w.customers[index%len(w.customers)]
 		host := &agent{customer: owner, prefix: fmt.Sprintf("%shost-%06d/", owner.keyPrefix+imagePrefix, index)}
+		host.meter = &w.statistics.uploadMeters[index]
 		w.agents, owner.agents = append(w.agents, host), append(owner.agents, host)
 	}
 	return w, nil
 }
 
 func (w *workload) visitCustomers(ctx context.Context, visit func(context.Context, *client, *customer) error) error {
+	return w.visitIndexes(ctx, len(w.customers), func(ctx context.Context, c *client, index int) error {
+		return visit(ctx, c, w.customers[index])
+	})
+}
+
+// visitIndexes calls visit for each index below count on setupConcurrency clients, and stops at the first error.
+func (w *workload) visitIndexes(ctx context.Context, count int, visit func(context.Context, *client, int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(setupConcurrency)
-	for _, owner := range w.customers {
-		group.Go(func() error {
+	for firstIndex := range min(count, setupConcurrency) {
+		group.Go(func() (err error) {
 			c := w.newClient()
 			defer c.closeConnection()
-			return visit(ctx, c, owner)
+			for index := firstIndex; index < count && err == nil; index += setupConcurrency {
+				err = visit(ctx, c, index)
+			}
+			return err
 		})
 	}
 	return group.Wait()
@@ -158,7 +209,7 @@ func (w *workload) runWindow(ctx context.Context, display *display) []int64 {
 	for _, owner := range w.customers {
 		startWorker(&others, func(c *client, _ *rand.Rand) { w.runCatalog(ctx, c, owner, agentsDone) })
 	}
-	startReaders := func(ratePerSecond int, read func(context.Context, *client, *rand.Rand)) {
+	startReaders := func(ratePerSecond int, read readerStep) {
 		ticker := time.NewTicker(time.Second / time.Duration(ratePerSecond))
 		for range readerCount {
 			startWorker(&others, func(c *client, random *rand.Rand) {
@@ -173,10 +224,24 @@ func (w *workload) runWindow(ctx context.Context, display *display) []int64 {
 			})
 		}
 	}
-	startReaders(listingsPerSecond, w.listRandomPage)
-	startReaders(restoresPerSecond, w.restoreRandomRange)
+	if len(w.agents) > 0 {
+		startReaders(listingsPerSecond, w.listRandomPage)
+		startReaders(restoresPerSecond, w.restoreRandomRange)
+	}
+	for index := range w.options.DownloadAgents {
+		startWorker(&agents, func(c *client, _ *rand.Rand) { w.runDownloadAgent(ctx, c, index) })
+	}
+	if w.secondTenant != nil {
+		for _, probe := range w.secondTenant.listProbes() {
+			startReaders(tenantOperationsPerSecond, probe)
+		}
+	}
 
 	partRates := w.sampleProgress(ctx, display, start)
+	sleepFor(ctx, time.Until(w.deadline))
+	if w.options.UploadRate > 0 || w.options.DownloadRate > 0 {
+		display.showMessage("Waiting for the transfers in progress")
+	}
 	agents.Wait()
 	close(agentsDone)
 	others.Wait()

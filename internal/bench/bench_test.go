@@ -50,6 +50,21 @@ func makeOptions(cluster *devtest.Cluster, endpoints ...string) Options {
 	}
 }
 
+func addRealLoad(options Options) Options {
+	options.DownloadAgents, options.DownloadSize, options.DownloadRate, options.SecondTenant = 3, 200_000, 300_000, true
+	return options
+}
+
+// changeLastByte corrupts each successful GET whose path contains pathPart.
+func changeLastByte(pathPart string) responseChange {
+	return func(response *http.Response, body []byte) []byte {
+		if request := response.Request; request.Method == http.MethodGet && response.StatusCode < 300 && strings.Contains(request.URL.Path, pathPart) {
+			body[len(body)-1]++
+		}
+		return body
+	}
+}
+
 func TestWorkloadAgainstCluster(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{})
 
@@ -77,6 +92,43 @@ func TestWorkloadAgainstCluster(t *testing.T) {
 		require.NotEmpty(t, result.RequestErrors)
 	})
 
+	t.Run("slow links and a second tenant", func(t *testing.T) {
+		options := addRealLoad(makeOptions(cluster, cluster.Endpoints...))
+		options.PartSize, options.UploadRate = 100_000, 200_000
+		result, err := Run(t.Context(), options, io.Discard)
+		require.NoError(t, err)
+		require.NoError(t, result.Check())
+		require.Empty(t, result.RequestErrors)
+		require.Empty(t, result.SecondTenant.RequestErrors)
+		for offeredRate, transfers := range map[float64]Transfers{800_000: result.Uploads, 900_000: result.Downloads} {
+			require.Equal(t, offeredRate, transfers.OfferedBytesPerSecond)
+			require.Positive(t, transfers.AchievedBytesPerSecond)
+			// An upload's link is credited with up to 100 ms of the agent's first request, which is not measured.
+			require.Less(t, transfers.AchievedBytesPerSecond, 1.3*offeredRate)
+			require.Zero(t, transfers.FailedCount)
+		}
+		var output strings.Builder
+		require.NoError(t, result.WriteText(&output))
+		require.Regexp(t, `(?s)Uploads .*% of the offered.*Downloads .*Second tenant.*If-Match update +[1-9]`, output.String())
+	})
+
+	t.Run("SlowDown is counted by tenant", func(t *testing.T) {
+		refusing := startProxy(t, cluster.Endpoints[0], func(response *http.Response, body []byte) []byte {
+			if !strings.HasSuffix(response.Request.URL.Path, "-tenant/"+rangedKey) || response.Request.Method != http.MethodGet {
+				return body
+			}
+			response.StatusCode = http.StatusServiceUnavailable
+			return []byte("<Error><Code>SlowDown</Code></Error>")
+		})
+		options := makeOptions(cluster, refusing, cluster.Endpoints[1])
+		options.Agents, options.SecondTenant = 0, true
+		result, err := Run(t.Context(), options, io.Discard)
+		require.NoError(t, err)
+		require.NoError(t, result.Check())
+		require.Positive(t, result.SecondTenant.SlowDownCount)
+		require.Zero(t, result.SlowDownCount)
+	})
+
 	replaceText := func(pattern, replacement string) responseChange {
 		compiled := regexp.MustCompile(pattern)
 		return func(_ *http.Response, body []byte) []byte { return compiled.ReplaceAll(body, []byte(replacement)) }
@@ -93,6 +145,10 @@ func TestWorkloadAgainstCluster(t *testing.T) {
 			}
 			return body
 		},
+		"downloaded bytes":    changeLastByte("/" + downloadKey),
+		"tenant ranged bytes": changeLastByte("/" + rangedKey),
+		"tenant stored bytes": changeLastByte("/" + smallPutPrefix),
+		"tenant listing":      replaceText(`<Contents><Key>listed/0+7</Key>.*?</Contents>`, ""),
 		"retention": func(response *http.Response, body []byte) []byte {
 			response.Header.Del("X-Amz-Object-Lock-Mode")
 			return body
@@ -102,6 +158,9 @@ func TestWorkloadAgainstCluster(t *testing.T) {
 			t.Parallel()
 			options := makeOptions(cluster, startProxy(t, cluster.Endpoints[0], change))
 			options.Duration = 4 * time.Second
+			if strings.HasPrefix(expectedKind, "tenant") || expectedKind == "downloaded bytes" {
+				options = addRealLoad(options)
+			}
 			result, err := Run(t.Context(), options, io.Discard)
 			require.NoError(t, err)
 			require.Error(t, result.Check())

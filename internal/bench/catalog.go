@@ -23,6 +23,8 @@ type customer struct {
 	agents    []*agent
 	// manifest belongs to the catalog worker.
 	manifest manifestState
+	// download is stored before the window if there are download agents.
+	download storedObject
 
 	mutex sync.Mutex
 	// backlog holds the commit times of the images that the manifest does not count yet.

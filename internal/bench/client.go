@@ -19,7 +19,12 @@ const (
 	// maxAttemptCount attempts with doubling delays span about 10 seconds.
 	maxAttemptCount = 10
 	firstRetryDelay = 20 * time.Millisecond
+	// largeBodySize is the size from which hashing a body needs one of workload.hashSlots.
+	largeBodySize = 1 << 20
 )
+
+// bodyConsumer receives consecutive slices of a response body. A retry starts again at offset 0.
+type bodyConsumer func(offset int64, data []byte)
 
 // client belongs to one worker, and shares no lock with other clients.
 type client struct {
@@ -30,6 +35,9 @@ type client struct {
 	connection   *connection
 	requestHead  []byte
 	responseBody bytes.Buffer
+	link         link
+	// requestErrors belongs to the client's tenant.
+	requestErrors *eventCounter
 }
 
 type request struct {
@@ -41,6 +49,8 @@ type request struct {
 	body               []byte
 	// expectsRefusal keeps a 4xx out of the error counts.
 	expectsRefusal bool
+	// consumeBody, unless nil, receives the body of a response with status 200.
+	consumeBody bodyConsumer
 }
 
 type response struct {
@@ -51,6 +61,10 @@ type response struct {
 	// body is valid until the client's next request.
 	body       []byte
 	requestMD5 [md5.Size]byte
+	// streamedSize counts the bytes passed to request.consumeBody.
+	streamedSize int64
+	// sentAt is the start of the first attempt, after the body was hashed.
+	sentAt time.Time
 	// wasRetried means that an earlier attempt may have taken effect.
 	wasRetried bool
 }
@@ -63,7 +77,8 @@ func (r *response) isRefusal() bool {
 func (r *response) getETag() string { return strings.Trim(r.header.Get("Etag"), `"`) }
 
 func (w *workload) newClient() *client {
-	return &client{workload: w, signer: signer{options: &w.options}, endpointIndex: w.clientCount.Add(1)}
+	return &client{workload: w, signer: signer{options: &w.options}, endpointIndex: w.clientCount.Add(1),
+		requestErrors: &w.statistics.requestErrors}
 }
 
 func (c *client) closeConnection() {
@@ -73,20 +88,31 @@ func (c *client) closeConnection() {
 	}
 }
 
+// hashBody bounds the number of large bodies that are hashed at once. Thousands of runnable agents
+// would otherwise add seconds of scheduling delay to every measured latency.
+func (w *workload) hashBody(body []byte) [md5.Size]byte {
+	if len(body) >= largeBodySize {
+		w.hashSlots <- struct{}{}
+		defer func() { <-w.hashSlots }()
+	}
+	return md5.Sum(body)
+}
+
 // sendRequest retries on the next endpoint, under one invocation ID, until it has a success or a refusal.
 func (c *client) sendRequest(ctx context.Context, r *request) (answer response, err error) {
-	requestMD5 := md5.Sum(r.body)
+	requestMD5 := c.workload.hashBody(r.body)
+	sentAt := time.Now()
 	if len(r.body) > 0 {
 		r.headers = append(r.headers, header{"content-md5", base64.StdEncoding.EncodeToString(requestMD5[:])})
 	}
 	r.headers = append(r.headers, header{"amz-sdk-invocation-id", strconv.FormatUint(rand.Uint64(), 16)})
 	for attempt := 0; ; attempt++ {
 		answer, err = c.sendAttempt(ctx, r)
-		answer.requestMD5, answer.wasRetried = requestMD5, attempt > 0
+		answer.requestMD5, answer.sentAt, answer.wasRetried = requestMD5, sentAt, attempt > 0
 		if err == nil || ctx.Err() != nil || answer.isRefusal() && r.expectsRefusal {
 			return answer, err
 		}
-		c.workload.statistics.requestErrors.addEvent(r.operation+":"+answer.errorCode, err.Error())
+		c.requestErrors.addEvent(r.operation+":"+answer.errorCode, err.Error())
 		if answer.isRefusal() || attempt+1 == maxAttemptCount {
 			return answer, err
 		}
@@ -102,15 +128,15 @@ func (c *client) sendAttempt(ctx context.Context, r *request) (_ response, err e
 	endpoint, now := c.workload.endpoints[c.endpointIndex%uint64(len(c.workload.endpoints))], time.Now()
 	if c.connection == nil || now.Sub(c.connection.lastUsedAt) > maxIdleTime {
 		c.closeConnection()
-		if c.connection, err = openConnection(ctx, endpoint, c.workload.tlsConfig); err != nil {
+		if c.connection, err = openConnection(ctx, endpoint, c.workload.tlsConfig, &c.link); err != nil {
 			return describeTransportError(err)
 		}
 	}
 	body := r.body
-	if c.requestHead = c.signer.appendRequestHead(c.requestHead[:0], r, endpoint.Host, now); len(body) <= maxInlineBodySize {
+	if c.requestHead = c.signer.appendRequestHead(c.requestHead[:0], r, endpoint.Host, now); c.link.rate == 0 && len(body) <= maxInlineBodySize {
 		c.requestHead, body = append(c.requestHead, body...), nil
 	}
-	answer, isReusable, err := c.connection.exchangeMessages(c.requestHead, body, &c.responseBody)
+	answer, isReusable, err := c.connection.exchangeMessages(ctx, c.requestHead, body, &c.responseBody, r.consumeBody)
 	if !isReusable {
 		c.closeConnection()
 	}

@@ -17,20 +17,25 @@ import (
 // Options configures a run. The tags define its command-line flags and their defaults; a caller
 // that builds Options itself must set every count, size and duration.
 type Options struct {
-	Endpoints     []string      `required:"" placeholder:"URL" help:"S3 endpoints, separated by commas."`
-	AccessKey     string        `required:"" env:"AWS_ACCESS_KEY_ID" help:"Access key ID."`
-	SecretKey     string        `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"Secret access key."`
-	Region        string        `default:"us-east-1" help:"Region to sign for."`
-	CAFile        string        `name:"ca-file" placeholder:"FILE" help:"PEM file of the CA that signed the endpoints' certificates."`
-	Agents        int           `default:"32" help:"Agents that upload concurrently."`
-	Customers     int           `default:"4" help:"Customers, each with one bucket and one manifest."`
-	PartSize      ByteSize      `default:"5MiB" help:"Size of a part; at least the server's minimum."`
-	PartsPerImage int           `default:"16" help:"Mean number of parts in an image."`
-	Duration      time.Duration `default:"30s" help:"Length of the backup window."`
-	Retention     time.Duration `default:"1h" help:"COMPLIANCE retention of each image. Nothing can delete the images before it ends."`
-	Bucket        string        `help:"Existing bucket with object lock that all customers share, each under a new key prefix."`
-	KeyPrefixes   []string      `placeholder:"PREFIX" help:"Starts of the customers' key prefixes in --bucket, used in rotation. Only letters, digits and /._- are allowed."`
-	Seed          uint64        `default:"1" help:"Seed for image sizes, aborts and restores."`
+	Endpoints      []string      `required:"" placeholder:"URL" help:"S3 endpoints, separated by commas."`
+	AccessKey      string        `required:"" env:"AWS_ACCESS_KEY_ID" help:"Access key ID."`
+	SecretKey      string        `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"Secret access key."`
+	Region         string        `default:"us-east-1" help:"Region to sign for."`
+	CAFile         string        `name:"ca-file" placeholder:"FILE" help:"PEM file of the CA that signed the endpoints' certificates."`
+	Agents         int           `default:"32" help:"Agents that upload concurrently."`
+	Customers      int           `default:"4" help:"Customers, each with one bucket and one manifest."`
+	PartSize       ByteSize      `default:"5MiB" help:"Size of a part; at least the server's minimum."`
+	PartsPerImage  int           `default:"16" help:"Mean number of parts in an image."`
+	UploadRate     ByteRate      `placeholder:"RATE" help:"Link rate of each uploading agent, such as 200KB/s. Unlimited by default."`
+	DownloadAgents int           `placeholder:"COUNT" help:"Further agents that restore whole objects concurrently."`
+	DownloadSize   ByteSize      `default:"32MiB" help:"Size of the objects that --download-agents restore."`
+	DownloadRate   ByteRate      `placeholder:"RATE" help:"Link rate of each downloading agent. Unlimited by default."`
+	SecondTenant   bool          `help:"Measure listings, ranged GETs, small PUTs and If-Match updates in another new bucket, and report them separately."`
+	Duration       time.Duration `default:"30s" help:"Length of the backup window."`
+	Retention      time.Duration `default:"1h" help:"COMPLIANCE retention of each image. Nothing can delete the images before it ends."`
+	Bucket         string        `help:"Existing bucket with object lock that all customers share, each under a new key prefix."`
+	KeyPrefixes    []string      `placeholder:"PREFIX" help:"Starts of the customers' key prefixes in --bucket, used in rotation. Only letters, digits and /._- are allowed."`
+	Seed           uint64        `default:"1" help:"Seed for image sizes, aborts and restores."`
 }
 
 // reservedCharacter matches what the client would have to escape in a request path.
@@ -53,12 +58,31 @@ func (s *ByteSize) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// ByteRate is a number of bytes per second that parses from text such as "200KB/s" or "1MiB". 0 means unlimited.
+type ByteRate uint64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *ByteRate) UnmarshalText(text []byte) error {
+	if (*ByteSize)(r).UnmarshalText(bytes.TrimSuffix(bytes.ToLower(bytes.TrimSpace(text)), []byte("/s"))) != nil {
+		return fmt.Errorf("%q is not a rate in bytes per second, such as 200KB/s or 1.5 MiB/s", text)
+	}
+	return nil
+}
+
 func (o *Options) validateValues() error {
 	switch {
 	case len(o.Endpoints) == 0:
 		return errors.New("no endpoint is given")
-	case o.Agents < 1 || o.Agents > maxAgentCount || o.Customers < 1:
-		return fmt.Errorf("agents (%d) must be between 1 and %d, and customers (%d) at least 1", o.Agents, maxAgentCount, o.Customers)
+	case o.Agents < 0 || o.Agents > maxAgentCount || o.Customers < 1:
+		return fmt.Errorf("agents (%d) must be between 0 and %d, and customers (%d) at least 1", o.Agents, maxAgentCount, o.Customers)
+	case o.DownloadAgents < 0 || o.DownloadAgents > maxAgentCount:
+		return fmt.Errorf("download agents (%d) must be between 0 and %d", o.DownloadAgents, maxAgentCount)
+	case o.Agents == 0 && o.DownloadAgents == 0 && !o.SecondTenant:
+		return errors.New("agents is 0, and neither download agents nor a second tenant is given")
+	case o.DownloadAgents > 0 && (o.DownloadSize < 1 || o.DownloadSize > object.MaxPartSize):
+		return fmt.Errorf("download size %d is not between 1 byte and 5 GiB", o.DownloadSize)
+	case o.DownloadRate > 0 && o.DownloadAgents == 0:
+		return fmt.Errorf("download rate %d is given without download agents", o.DownloadRate)
 	case o.PartSize < 1 || o.PartSize > object.MaxPartSize:
 		return fmt.Errorf("part size %d is not between 1 byte and 5 GiB", o.PartSize)
 	case o.PartsPerImage < 1 || o.PartsPerImage > object.MaxPartCount:

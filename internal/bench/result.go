@@ -32,9 +32,42 @@ type Result struct {
 	// CatalogLag is the time from an image's commit until the manifest counts it.
 	CatalogLag Latency `json:"catalog_lag"`
 
+	// Download is per whole object.
+	Download Latency `json:"download"`
+
+	Uploads      Transfers     `json:"uploads"`
+	Downloads    Transfers     `json:"downloads"`
+	SecondTenant *TenantResult `json:"second_tenant,omitempty"`
+
+	// SlowDownCount is the number of RequestErrors with the code SlowDown.
+	SlowDownCount int64 `json:"slow_down_count"`
 	// RequestErrors counts failed attempts by operation and error code.
 	RequestErrors []EventCount `json:"request_errors"`
 	WrongAnswers  []EventCount `json:"wrong_answers"`
+}
+
+// Transfers summarizes the parts or the downloads of all agents.
+type Transfers struct {
+	AgentCount int `json:"agent_count"`
+	// OfferedBytesPerSecond is the sum of the link rates, or 0 if they are unlimited.
+	OfferedBytesPerSecond float64 `json:"offered_bytes_per_second"`
+	// AchievedBytesPerSecond sums each agent's completed bytes over the time from its first transfer to the end of its last.
+	AchievedBytesPerSecond float64 `json:"achieved_bytes_per_second"`
+	CompletedCount         int64   `json:"completed_count"`
+	// FailedCount counts the transfers that were refused or that used up their attempts.
+	FailedCount int64 `json:"failed_count"`
+}
+
+// TenantResult holds the second tenant's figures, which no other field of Result includes, except WrongAnswers.
+// Its latencies include failed operations.
+type TenantResult struct {
+	Listing   Latency `json:"listing"`
+	RangedGet Latency `json:"ranged_get"`
+	SmallPut  Latency `json:"small_put"`
+	// IfMatch is a GET followed by a conditional PUT.
+	IfMatch       Latency      `json:"if_match"`
+	SlowDownCount int64        `json:"slow_down_count"`
+	RequestErrors []EventCount `json:"request_errors"`
 }
 
 // Latency summarizes successful operations, their retries included, in milliseconds.
@@ -52,13 +85,16 @@ type EventCount struct {
 	Example string `json:"example"`
 }
 
-// Check returns an error if an answer was wrong or if no image was committed.
+// Check returns an error if an answer was wrong or if agents committed no image or completed no download.
 func (r *Result) Check() error {
 	if len(r.WrongAnswers) > 0 {
 		return fmt.Errorf("%d wrong answers, such as: %s", sumCounts(r.WrongAnswers), r.WrongAnswers[0].Example)
 	}
-	if r.CommittedImageCount == 0 {
+	if r.AgentCount > 0 && r.CommittedImageCount == 0 {
 		return errors.New("no image was committed")
+	}
+	if r.Downloads.AgentCount > 0 && r.Downloads.CompletedCount == 0 {
+		return errors.New("no download was completed")
 	}
 	return nil
 }
@@ -72,40 +108,88 @@ func sumCounts(events []EventCount) (total int64) {
 
 // WriteText prints the result for a person.
 func (r *Result) WriteText(writer io.Writer) error {
-	var text strings.Builder
-	addRow := func(label, format string, arguments ...any) {
-		fmt.Fprintf(&text, "  %-16s%s\n", label, fmt.Sprintf(format, arguments...))
+	var text report
+	fmt.Fprintf(&text, "\nNightly backup: %s agents, parts of %s, %g s\n\n",
+		humanize.Comma(int64(r.AgentCount)), humanize.IBytes(r.PartSize), r.DurationSeconds)
+	if r.Uploads.OfferedBytesPerSecond > 0 {
+		text.addTransfers("Uploads", r.Uploads)
 	}
-	fmt.Fprintf(&text, "\nNightly backup: %s agents, parts of %s, %g s\n\n", humanize.Comma(int64(r.AgentCount)), humanize.IBytes(r.PartSize), r.DurationSeconds)
-	addRow("Throughput", "%s parts/s (%s/s) in committed, locked images", humanize.Comma(int64(r.PartsPerSecond)), humanize.IBytes(uint64(r.BytesPerSecond)))
-	if len(r.PartsBySecond) > 0 {
-		addRow("Over time", "%s  %s to %s parts/s", drawSparkline(r.PartsBySecond),
-			humanize.Comma(slices.Min(r.PartsBySecond)), humanize.Comma(slices.Max(r.PartsBySecond)))
+	if r.Downloads.AgentCount > 0 {
+		text.addTransfers("Downloads", r.Downloads)
 	}
-	addRow("Images", "%s committed, %s aborted", humanize.Comma(r.CommittedImageCount), humanize.Comma(r.AbortedImageCount))
-	addRow("Manifests", "%s conditional updates", humanize.Comma(r.ManifestUpdateCount))
-	addRow("Locks", "%s deletions refused\n", humanize.Comma(r.RefusedDeleteCount))
-
-	addRow("", "%10s %10s %10s %10s", "count", "p50 ms", "p99 ms", "max ms")
-	addLatency := func(label string, latency Latency) {
-		addRow(label, "%10s %10.1f %10.1f %10.1f", humanize.Comma(latency.Count), latency.P50, latency.P99, latency.Max)
+	if r.AgentCount > 0 {
+		text.addBackup(r)
 	}
-	addLatency("Part upload", r.UploadPart)
-	addLatency("Listing page", r.Listing)
-	addLatency("Ranged restore", r.Restore)
-	addLatency("Catalog lag", r.CatalogLag)
-	text.WriteByte('\n')
-
-	addEvents := func(label string, events []EventCount) {
-		addRow(label, "%s", humanize.Comma(sumCounts(events)))
-		for _, event := range events {
-			fmt.Fprintf(&text, "    %s: %s, such as %q\n", event.Kind, humanize.Comma(event.Count), event.Example)
+	if r.Downloads.AgentCount > 0 {
+		if r.AgentCount == 0 {
+			text.addLatencyHeader()
 		}
+		text.addLatency("Download", r.Download)
 	}
-	addEvents("Request errors", r.RequestErrors)
-	addEvents("Wrong answers", r.WrongAnswers)
+	text.WriteByte('\n')
+	text.addRow("SlowDown", "%s", humanize.Comma(r.SlowDownCount))
+	text.addEvents("Request errors", r.RequestErrors)
+	if tenant := r.SecondTenant; tenant != nil {
+		text.WriteString("\nSecond tenant\n")
+		text.addLatencyHeader()
+		text.addLatency("Listing page", tenant.Listing)
+		text.addLatency("Ranged GET", tenant.RangedGet)
+		text.addLatency("Small PUT", tenant.SmallPut)
+		text.addLatency("If-Match update", tenant.IfMatch)
+		text.addRow("SlowDown", "%s", humanize.Comma(tenant.SlowDownCount))
+		text.addEvents("Request errors", tenant.RequestErrors)
+		text.WriteByte('\n')
+	}
+	text.addEvents("Wrong answers", r.WrongAnswers)
 	_, err := io.WriteString(writer, text.String())
 	return err
+}
+
+// report is the text form of a Result.
+type report struct{ strings.Builder }
+
+func (t *report) addRow(label, format string, arguments ...any) {
+	fmt.Fprintf(t, "  %-16s%s\n", label, fmt.Sprintf(format, arguments...))
+}
+
+func (t *report) addBackup(r *Result) {
+	t.addRow("Throughput", "%s parts/s (%s/s) in committed, locked images",
+		humanize.Comma(int64(r.PartsPerSecond)), humanize.IBytes(uint64(r.BytesPerSecond)))
+	if len(r.PartsBySecond) > 0 {
+		t.addRow("Over time", "%s  %s to %s parts/s", drawSparkline(r.PartsBySecond),
+			humanize.Comma(slices.Min(r.PartsBySecond)), humanize.Comma(slices.Max(r.PartsBySecond)))
+	}
+	t.addRow("Images", "%s committed, %s aborted", humanize.Comma(r.CommittedImageCount), humanize.Comma(r.AbortedImageCount))
+	t.addRow("Manifests", "%s conditional updates", humanize.Comma(r.ManifestUpdateCount))
+	t.addRow("Locks", "%s deletions refused\n", humanize.Comma(r.RefusedDeleteCount))
+	t.addLatencyHeader()
+	t.addLatency("Part upload", r.UploadPart)
+	t.addLatency("Listing page", r.Listing)
+	t.addLatency("Ranged restore", r.Restore)
+	t.addLatency("Catalog lag", r.CatalogLag)
+}
+
+func (t *report) addTransfers(label string, transfers Transfers) {
+	rate := humanize.IBytes(uint64(transfers.AchievedBytesPerSecond)) + "/s"
+	if offered := transfers.OfferedBytesPerSecond; offered > 0 {
+		rate += fmt.Sprintf(", %.1f%% of the offered %s/s", 100*transfers.AchievedBytesPerSecond/offered, humanize.IBytes(uint64(offered)))
+	}
+	t.addRow(label, "%s; %s completed, %s failed", rate, humanize.Comma(transfers.CompletedCount), humanize.Comma(transfers.FailedCount))
+}
+
+func (t *report) addLatencyHeader() {
+	t.addRow("", "%10s %10s %10s %10s", "count", "p50 ms", "p99 ms", "max ms")
+}
+
+func (t *report) addLatency(label string, latency Latency) {
+	t.addRow(label, "%10s %10.1f %10.1f %10.1f", humanize.Comma(latency.Count), latency.P50, latency.P99, latency.Max)
+}
+
+func (t *report) addEvents(label string, events []EventCount) {
+	t.addRow(label, "%s", humanize.Comma(sumCounts(events)))
+	for _, event := range events {
+		fmt.Fprintf(t, "    %s: %s, such as %q\n", event.Kind, humanize.Comma(event.Count), event.Example)
+	}
 }
 
 // drawSparkline shows the lowest value of each interval, so that a stall stays visible in a long run.

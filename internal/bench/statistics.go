@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,9 @@ type statistics struct {
 
 	partLatency, listingLatency, restoreLatency, catalogLag Histogram
 	requestErrors, wrongAnswers                             eventCounter
+	downloadLatency                                         Histogram
+	// Each meter belongs to the worker of one agent.
+	uploadMeters, downloadMeters []transferMeter
 }
 
 func (w *workload) reportWrongAnswer(kind, format string, arguments ...any) {
@@ -45,6 +49,10 @@ func (e *eventCounter) listCounts() []EventCount {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return append([]EventCount{}, e.kinds...)
+}
+
+func (e *eventCounter) countSlowDowns() int64 {
+	return sumCounts(slices.DeleteFunc(e.listCounts(), func(event EventCount) bool { return !strings.HasSuffix(event.Kind, ":SlowDown") }))
 }
 
 // bucketsPerDoubling gives each histogram bucket a width of about 2%.
@@ -84,7 +92,7 @@ func (h *Histogram) SummarizeSamples() (summary Latency) {
 	return summary
 }
 
-func (s *statistics) buildResult(options *Options, partRates []int64) *Result {
+func (s *statistics) buildResult(options *Options, partRates []int64, tenant *TenantResult) *Result {
 	partsPerSecond := float64(s.committedPartCount.Load()) / options.Duration.Seconds()
 	return &Result{
 		AgentCount:          options.Agents,
@@ -101,6 +109,11 @@ func (s *statistics) buildResult(options *Options, partRates []int64) *Result {
 		Listing:             s.listingLatency.SummarizeSamples(),
 		Restore:             s.restoreLatency.SummarizeSamples(),
 		CatalogLag:          s.catalogLag.SummarizeSamples(),
+		Uploads:             summarizeTransfers(s.uploadMeters, options.PartSize, options.UploadRate),
+		Downloads:           summarizeTransfers(s.downloadMeters, options.DownloadSize, options.DownloadRate),
+		Download:            s.downloadLatency.SummarizeSamples(),
+		SecondTenant:        tenant,
+		SlowDownCount:       s.requestErrors.countSlowDowns(),
 		RequestErrors:       s.requestErrors.listCounts(),
 		WrongAnswers:        s.wrongAnswers.listCounts(),
 	}
