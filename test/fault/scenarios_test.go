@@ -238,18 +238,24 @@ func (s *scenario) tryAdminCommand(arguments []string) error {
 }
 
 // All workloads run at once on a cluster with 5 replicas per range while random nodes fail in random ways.
+// Slow clients run throughout. Gray failures and bursts follow the other faults.
 func TestMixedFaults(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, cluster.Options{MetadataCount: selectSize(3, 7), StorageCount: selectSize(4, 8),
 		InitFlags: []string{"--range-max-size=1MiB", "--scrub-interval=1m"}})
 	config := s.getWorkloadConfig()
+	bursts := workload.NewBursts(config)
 	s.setUpWorkloads(workload.NewManifest(config, 10), workload.NewRegisters(config), workload.NewListings(config, 2000),
-		workload.NewLocks(config, true), workload.NewObjects(config, true),
+		workload.NewLocks(config, true), workload.NewObjects(config, true), workload.NewSlowClients(config, getSlowness()), bursts,
 		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 1000, PartSize: partSize, LifecycleDay: lifecycleDay}))
 	s.startLoad()
 	faults := append(listAllFaults(),
 		fault{"kill all nodes, including", func(s *scenario, _ *cluster.Node) { s.restartAllNodes() }},
 		fault{"erase a metadata minority and pause", (*scenario).eraseMinority})
 	s.injectFaults(faults, s.selectRandomNode, len(faults), selectSize(0, 8*time.Minute))
+	diskBandwidth.RLock()
+	defer diskBandwidth.RUnlock()
+	faults = listLoadFaults(bursts)
+	s.injectFaults(faults, s.selectRandomNode, len(faults), selectSize(0, 2*time.Minute))
 	s.verifyAfterRestart()
 }

@@ -10,7 +10,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	mathrand "math/rand/v2"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -52,7 +51,7 @@ type Options struct {
 type Client struct {
 	options      Options
 	history      *history.History
-	transport    *http.Transport
+	transport    *slowTransport
 	endpoints    []*endpoint
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
@@ -69,12 +68,7 @@ type endpoint struct {
 
 // New returns a client with an empty history.
 func New(options Options) *Client {
-	c := &Client{options: options, history: history.New(), transport: &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-		MaxIdleConnsPerHost:   256,
-		IdleConnTimeout:       20 * time.Second,
-		ExpectContinueTimeout: options.AttemptTimeout,
-	}}
+	c := &Client{options: options, history: history.New(), transport: newSlowTransport(options.AttemptTimeout)}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
 	for _, url := range options.Endpoints {

@@ -1,14 +1,20 @@
 package cluster
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"os"
 	"strings"
 	"sync"
+	"time"
 )
 
-const relayBufferSize = 32 << 10
+const (
+	relayBufferSize = 32 << 10
+	// maxDelayedSegmentCount bounds the reads in flight on one direction of a delayed connection.
+	maxDelayedSegmentCount = 1024
+)
 
 // link is a direction of traffic. A nil node is a process outside the cluster, such as an admin command.
 type link struct{ sender, receiver *Node }
@@ -21,6 +27,7 @@ type Network struct {
 
 	mutex       sync.Mutex
 	blocked     map[link]bool
+	delays      map[*Node]time.Duration
 	changed     chan struct{} // closed and replaced when links are unblocked
 	connections map[*connection]bool
 
@@ -28,7 +35,7 @@ type Network struct {
 	identifyMutex sync.Mutex
 }
 
-// connection is one proxied connection. Identifying its dialer is slow, so that is deferred until a link is blocked.
+// connection is one proxied connection. Identifying its dialer is slow, so that is deferred until a link is blocked or delayed.
 type connection struct {
 	inbound          net.Conn
 	dialer, acceptor *Node
@@ -36,7 +43,8 @@ type connection struct {
 }
 
 func newNetwork() *Network {
-	return &Network{blocked: map[link]bool{}, changed: make(chan struct{}), connections: map[*connection]bool{}}
+	return &Network{blocked: map[link]bool{}, delays: map[*Node]time.Duration{}, changed: make(chan struct{}),
+		connections: map[*connection]bool{}}
 }
 
 func (n *Network) startProxy(node *Node) error {
@@ -86,11 +94,20 @@ func (n *Network) Partition(left, right []*Node) {
 	n.Block(right, left)
 }
 
-// Heal unblocks all links.
+// Delay adds delay to everything that sender sends to any process.
+func (n *Network) Delay(sender *Node, delay time.Duration) {
+	n.identifyDialers()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.delays[sender] = delay
+}
+
+// Heal unblocks all links and ends all delays.
 func (n *Network) Heal() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.blocked)
+	clear(n.delays)
 	close(n.changed)
 	n.changed = make(chan struct{})
 }
@@ -116,22 +133,56 @@ func (n *Network) relayBytes(c *connection, source, destination net.Conn, isFrom
 	buffer := make([]byte, relayBufferSize)
 	for {
 		count, readError := source.Read(buffer)
-		n.waitUntilOpen(c, isFromDialer)
+		if delay := n.waitUntilOpen(c, isFromDialer); delay > 0 {
+			n.relayDelayedBytes(c, source, destination, isFromDialer, segment{bytes.Clone(buffer[:count]), time.Now().Add(delay)})
+			return
+		}
 		if _, err := destination.Write(buffer[:count]); err != nil || readError != nil {
 			return
 		}
 	}
 }
 
-func (n *Network) waitUntilOpen(c *connection, isFromDialer bool) {
+// segment is the result of one read.
+type segment struct {
+	data  []byte
+	dueAt time.Time
+}
+
+// relayDelayedBytes keeps reading while earlier segments wait, so that a delay does not limit the bandwidth.
+func (n *Network) relayDelayedBytes(c *connection, source, destination net.Conn, isFromDialer bool, first segment) {
+	segments := make(chan segment, maxDelayedSegmentCount)
+	segments <- first
+	go func() {
+		defer close(segments)
+		buffer := make([]byte, relayBufferSize)
+		for readError := error(nil); readError == nil; {
+			var count int
+			count, readError = source.Read(buffer)
+			delay := n.waitUntilOpen(c, isFromDialer)
+			segments <- segment{bytes.Clone(buffer[:count]), time.Now().Add(delay)}
+		}
+	}()
+	for next := range segments {
+		time.Sleep(time.Until(next.dueAt))
+		if _, err := destination.Write(next.data); err != nil {
+			// The opposite direction then closes source, which ends the reads.
+			destination.Close()
+		}
+	}
+}
+
+// waitUntilOpen returns the delay of the direction once it is not blocked.
+func (n *Network) waitUntilOpen(c *connection, isFromDialer bool) time.Duration {
 	for {
 		n.mutex.Lock()
 		direction := link{c.acceptor, c.dialer}
 		if isFromDialer {
 			direction = link{c.dialer, c.acceptor}
 		}
-		needsDialer := len(n.blocked) > 0 && !c.isIdentified && n.connections[c]
+		needsDialer := len(n.blocked)+len(n.delays) > 0 && !c.isIdentified && n.connections[c]
 		isBlocked, changed := n.blocked[direction], n.changed
+		delay := n.delays[direction.sender]
 		n.mutex.Unlock()
 		switch {
 		case needsDialer:
@@ -139,7 +190,7 @@ func (n *Network) waitUntilOpen(c *connection, isFromDialer bool) {
 		case isBlocked:
 			<-changed
 		default:
-			return
+			return delay
 		}
 	}
 }

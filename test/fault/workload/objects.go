@@ -65,20 +65,24 @@ func (o *Objects) Run(ctx context.Context) {
 		if o.writesDuringRun && w.random.IntN(8) == 0 {
 			o.writeObject(w, w.random.IntN(50) == 0)
 		}
-		o.mutex.Lock()
-		writes := o.writes
-		o.mutex.Unlock()
-		if len(writes) == 0 {
-			return
-		}
-		write := selectRandom(w.random, writes...)
-		read := newVersionRead(write)
-		if w.random.IntN(2) == 0 {
-			read.Content, read.Offset = write.Request.Content, w.random.IntN(write.Request.Content.Size)
-			read.Length = 1 + w.random.IntN(read.Content.Size-read.Offset)
-		}
-		w.sendRequest(read)
+		o.readObject(w)
 	})
+}
+
+func (o *Objects) readObject(w *worker) {
+	o.mutex.Lock()
+	writes := o.writes
+	o.mutex.Unlock()
+	if len(writes) == 0 {
+		return
+	}
+	write := selectRandom(w.random, writes...)
+	read := newVersionRead(write)
+	if w.random.IntN(2) == 0 {
+		read.Content, read.Offset = write.Request.Content, w.random.IntN(write.Request.Content.Size)
+		read.Length = 1 + w.random.IntN(read.Content.Size-read.Offset)
+	}
+	w.sendRequest(read)
 }
 
 // SendBurst sends one attempt of an 8 MiB PUT on each of connectionCount

@@ -172,12 +172,19 @@ func (b *base) ListContents() (contents []history.Content) {
 
 // ReadAllVersions reads each acknowledged version that was not deleted, by version ID.
 func (b *base) ReadAllVersions() {
-	writes := b.listWrites()
+	var reads []history.Request
+	for _, write := range b.listWrites() {
+		reads = append(reads, newVersionRead(write))
+	}
+	b.sendReads(reads)
+}
+
+func (b *base) sendReads(reads []history.Request) {
 	var group sync.WaitGroup
 	for reader := range readerCount {
 		group.Go(func() {
-			for index := reader; index < len(writes); index += readerCount {
-				b.client.Send(reader, newVersionRead(writes[index]))
+			for index := reader; index < len(reads); index += readerCount {
+				b.client.Send(reader, reads[index])
 			}
 		})
 	}
