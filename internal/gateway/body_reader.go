@@ -23,6 +23,8 @@ type bodyReader struct {
 	hasEnded bool
 	// isSlow means that the previous chunk was spooled, and that the next would be too.
 	isSlow bool
+	// chunkLimit is the size of the next chunk; 0 before the first.
+	chunkLimit int64
 	splits splitPlan
 	// probe receives the byte that shows a body to be longer than declared.
 	probe [1]byte
@@ -30,7 +32,7 @@ type bodyReader struct {
 
 // getMemoryRequest describes the buffer of the next chunk.
 func (r *bodyReader) getMemoryRequest() memoryRequest {
-	capacity := int64(object.ChunkSize)
+	capacity := max(r.chunkLimit, minSplitChunkSize)
 	if r.body.Size != UnknownSize {
 		capacity = min(capacity, r.body.Size-r.readSize)
 	}
@@ -44,14 +46,6 @@ func (r *bodyReader) readChunk(ctx context.Context, memory reservation) (data re
 	if request.size <= maxUnreservedSize && !isCopy {
 		return r.readDirectly(request.size, memory)
 	}
-	if r.readSize == 0 {
-		r.splits = r.gateway.planSplits(r.body.Size)
-	}
-	receiver := &chunkReceiver{gateway: r.gateway, request: request}
-	defer receiver.discardChunk()
-	if memory.size == 0 && r.isSlow && receiver.tryStartInSpool() {
-		return r.receiveChunk(ctx, receiver)
-	}
 	if memory.size == 0 {
 		if memory, err = r.gateway.budget.writes.selectPool(request.size).reserveMemory(ctx, request); err != nil {
 			return data, err
@@ -59,10 +53,15 @@ func (r *bodyReader) readChunk(ctx context.Context, memory reservation) (data re
 	}
 	if isCopy {
 		source.startChunk(request.size)
-		return r.readDirectly(request.size, memory)
 	}
-	receiver.startInMemory(memory)
-	return r.receiveChunk(ctx, receiver)
+	// The next chunk is the largest power of two that the client fills within half a second.
+	start := time.Now()
+	data, err = r.readDirectly(request.size, memory)
+	fillSize := int64(request.size) * int64(time.Second/2) / int64(max(time.Since(start), time.Microsecond))
+	for r.chunkLimit = object.ChunkSize; r.chunkLimit > fillSize; {
+		r.chunkLimit /= 2
+	}
+	return data, err
 }
 
 func (r *bodyReader) readDirectly(capacity int, memory reservation) (reservedBuffer, error) {
