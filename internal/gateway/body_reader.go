@@ -23,8 +23,6 @@ type bodyReader struct {
 	hasEnded bool
 	// isSlow means that the previous chunk was spooled, and that the next would be too.
 	isSlow bool
-	// chunkLimit is the size of the next chunk; 0 before the first.
-	chunkLimit int64
 	splits splitPlan
 	// probe receives the byte that shows a body to be longer than declared.
 	probe [1]byte
@@ -32,7 +30,7 @@ type bodyReader struct {
 
 // getMemoryRequest describes the buffer of the next chunk.
 func (r *bodyReader) getMemoryRequest() memoryRequest {
-	capacity := max(r.chunkLimit, minSplitChunkSize)
+	capacity := int64(object.ChunkSize)
 	if r.body.Size != UnknownSize {
 		capacity = min(capacity, r.body.Size-r.readSize)
 	}
@@ -46,6 +44,14 @@ func (r *bodyReader) readChunk(ctx context.Context, memory reservation) (data re
 	if request.size <= maxUnreservedSize && !isCopy {
 		return r.readDirectly(request.size, memory)
 	}
+	if r.readSize == 0 {
+		r.splits = r.gateway.planSplits(r.body.Size)
+	}
+	receiver := &chunkReceiver{gateway: r.gateway, request: request}
+	defer receiver.discardChunk()
+	if memory.size == 0 && r.isSlow && receiver.tryStartInSpool() {
+		return r.receiveChunk(ctx, receiver)
+	}
 	if memory.size == 0 {
 		if memory, err = r.gateway.budget.writes.selectPool(request.size).reserveMemory(ctx, request); err != nil {
 			return data, err
@@ -53,15 +59,10 @@ func (r *bodyReader) readChunk(ctx context.Context, memory reservation) (data re
 	}
 	if isCopy {
 		source.startChunk(request.size)
+		return r.readDirectly(request.size, memory)
 	}
-	// The next chunk is the largest power of two that the client fills within half a second.
-	start := time.Now()
-	data, err = r.readDirectly(request.size, memory)
-	fillSize := int64(request.size) * int64(time.Second/2) / int64(max(time.Since(start), time.Microsecond))
-	for r.chunkLimit = object.ChunkSize; r.chunkLimit > fillSize; {
-		r.chunkLimit /= 2
-	}
-	return data, err
+	receiver.startInMemory(memory)
+	return r.receiveChunk(ctx, receiver)
 }
 
 func (r *bodyReader) readDirectly(capacity int, memory reservation) (reservedBuffer, error) {
