@@ -1,5 +1,7 @@
 # Memory for bodies in the gateway
 
+[Streaming](streaming.md) has replaced the reservations that last for a whole transfer.
+
 ## Problem
 
 3,000 agents with 8 MiB parts offer 24 GiB at once. A gateway must hold a fixed amount, must not deadlock, and must keep

@@ -50,9 +50,11 @@ func (k *keepAlive) startSending(sourceVersionID string) {
 	}()
 }
 
+// stopSending may be called again, so that it can also be deferred for a panic.
 func (k *keepAlive) stopSending() {
 	if k.stopping != nil {
 		close(k.stopping)
 		<-k.stopped
+		k.stopping = nil
 	}
 }

@@ -68,6 +68,7 @@ func (c *call) copyPart() error {
 		}
 	}
 	keepAlive := c.newKeepAlive()
+	defer keepAlive.stopSending()
 	request.Source.OnStart = keepAlive.startSending
 	result, err := c.server.gateway.CopyPart(c.Context, &request)
 	if keepAlive.stopSending(); err != nil {

@@ -55,6 +55,7 @@ func (c *call) copyObject() error {
 		return err
 	}
 	keepAlive := c.newKeepAlive()
+	defer keepAlive.stopSending()
 	request.Source.OnStart = keepAlive.startSending
 	result, err := c.server.gateway.CopyObject(c.Context, &request)
 	if keepAlive.stopSending(); err != nil {
