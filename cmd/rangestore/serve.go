@@ -49,7 +49,7 @@ type gatewayFlags struct {
 	TLSKey     string   `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"Private key for HTTPS."`
 	Domain     []string `help:"Domain under which buckets are also addressed as host names."`
 	BufferSize byteSize `default:"256MiB" help:"Memory for request and response bodies."`
-	SpoolDir   string   `type:"path" placeholder:"DIR" help:"Directory for the encrypted bodies of slow uploads (default /var/tmp, then the data directories or $TMPDIR)."`
+	SpoolDir   string   `type:"path" placeholder:"DIR" help:"Directory for the encrypted bodies of slow uploads (default /var/tmp)."`
 	CacheSize  byteSize `default:"64MiB" help:"Memory for recently used small chunks."`
 }
 

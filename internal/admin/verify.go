@@ -63,7 +63,8 @@ func (c *Client) VerifyBucket(ctx context.Context, bucket string, onProgress fun
 	volumes := volume.NewClient(volume.Options{Client: c.Transport, Metadata: c.Metadata, Logger: logger})
 	defer volumes.Close()
 	v := &verifier{bucket: bucket, onProgress: onProgress, result: Verification{Failures: []VerificationFailure{}},
-		objects: gateway.New(gateway.Options{Metadata: c.Metadata, Volumes: volumes, GetKey: func() *clusterkey.Key { return key }, Logger: logger})}
+		objects: gateway.New(gateway.Options{Metadata: c.Metadata, Volumes: volumes,
+			GetKey: func() *clusterkey.Key { return key }, Logger: logger})}
 	if err := v.visitVersions(ctx, func(entry *pb.ListEntry) { v.result.TotalBytes += entry.Size }); err != nil {
 		return v.result, err
 	}

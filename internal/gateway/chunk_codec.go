@@ -112,7 +112,8 @@ func (c chunkCodec) decodeRange(pieces []buffer.Slice, offset, length int) ([]bu
 	}
 	if storedLength != expectedLength {
 		releaseSlices(pieces)
-		return nil, object.NewError(object.ShardDamaged, "expected %d stored bytes for offset %d, received %d", expectedLength, offset, storedLength)
+		return nil, object.NewError(object.ShardDamaged, "expected %d stored bytes for offset %d, received %d",
+			expectedLength, offset, storedLength)
 	}
 	if c.aead == nil {
 		return pieces, nil

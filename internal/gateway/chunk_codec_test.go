@@ -22,7 +22,8 @@ import (
 
 func TestCodecDecodesAnyRangeFromAnyPieces(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, size := range []int{1, object.CipherBlockSize - 1, object.CipherBlockSize, object.CipherBlockSize + 1, 200_000, object.ChunkSize} {
+	const block = object.CipherBlockSize
+	for _, size := range []int{1, block - 1, block, block + 1, 200_000, object.ChunkSize} {
 		content, codec := generateBytes(size), chunkCodec{aead: testKey.NewPartCipher(object.WriteID{1}), index: 3, size: size}
 		stored := codec.encodeChunk(content).Bytes
 		require.Len(t, stored, codec.makeAddress(make([]byte, object.IDSize), 1).Size)

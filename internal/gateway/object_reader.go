@@ -272,7 +272,8 @@ func (r *ObjectReader) prepareFetch(maxLength int64) (*fetch, error) {
 		memory.releaseMemory()
 		return nil, err
 	}
-	return &fetch{codec: codec, address: codec.makeAddress(part.WriteId, part.VolumeIds[index]), offset: offset, length: length, memory: memory}, nil
+	address := codec.makeAddress(part.WriteId, part.VolumeIds[index])
+	return &fetch{codec: codec, address: address, offset: offset, length: length, memory: memory}, nil
 }
 
 func (r *ObjectReader) reserveMemory(pool *memoryPool, request memoryRequest) (memory reservation, hasMemory bool, err error) {

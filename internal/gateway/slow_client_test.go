@@ -111,7 +111,8 @@ func TestSlowUploadsHoldNoMemoryAndKeepWholeChunks(t *testing.T) {
 				g, content := cluster.newGateway(16<<20), generateBytes(size)
 				var uploads sync.WaitGroup
 				for index := range 8 {
-					startUpload(t, g, &uploads, makeName(index), slowReader{content, testCase.fastSize, 200_000}, int64(testCase.declaredSize))
+					reader := slowReader{content, testCase.fastSize, 200_000}
+					startUpload(t, g, &uploads, makeName(index), reader, int64(testCase.declaredSize))
 				}
 				time.Sleep(5 * time.Second)
 				usedSize, waiterCount := g.budget.writes.large.getUsage()
@@ -243,7 +244,8 @@ func TestDownloadFailsOnceItsPartRecordsAreReclaimed(t *testing.T) {
 	require.NoError(t, err)
 	key := cluster.makeKey(testName.Key)
 	removal := &pb.RemoveGarbage{Records: []*pb.GarbageID{{RangeKey: key, Id: result.Version.ContentId}}}
-	_, err = cluster.Propose(t.Context(), key, &pb.Command{Time: cluster.GetTime(), Operation: &pb.Command_RemoveGarbage{RemoveGarbage: removal}})
+	_, err = cluster.Propose(t.Context(), key,
+		&pb.Command{Time: cluster.GetTime(), Operation: &pb.Command_RemoveGarbage{RemoveGarbage: removal}})
 	require.NoError(t, err)
 	received, err := io.ReadAll(result.Body)
 	require.ErrorIs(t, err, object.ServiceUnavailable)
@@ -251,7 +253,8 @@ func TestDownloadFailsOnceItsPartRecordsAreReclaimed(t *testing.T) {
 }
 
 func makeCopyRequest(caller Caller, onStart func(string)) *CopyObjectRequest {
-	return &CopyObjectRequest{Caller: caller, ObjectName: makeName(1), Source: CopySource{VersionName: VersionName{ObjectName: testName}, OnStart: onStart}}
+	return &CopyObjectRequest{Caller: caller, ObjectName: makeName(1),
+		Source: CopySource{VersionName: VersionName{ObjectName: testName}, OnStart: onStart}}
 }
 
 func TestWaitingCopiesHoldNoReadMemory(t *testing.T) {

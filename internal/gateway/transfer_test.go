@@ -43,7 +43,8 @@ type fixedTrailer []byte
 func (t fixedTrailer) GetChecksum() []byte { return t }
 
 func TestBodiesRoundTripAtChunkBoundaries(t *testing.T) {
-	for _, size := range []int{0, 1, object.SmallChunkLimit - 1, object.SmallChunkLimit, object.ChunkSize, object.ChunkSize + 1, 5 * object.ChunkSize} {
+	const smallLimit = object.SmallChunkLimit
+	for _, size := range []int{0, 1, smallLimit - 1, smallLimit, object.ChunkSize, object.ChunkSize + 1, 5 * object.ChunkSize} {
 		data := generateBytes(size)
 		expectedMD5, expectedCRC := md5.Sum(data), checksum.New(checksum.CRC32C)
 		expectedCRC.Write(data)

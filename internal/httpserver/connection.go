@@ -11,8 +11,6 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
-
-	"github.com/rangestore/rangestore/internal/rawsocket"
 )
 
 // readBufferSize lets one system call read a header together with a 4 KiB body.
@@ -40,7 +38,7 @@ type connection struct {
 }
 
 func newConnection(server *Server, accepted net.Conn) *connection {
-	socket := &socket{Conn: rawsocket.Wrap(accepted), timeout: server.options.Timeout}
+	socket := newSocket(accepted, server.options.Timeout)
 	c := &connection{server: server, socket: socket, stream: socket}
 	if server.options.TLS != nil {
 		c.stream = tls.Server(socket, server.options.TLS)
@@ -105,7 +103,8 @@ func (c *connection) serveRequest() bool {
 	isComplete := c.response.finishResponse()
 	if isDownload := isTimeout(c.response.err); isDownload || errors.Is(c.body.err, ErrBodyTimeout) {
 		c.server.options.Logger.Warn("ending a transfer below the minimum rate", "remote_address", c.request.RemoteAddress,
-			"method", c.request.Method, "path", c.request.Path, "is_download", isDownload, "min_bytes", progressSize, "per", timeout.String())
+			"method", c.request.Method, "path", c.request.Path, "is_download", isDownload,
+			"min_bytes", progressSize, "per", timeout.String())
 	}
 	if !isComplete {
 		return false

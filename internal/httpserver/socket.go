@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,10 +16,12 @@ const (
 	// to be stalled for minutes.
 	maxCreditTimeouts = 15
 	checksPerTimeout  = 4
+	// maxUnsentSize bounds the bytes that wait in the kernel for a client to open its window.
+	maxUnsentSize = 1 << 20
 )
 
 // socket is the TCP connection, below TLS. It enforces the minimum rate of responses by the bytes that the client has
-// acknowledged: the kernel wakes a writer only once a third of the send buffer is free.
+// acknowledged: the kernel wakes a writer only once much of the send buffer is free.
 type socket struct {
 	*rawsocket.Conn
 	timeout time.Duration
@@ -29,6 +32,14 @@ type socket struct {
 	// With defersWrites, Write keeps in unsent what the kernel does not take at once. TLS cannot continue after a timeout.
 	defersWrites bool
 	unsent       []byte
+}
+
+func newSocket(accepted net.Conn, timeout time.Duration) *socket {
+	s := &socket{Conn: rawsocket.Wrap(accepted), timeout: timeout}
+	s.useDescriptor(func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // It affects only memory.
+	})
+	return s
 }
 
 // Write serves TLS.
@@ -74,8 +85,8 @@ func (s *socket) writeUntil(head, tail []byte, deadline time.Time) (sentCount in
 	return sentCount, err
 }
 
-// waitUntilWritable returns the free part of the send buffer, less a margin for the overhead of the kernel and of TLS.
-func (s *socket) waitUntilWritable() (int, error) {
+// waitUntilWritable returns what the kernel takes then, less a margin for its own overhead and that of TLS.
+func (s *socket) waitUntilWritable() (size int, err error) {
 	descriptor, err := s.SyscallConn()
 	if err != nil {
 		return 0, err
@@ -86,8 +97,13 @@ func (s *socket) waitUntilWritable() (int, error) {
 			return readyCount > 0 || err != nil
 		})
 	})
-	queuedSize, bufferSize := s.getSendQueue()
-	return bufferSize - bufferSize/16 - queuedSize, err
+	s.useDescriptor(func(descriptor int) {
+		bufferSize, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF)
+		queuedSize, _ := unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
+		unsentSize, _ := unix.IoctlGetInt(descriptor, unix.SIOCOUTQNSD)
+		size = min(bufferSize*15/16-queuedSize, maxUnsentSize*15/16-unsentSize)
+	})
+	return size, err
 }
 
 // retryUntil repeats an operation that times out until deadline has passed, and fails once the credit is used up.
@@ -104,7 +120,8 @@ func (s *socket) retryUntil(deadline time.Time, operation func() error) error {
 		if !isTimeout(err) {
 			return err
 		}
-		queuedSize, _ := s.getSendQueue()
+		var queuedSize int
+		s.useDescriptor(func(descriptor int) { queuedSize, _ = unix.IoctlGetInt(descriptor, unix.SIOCOUTQ) })
 		acknowledgedSize := s.writtenSize - int64(queuedSize)
 		earned := s.timeout / progressSize * time.Duration(min(acknowledgedSize-s.creditedSize, maxCreditTimeouts*progressSize))
 		s.credit, s.creditedSize = min(s.credit+earned-time.Since(start), maxCreditTimeouts*s.timeout), acknowledgedSize
@@ -116,13 +133,9 @@ func (s *socket) retryUntil(deadline time.Time, operation func() error) error {
 	}
 }
 
-// getSendQueue returns the bytes that are not acknowledged, and the size of the send buffer. Both are 0 after Close.
-func (s *socket) getSendQueue() (queuedSize, bufferSize int) {
-	if descriptor, err := s.SyscallConn(); err == nil {
-		_ = descriptor.Control(func(descriptor uintptr) {
-			queuedSize, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
-			bufferSize, _ = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF)
-		})
+// useDescriptor does nothing after Close.
+func (s *socket) useDescriptor(use func(descriptor int)) {
+	if raw, err := s.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
 	}
-	return queuedSize, bufferSize
 }

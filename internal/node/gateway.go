@@ -44,7 +44,8 @@ func (n *Node) startVolumeClient(localAddress string, cacheSize int64) *volume.C
 func (n *Node) startS3Server(options GatewayOptions, volumes *volume.Client) error {
 	logger, limiter := n.options.Logger, admission.NewLimiter(runtime.GOMAXPROCS(0), n.admission)
 	objects := gateway.New(gateway.Options{Metadata: n.metadata, Volumes: volumes, Cluster: n.member, GetKey: n.clusterKey.Load,
-		BufferSize: options.BufferSize, SpoolDirectories: options.SpoolDirectories, Logger: logger, Limiter: limiter, Admission: n.admission})
+		BufferSize: options.BufferSize, SpoolDirectories: options.SpoolDirectories, Logger: logger,
+		Limiter: limiter, Admission: n.admission})
 	n.metrics.MustRegister(objects.GetMetrics())
 	server, err := s3api.NewServer(s3api.Options{Gateway: objects, Cluster: n.member, Domains: options.Domains,
 		CertificateFile: options.CertificateFile, KeyFile: options.KeyFile, Logger: logger, AuditLogger: logger.With("log", "audit"), Metrics: n.metrics,

@@ -52,7 +52,8 @@ func TestRecordsFitSizeBudget(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			store := newLockedBucket(t, objectstatetest.NewDiskStore(t))
 			for index := range imageCount {
-				complete := uploadParts(t, store, makeImageKey(index), partCount, makeTime(0), func(part *pb.Part) { splitPart(part, chunkCount) })
+				complete := uploadParts(t, store, makeImageKey(index), partCount, makeTime(0),
+					func(part *pb.Part) { splitPart(part, chunkCount) })
 				applySuccessfully(t, store, makeImageKey(index), complete)
 			}
 			size := measureCompactedSize(t, store) / (imageCount * partCount)

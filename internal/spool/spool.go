@@ -87,7 +87,8 @@ func createUnnamedFile(directory string, promisedSize int64) (*os.File, error) {
 	if err := unix.Statfs(directory, &statistics); err != nil {
 		return nil, &os.PathError{Op: "statfs", Path: directory, Err: err}
 	}
-	availableSize, reserveSize := int64(statistics.Bavail)*statistics.Bsize, min(int64(statistics.Blocks)*statistics.Bsize/10, maxReserveSize)
+	availableSize := int64(statistics.Bavail) * statistics.Bsize
+	reserveSize := min(int64(statistics.Blocks)*statistics.Bsize/10, maxReserveSize)
 	if availableSize < reserveSize+promisedSize {
 		return nil, fmt.Errorf("%q has %d bytes available, expected at least %d", directory, availableSize, reserveSize+promisedSize)
 	}
