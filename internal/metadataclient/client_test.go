@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/rpc/rpctest"
+	"github.com/rangestore/rangestore/internal/slownode"
 )
 
 // fakeRange is three nodes that hold one range. The leader answers every command with NoSuchKey.
@@ -21,6 +22,8 @@ type fakeRange struct {
 	addresses                []string
 	leaderIndex, pausedIndex atomic.Int32
 	term                     atomic.Uint64
+	// firstIndex is the node that received the first request since it was set to -1.
+	firstIndex atomic.Int32
 }
 
 func startFakeRange(t *testing.T) (*fakeRange, *Client) {
@@ -32,6 +35,7 @@ func startFakeRange(t *testing.T) (*fakeRange, *Client) {
 		fake.addresses = append(fake.addresses, endpoint.Address)
 		descriptor.Replicas = append(descriptor.Replicas, &pb.ReplicaDescriptor{StoreId: uint64(index + 1), Address: endpoint.Address})
 		rpc.ExecuteRange.HandleAsync(endpoint.Server, func(_ *pb.RangeRequest, _ buffer.Slice, reply rpc.Reply[*pb.RangeResponse]) {
+			fake.firstIndex.CompareAndSwap(-1, index)
 			switch leaderIndex := fake.leaderIndex.Load(); index {
 			case fake.pausedIndex.Load():
 			case leaderIndex:
@@ -69,6 +73,22 @@ func TestRequestToPausedLeaderReachesItsSuccessor(t *testing.T) {
 	})
 	require.ErrorIs(t, sendCommand(t.Context(), client), object.NoSuchKey)
 	require.EqualValues(t, 3, client.GetSystemLocation().LeaderStoreId)
+}
+
+func TestExcludedNodeIsAskedLast(t *testing.T) {
+	fake, client := startFakeRange(t)
+	fake.leaderIndex.Store(1)
+	require.ErrorIs(t, sendCommand(t.Context(), client), object.NoSuchKey)
+	var exclusions []*pb.Exclusion
+	for _, index := range []int{1, 2, 0} {
+		exclusions = append(exclusions, &pb.Exclusion{Address: fake.addresses[index]})
+		client.SetExclusions(slownode.NewSet(exclusions))
+		fake.firstIndex.Store(-1)
+		require.ErrorIs(t, sendCommand(t.Context(), client), object.NoSuchKey, "an excluded leader is still reached")
+		if len(exclusions) < len(fake.addresses) {
+			require.NotEqualValues(t, 1, fake.firstIndex.Load())
+		}
+	}
 }
 
 func TestUnansweredRequestEndsAsUnavailable(t *testing.T) {

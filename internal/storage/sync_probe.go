@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 )
 
-const syncProbeFileName = "sync-probe"
+const syncProbeFileName = "sync-probe.new"
 
 // runSyncProbe supplies the sync latency of a disk while that is excluded from writes.
 func (d *disk) runSyncProbe(ctx context.Context) {

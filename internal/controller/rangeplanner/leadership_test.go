@@ -58,3 +58,21 @@ func TestAddedNodesTakeReplicasFromFullStores(t *testing.T) {
 	s.requireFullReplication(3)
 	s.requireEven(func(totals nodeTotals) float64 { return totals.replicaCount })
 }
+
+func TestExcludedStoreIsOfferedNoLeadership(t *testing.T) {
+	s := newSimulation(t, 4, 7, 210)
+	s.runUntilIdle()
+	excluded := s.nodes[1]
+	excluded.State = pb.NodeState_NODE_STATE_DRAINING
+	s.runUntilIdle()
+	excluded.State, excluded.Exclusions = pb.NodeState_NODE_STATE_ACTIVE, []*pb.Exclusion{{Address: excluded.Report.Address}}
+	s.nodes[2].State = pb.NodeState_NODE_STATE_DRAINING
+	s.runFor(time.Minute)
+	require.Zero(t, s.getTotals(excluded).leaderCount)
+	require.Zero(t, s.getTotals(s.nodes[2]).leaderCount)
+
+	excluded.Exclusions, s.nodes[2].State = nil, pb.NodeState_NODE_STATE_ACTIVE
+	s.runFor(time.Minute)
+	s.runUntilIdle()
+	s.requireEvenCounts()
+}

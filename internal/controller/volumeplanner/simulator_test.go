@@ -41,6 +41,7 @@ type simulatedNode struct {
 	state           pb.NodeState
 	disks           map[uint64]*simulatedDisk
 	drainingDiskIDs []uint64
+	exclusions      []*pb.Exclusion
 	// report is nil after a change, until the next heartbeat is built.
 	report *pb.NodeReport
 }
@@ -266,7 +267,7 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 		}
 		hasReported := n.isLive || !n.isSilentInTerm
 		statuses = append(statuses, &pb.NodeStatus{Report: n.report, State: n.state, DrainingDiskIds: n.drainingDiskIDs,
-			IsLive: n.isLive, HasReported: hasReported})
+			IsLive: n.isLive, HasReported: hasReported, Exclusions: n.exclusions})
 	}
 	return statuses
 }
