@@ -98,7 +98,6 @@ func (s *Service) readShard(request *pb.ReadShardRequest, payload buffer.Slice, 
 		var content buffer.Slice
 		if !request.IsRepair {
 			d.store.BeginClientRead()
-			defer d.store.EndClientRead()
 		}
 		// A member under recovery must not occupy the read slots.
 		err := member.LoadIndex()
@@ -113,6 +112,9 @@ func (s *Service) readShard(request *pb.ReadShardRequest, payload buffer.Slice, 
 				content, err = member.ReadShard(id, int(request.Offset), int(request.Length))
 				return err
 			})
+		}
+		if !request.IsRepair {
+			d.store.EndClientRead()
 		}
 		if err != nil {
 			reply.Send(nil, err)

@@ -52,6 +52,8 @@ type storageNode struct {
 	stop      func()
 	// fileSystem outlives restarts.
 	fileSystem faultyFS
+	// diskModel counts the seeks of the current boot.
+	diskModel *volumefile.ModelFS
 }
 
 // faultyFS fails every open of an existing member file while isOutOfDescriptors is set, and every read
@@ -196,8 +198,9 @@ func (c *cluster) startNode(index int) {
 		return rpc.Fault{DropRequest: c.unreachable[address]}
 	}})
 	bootID := object.NewRandomID()
+	n.diskModel = volumefile.NewModelFS(&n.fileSystem, volumefile.DiskModel{})
 	service, err := storage.Open(storage.Options{
-		Directories: []string{n.directory}, FS: &n.fileSystem, Address: n.address, Server: server, BootID: bootID,
+		Directories: []string{n.directory}, FS: n.diskModel, Address: n.address, Server: server, BootID: bootID,
 		Clock: &clock.Local{}, GetSettings: c.GetSettings, Logger: discardLogger,
 	})
 	require.NoError(c.t, err)
