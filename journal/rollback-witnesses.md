@@ -41,6 +41,21 @@ metadata nodes and in 3 of 3 that killed every node, and the newer disks served 
 In one 10 s profile of `rangestore bench` at 10,000 parts/s on that cluster, the witness code had 1.0% of a metadata node's CPU samples and 0.4%
 of a storage node's, without the transport's share.
 
+## Which orphans are quarantined
+
+At first it was every orphan of the last `commit-floor`, 12 hours by default, because a slow write can commit that long after it began. Each
+power loss leaked them all, unreported.
+
+| Option | Verdict |
+|---|---|
+| The time at which a shard was written | Unsound: the first chunk of a slow part is old when the part commits. |
+| No quarantine after a clean stop | A copy of cleanly stopped disks can be restored after the cluster has run on. |
+| A bound in each command | An idle range never learns it. |
+| A quarantine that expires | Erases the bytes that it exists to keep. |
+| Gateways report their oldest write in progress, and the controller commits the minimum once all ranges have served for 4 s more | Chosen. It costs one counter per write and no message. |
+
+A gateway that has been silent for so long that the controller has forgotten it no longer holds the bound back.
+
 ## Wrong guesses
 
 - "Ranges that are not behind may resume." A copy younger than the last time sample left only one object range behind. The system range ran on,
@@ -53,3 +68,6 @@ of a storage node's, without the transport's share.
 
 Chunk states, garbage records and volume records are read from a majority at or after the leader's applied index. A confirmation command in
 the log was the alternative, but followers return no results, and it would wake and write every range that the sweeper only reads.
+
+"The answers are from one index if the leader has applied nothing meanwhile" was wrong: followers apply first at times, and about a third of the
+simulation's seeds logged a disagreement of intact replicas. Each answer now carries its index.

@@ -47,6 +47,9 @@ func printHealth(status *admin.Status) {
 	if status.Controller != "" {
 		fmt.Printf("%d nodes, %d ranges, %d volumes; controller on %s\n", len(status.Nodes), status.RangeCount, status.Volumes.Count, status.Controller)
 	}
+	if size := status.Volumes.QuarantinedBytes; size > 0 {
+		fmt.Printf("%s of writes that a restart interrupted are quarantined, and are not swept\n", humanize.IBytes(uint64(size)))
+	}
 	for _, check := range status.Checks {
 		fmt.Printf("\n%s %s: %s (%d)\n", check.Severity, check.Code, check.Summary, check.Count)
 		for _, detail := range check.Details {

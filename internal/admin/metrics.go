@@ -35,6 +35,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("cluster_volumes", "Volumes.", float64(status.Volumes.Count), nil)
 	addGauge("cluster_volumes_degraded", "Volumes without full redundancy.", float64(status.Volumes.DegradedCount), nil)
 	addGauge("cluster_repairs_running", "Volume repairs and moves in progress.", float64(status.Volumes.RunningRepairCount), nil)
+	addGauge("cluster_quarantined_bytes", "Unreferenced bytes that are not swept.", float64(status.Volumes.QuarantinedBytes), nil)
 	addGauge("cluster_repaired_bytes", "Bytes rebuilt under the current controller.", float64(status.Volumes.RepairedBytes), nil)
 	for _, check := range status.Cluster.Checks {
 		addGauge("cluster_check_failing", "Items affected by a health check that does not pass.", float64(max(1, check.Count)),

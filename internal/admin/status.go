@@ -73,6 +73,8 @@ type VolumeStatus struct {
 	RunningRepairCount uint64 `json:"running_repair_count"`
 	RepairedBytes      int64  `json:"repaired_bytes"`
 	BlockingCause      string `json:"blocking_cause,omitempty"`
+	// QuarantinedBytes is the size of the unreferenced chunks that are kept because a restart interrupted their writes.
+	QuarantinedBytes int64 `json:"quarantined_bytes"`
 }
 
 // NodeProgress describes a drain or a decommission.
@@ -119,7 +121,7 @@ func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, e
 	volumes := cluster.Volumes
 	status.Controller, status.Progress = cluster.ControllerName, []NodeProgress{}
 	status.Volumes = VolumeStatus{volumes.GetVolumeCount(), volumes.GetDegradedCount(), volumes.GetUnavailableCount(),
-		volumes.GetRunningRepairCount(), volumes.GetRepairedBytes(), volumes.GetBlockingCause()}
+		volumes.GetRunningRepairCount(), volumes.GetRepairedBytes(), volumes.GetBlockingCause(), volumes.GetQuarantinedBytes()}
 	for _, progress := range cluster.Progress {
 		status.Progress = append(status.Progress, NodeProgress{progress.Name, formatEnum(progress.State), progress.RemainingLeaderCount,
 			progress.RemainingReplicaCount, progress.RemainingMemberCount, progress.MovesPerMinute, progress.BlockingCause})

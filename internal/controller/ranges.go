@@ -24,7 +24,9 @@ func (t *term) getTopology() *rangeplanner.Topology {
 func (t *term) runRangePlanner() {
 	changeFinished := make(chan struct{}, 1)
 	for t.ctx.Err() == nil {
-		startedAt, topology := time.Now(), t.getTopology()
+		startedAt, now := time.Now(), t.clock.GetMonotonic()
+		nodes, topology := t.nodes.listNodes(), t.getTopology()
+		t.settlement.observeCluster(nodes, topology, now)
 		for _, change := range t.ranges.PlanChanges(topology, t.clock.GetMonotonic(), len(findGaps(topology.Ranges)) == 0) {
 			t.startTask(func() {
 				t.runRangeChange(change)

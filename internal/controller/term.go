@@ -34,6 +34,7 @@ type term struct {
 	clusterKey *clusterkey.Key
 	uptime     uptimeSource
 	timeline   timeline
+	settlement settlement
 	nodes      *registry
 	directory  directory
 	ranges     *rangeplanner.Planner

@@ -180,6 +180,7 @@ func (t *term) commitNextSample() {
 		}
 		line.isSkewed = isSkewed
 	}
+	sample.SettledUptimeUs = max(sample.SettledUptimeUs, t.settlement.settledUptime.Load())
 	// After a refusal, the next sample covers this interval too.
 	_ = t.commitSample(sample)
 }

@@ -76,6 +76,7 @@ type Gateway struct {
 	budget    budget
 	hasher    chunkHasher
 	bucketIDs bucketCache
+	writes    runningWrites
 }
 
 // New returns a Gateway. It starts no goroutine.
@@ -87,6 +88,7 @@ func New(options Options) *Gateway {
 		cluster:  options.Cluster,
 		logger:   options.Logger,
 		budget:   newBudget(options.BufferSize),
+		writes:   runningWrites{countByUptime: map[int64]int{}},
 	}
 }
 

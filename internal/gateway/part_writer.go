@@ -32,6 +32,9 @@ type partWrite struct {
 }
 
 func (w *partWrite) storeAndCommitPart(ctx context.Context) (*pb.Outcome, error) {
+	uptime := w.gateway.cluster.GetTime().GetUptimeUs()
+	w.gateway.writes.addWrites(uptime, 1)
+	defer w.gateway.writes.addWrites(uptime, -1)
 	switch size := w.body.Size; {
 	case size > object.MaxPartSize:
 		return nil, newTooLargeError(size)

@@ -79,6 +79,7 @@ type snapshot struct {
 	state          pb.NodeState
 	contacts       *pb.Contacts
 	contactsDigest uint32
+	settledUptime  int64
 	// confirmedAt is a local monotonic time at or after which config was current.
 	confirmedAt time.Duration
 	// refusal is the error of OnClusterID.
@@ -200,6 +201,7 @@ func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt cloc
 	m.clusterTime.SetSample(response.Sample, time.Duration(response.SampleAgeUs)*time.Microsecond, requestedAt)
 	next := *m.latest.Load()
 	next.state, next.confirmedAt, next.refusal = response.State, requestedAt.Monotonic, nil
+	next.settledUptime = response.Sample.SettledUptimeUs
 	if response.Contacts != nil {
 		next.contacts, next.contactsDigest = response.Contacts, ComputeDigest(response.Contacts)
 	}
@@ -258,6 +260,9 @@ func (m *Member) IsReady() bool {
 
 // GetTime returns the time for a new command, or nil until the Member is ready.
 func (m *Member) GetTime() *pb.CommandTime { return m.clusterTime.GetTime() }
+
+// GetSettledUptime returns pb.TimeSample.SettledUptimeUs, or 0 until the Member is ready.
+func (m *Member) GetSettledUptime() int64 { return m.latest.Load().settledUptime }
 
 // GetSettings returns the read-only settings, or nil until the Member is ready.
 func (m *Member) GetSettings() *pb.Settings { return m.latest.Load().config.GetSettings() }

@@ -239,7 +239,8 @@ func TestReplicasAtDifferentIndexesRaiseNoAlarm(t *testing.T) {
 			}
 		})
 	}
-	for generation := range uint64(1000) {
+	for generation := range uint64(400) {
+		time.Sleep(5 * time.Millisecond) // Some reads begin before a change, and end before the next.
 		require.NoError(t, d.client.PutVolume(t.Context(), &pb.Volume{Id: 7, Generation: generation + 1}))
 	}
 	cancel()

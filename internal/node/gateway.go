@@ -39,6 +39,7 @@ func (n *Node) startVolumeClient(localAddress string, cacheSize int64) *volume.C
 func (n *Node) startS3Server(options GatewayOptions, volumes *volume.Client) error {
 	logger := n.options.Logger
 	objects := gateway.New(gateway.Options{Metadata: n.metadata, Volumes: volumes, Cluster: n.member, BufferSize: options.BufferSize, Logger: logger})
+	n.gateway.Store(objects)
 	server, err := s3api.NewServer(s3api.Options{Gateway: objects, Cluster: n.member, Domains: options.Domains,
 		CertificateFile: options.CertificateFile, KeyFile: options.KeyFile, Logger: logger, AuditLogger: logger.With("log", "audit"), Metrics: n.metrics})
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
@@ -59,6 +61,7 @@ type Node struct {
 	client      *rpc.Client
 	metadata    *metadataclient.Client
 	member      *membership.Member
+	gateway     atomic.Pointer[gateway.Gateway] // nil on a metadata node
 	metrics     *prometheus.Registry
 	// S3Address is the address of the S3 listener, if the node has one.
 	S3Address string
@@ -150,6 +153,9 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: admin.SummarizeTraffic(n.metrics),
 			MaxClusterVersion: clusterversion.Latest}
 		report.ForeignClusters = n.credentials.ListForeignClusters(admin.MaxForeignContactAge)
+		if objects := n.gateway.Load(); objects != nil {
+			report.OldestWriteUptimeUs = objects.GetOldestWriteUptime()
+		}
 		addToReport(report)
 		return report
 	}

@@ -124,6 +124,8 @@ type TimeSample struct {
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The highest wall_us before a step back. Clients may hold dates up to it.
 	RetractedWallUs int64 `protobuf:"varint,5,opt,name=retracted_wall_us,json=retractedWallUs,proto3" json:"retracted_wall_us,omitempty"`
+	// Every write that began before this uptime has ended, and its range has had time to tell the witnesses.
+	SettledUptimeUs int64 `protobuf:"varint,50,opt,name=settled_uptime_us,json=settledUptimeUs,proto3" json:"settled_uptime_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *TimeSample) GetEpoch() uint64 {
 func (x *TimeSample) GetRetractedWallUs() int64 {
 	if x != nil {
 		return x.RetractedWallUs
+	}
+	return 0
+}
+
+func (x *TimeSample) GetSettledUptimeUs() int64 {
+	if x != nil {
+		return x.SettledUptimeUs
 	}
 	return 0
 }
@@ -472,14 +481,15 @@ const file_common_proto_rawDesc = "" +
 	"\x05Empty\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xb6\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xe2\x01\n" +
 	"\n" +
 	"TimeSample\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x120\n" +
 	"\x14unverified_offset_us\x18\x03 \x01(\x03R\x12unverifiedOffsetUs\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12*\n" +
-	"\x11retracted_wall_us\x18\x05 \x01(\x03R\x0fretractedWallUs\"\xe2\x01\n" +
+	"\x11retracted_wall_us\x18\x05 \x01(\x03R\x0fretractedWallUs\x12*\n" +
+	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"\xe2\x01\n" +
 	"\vCommandTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12\x1d\n" +

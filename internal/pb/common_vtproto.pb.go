@@ -64,6 +64,7 @@ func (m *TimeSample) CloneVT() *TimeSample {
 	r.UnverifiedOffsetUs = m.UnverifiedOffsetUs
 	r.Epoch = m.Epoch
 	r.RetractedWallUs = m.RetractedWallUs
+	r.SettledUptimeUs = m.SettledUptimeUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -199,6 +200,9 @@ func (this *TimeSample) EqualVT(that *TimeSample) bool {
 		return false
 	}
 	if this.RetractedWallUs != that.RetractedWallUs {
+		return false
+	}
+	if this.SettledUptimeUs != that.SettledUptimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -425,6 +429,13 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SettledUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledUptimeUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.RetractedWallUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetractedWallUs))
@@ -703,6 +714,9 @@ func (m *TimeSample) SizeVT() (n int) {
 	}
 	if m.RetractedWallUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetractedWallUs))
+	}
+	if m.SettledUptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledUptimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1083,6 +1097,25 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetractedWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledUptimeUs", wireType)
+			}
+			m.SettledUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledUptimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1947,6 +1980,25 @@ func (m *TimeSample) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetractedWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledUptimeUs", wireType)
+			}
+			m.SettledUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledUptimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

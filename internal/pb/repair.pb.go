@@ -112,8 +112,10 @@ type SweepVolumeRequest struct {
 	OfflineSlots uint64                 `protobuf:"varint,2,opt,name=offline_slots,json=offlineSlots,proto3" json:"offline_slots,omitempty"`
 	// From the previous result. If the inventories still have this digest, nothing is listed.
 	CheckedDigest uint64 `protobuf:"fixed64,3,opt,name=checked_digest,json=checkedDigest,proto3" json:"checked_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From the same result.
+	QuarantinedBytes int64 `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SweepVolumeRequest) Reset() {
@@ -167,6 +169,13 @@ func (x *SweepVolumeRequest) GetCheckedDigest() uint64 {
 	return 0
 }
 
+func (x *SweepVolumeRequest) GetQuarantinedBytes() int64 {
+	if x != nil {
+		return x.QuarantinedBytes
+	}
+	return 0
+}
+
 type VolumeTaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record after the task.
@@ -185,9 +194,11 @@ type VolumeTaskResult struct {
 	// It is 0 if a member that did answer is known to be complete.
 	UnreachableSlots uint64 `protobuf:"varint,7,opt,name=unreachable_slots,json=unreachableSlots,proto3" json:"unreachable_slots,omitempty"`
 	// Repair: if not empty, the target is in the record but lacks chunks that cannot be rebuilt now.
-	SkippedCause  string `protobuf:"bytes,8,opt,name=skipped_cause,json=skippedCause,proto3" json:"skipped_cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SkippedCause string `protobuf:"bytes,8,opt,name=skipped_cause,json=skippedCause,proto3" json:"skipped_cause,omitempty"`
+	// Sweep: the size of the quarantined chunks.
+	QuarantinedBytes int64 `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VolumeTaskResult) Reset() {
@@ -276,6 +287,13 @@ func (x *VolumeTaskResult) GetSkippedCause() string {
 	return ""
 }
 
+func (x *VolumeTaskResult) GetQuarantinedBytes() int64 {
+	if x != nil {
+		return x.QuarantinedBytes
+	}
+	return 0
+}
+
 // ComparedBoot is the boot in which all members of a disk were compared with their peers. The
 // worker keeps it in memory, so that a new controller does not repeat the comparison. A request
 // with boot_id 0 only reads it.
@@ -344,11 +362,12 @@ const file_repair_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12#\n" +
 	"\roffline_slots\x18\x04 \x01(\x04R\fofflineSlots\x12*\n" +
-	"\x11complete_boot_ids\x18\x05 \x03(\x06R\x0fcompleteBootIds\"}\n" +
+	"\x11complete_boot_ids\x18\x05 \x03(\x06R\x0fcompleteBootIds\"\xaa\x01\n" +
 	"\x12SweepVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12#\n" +
 	"\roffline_slots\x18\x02 \x01(\x04R\fofflineSlots\x12%\n" +
-	"\x0echecked_digest\x18\x03 \x01(\x06R\rcheckedDigest\"\xd3\x02\n" +
+	"\x0echecked_digest\x18\x03 \x01(\x06R\rcheckedDigest\x12+\n" +
+	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\"\x80\x03\n" +
 	"\x10VolumeTaskResult\x12*\n" +
 	"\x06volume\x18\x01 \x01(\v2\x12.rangestore.VolumeR\x06volume\x12\x1f\n" +
 	"\vmember_size\x18\x02 \x01(\x03R\n" +
@@ -358,7 +377,8 @@ const file_repair_proto_rawDesc = "" +
 	"\x13next_sweep_delay_us\x18\x05 \x01(\x03R\x10nextSweepDelayUs\x12%\n" +
 	"\x0echecked_digest\x18\x06 \x01(\x06R\rcheckedDigest\x12+\n" +
 	"\x11unreachable_slots\x18\a \x01(\x04R\x10unreachableSlots\x12#\n" +
-	"\rskipped_cause\x18\b \x01(\tR\fskippedCause\"@\n" +
+	"\rskipped_cause\x18\b \x01(\tR\fskippedCause\x12+\n" +
+	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\"@\n" +
 	"\fComparedBoot\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootIdB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"

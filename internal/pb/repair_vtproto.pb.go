@@ -54,6 +54,7 @@ func (m *SweepVolumeRequest) CloneVT() *SweepVolumeRequest {
 	r.VolumeId = m.VolumeId
 	r.OfflineSlots = m.OfflineSlots
 	r.CheckedDigest = m.CheckedDigest
+	r.QuarantinedBytes = m.QuarantinedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -78,6 +79,7 @@ func (m *VolumeTaskResult) CloneVT() *VolumeTaskResult {
 	r.CheckedDigest = m.CheckedDigest
 	r.UnreachableSlots = m.UnreachableSlots
 	r.SkippedCause = m.SkippedCause
+	r.QuarantinedBytes = m.QuarantinedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -159,6 +161,9 @@ func (this *SweepVolumeRequest) EqualVT(that *SweepVolumeRequest) bool {
 	if this.CheckedDigest != that.CheckedDigest {
 		return false
 	}
+	if this.QuarantinedBytes != that.QuarantinedBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -197,6 +202,9 @@ func (this *VolumeTaskResult) EqualVT(that *VolumeTaskResult) bool {
 		return false
 	}
 	if this.SkippedCause != that.SkippedCause {
+		return false
+	}
+	if this.QuarantinedBytes != that.QuarantinedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -328,6 +336,13 @@ func (m *SweepVolumeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuarantinedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.CheckedDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckedDigest))
@@ -376,6 +391,13 @@ func (m *VolumeTaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuarantinedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.SkippedCause) > 0 {
 		i -= len(m.SkippedCause)
@@ -514,6 +536,9 @@ func (m *SweepVolumeRequest) SizeVT() (n int) {
 	if m.CheckedDigest != 0 {
 		n += 9
 	}
+	if m.QuarantinedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantinedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -549,6 +574,9 @@ func (m *VolumeTaskResult) SizeVT() (n int) {
 	l = len(m.SkippedCause)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.QuarantinedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantinedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -843,6 +871,25 @@ func (m *SweepVolumeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CheckedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedBytes", wireType)
+			}
+			m.QuarantinedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantinedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1067,6 +1114,25 @@ func (m *VolumeTaskResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SkippedCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedBytes", wireType)
+			}
+			m.QuarantinedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantinedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1433,6 +1499,25 @@ func (m *SweepVolumeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CheckedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedBytes", wireType)
+			}
+			m.QuarantinedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantinedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1661,6 +1746,25 @@ func (m *VolumeTaskResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SkippedCause = stringValue
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedBytes", wireType)
+			}
+			m.QuarantinedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantinedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -93,6 +93,8 @@ type Volume struct {
 	UncheckedMembers []*VolumeMember `protobuf:"bytes,7,rep,name=unchecked_members,json=uncheckedMembers,proto3" json:"unchecked_members,omitempty"`
 	// A repair has skipped chunks that it could not rebuild, so members may lack chunks that are referenced.
 	HasSkippedChunks bool `protobuf:"varint,8,opt,name=has_skipped_chunks,json=hasSkippedChunks,proto3" json:"has_skipped_chunks,omitempty"`
+	// The size of the quarantined chunks, as of the sweep that set is_swept.
+	QuarantinedBytes int64 `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -181,6 +183,13 @@ func (x *Volume) GetHasSkippedChunks() bool {
 		return x.HasSkippedChunks
 	}
 	return false
+}
+
+func (x *Volume) GetQuarantinedBytes() int64 {
+	if x != nil {
+		return x.QuarantinedBytes
+	}
+	return 0
 }
 
 type MemberID struct {
@@ -1234,7 +1243,7 @@ const file_storage_proto_rawDesc = "" +
 	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\"A\n" +
 	"\fVolumeMember\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xc9\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf6\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1245,7 +1254,8 @@ const file_storage_proto_rawDesc = "" +
 	"\tis_sealed\x18\x05 \x01(\bR\bisSealed\x12\x19\n" +
 	"\bis_swept\x18\x06 \x01(\bR\aisSwept\x12E\n" +
 	"\x11unchecked_members\x18\a \x03(\v2\x18.rangestore.VolumeMemberR\x10uncheckedMembers\x12,\n" +
-	"\x12has_skipped_chunks\x18\b \x01(\bR\x10hasSkippedChunks\"@\n" +
+	"\x12has_skipped_chunks\x18\b \x01(\bR\x10hasSkippedChunks\x12+\n" +
+	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\"@\n" +
 	"\bMemberID\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\":\n" +

@@ -50,6 +50,7 @@ func (m *Volume) CloneVT() *Volume {
 	r.IsSealed = m.IsSealed
 	r.IsSwept = m.IsSwept
 	r.HasSkippedChunks = m.HasSkippedChunks
+	r.QuarantinedBytes = m.QuarantinedBytes
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*VolumeMember, len(rhs))
 		for k, v := range rhs {
@@ -497,6 +498,9 @@ func (this *Volume) EqualVT(that *Volume) bool {
 		}
 	}
 	if this.HasSkippedChunks != that.HasSkippedChunks {
+		return false
+	}
+	if this.QuarantinedBytes != that.QuarantinedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1058,6 +1062,13 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuarantinedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HasSkippedChunks {
 		i--
@@ -2164,6 +2175,9 @@ func (m *Volume) SizeVT() (n int) {
 	if m.HasSkippedChunks {
 		n += 2
 	}
+	if m.QuarantinedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantinedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2856,6 +2870,25 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSkippedChunks = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedBytes", wireType)
+			}
+			m.QuarantinedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantinedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5408,6 +5441,25 @@ func (m *Volume) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasSkippedChunks = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedBytes", wireType)
+			}
+			m.QuarantinedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantinedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -359,8 +359,10 @@ type NodeReport struct {
 	Disks           []*DiskReport     `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
 	Traffic         *TrafficReport    `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	ForeignClusters []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Gateways and storage nodes: no write that the node may still commit began before this uptime. 0 if unknown.
+	OldestWriteUptimeUs int64 `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -524,6 +526,13 @@ func (x *NodeReport) GetForeignClusters() []*ForeignCluster {
 		return x.ForeignClusters
 	}
 	return nil
+}
+
+func (x *NodeReport) GetOldestWriteUptimeUs() int64 {
+	if x != nil {
+		return x.OldestWriteUptimeUs
+	}
+	return 0
 }
 
 // ForeignCluster is a cluster that a node is in contact with, but does not belong to.
@@ -3297,7 +3306,7 @@ const file_system_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x11.rangestore.GrantR\x06grants\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
 	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\x12%\n" +
-	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\xe1\x05\n" +
+	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\x96\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3320,7 +3329,8 @@ const file_system_proto_rawDesc = "" +
 	"\tintegrity\x18F \x01(\v2\x1b.rangestore.IntegrityStatusR\tintegrity\x12,\n" +
 	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\x123\n" +
 	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12E\n" +
-	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\"E\n" +
+	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x123\n" +
+	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\"E\n" +
 	"\x0eForeignCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +

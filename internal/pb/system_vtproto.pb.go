@@ -100,6 +100,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.ReclaimBacklog = m.ReclaimBacklog
 	r.Integrity = m.Integrity.CloneVT()
 	r.Traffic = m.Traffic.CloneVT()
+	r.OldestWriteUptimeUs = m.OldestWriteUptimeUs
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -1355,6 +1356,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 				return false
 			}
 		}
+	}
+	if this.OldestWriteUptimeUs != that.OldestWriteUptimeUs {
+		return false
 	}
 	if this.MaxClusterVersion != that.MaxClusterVersion {
 		return false
@@ -3507,6 +3511,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.OldestWriteUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestWriteUptimeUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.ForeignClusters) > 0 {
 		for iNdEx := len(m.ForeignClusters) - 1; iNdEx >= 0; iNdEx-- {
@@ -6438,6 +6449,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OldestWriteUptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestWriteUptimeUs))
+	}
 	if m.MaxClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
 	}
@@ -8501,6 +8515,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestWriteUptimeUs", wireType)
+			}
+			m.OldestWriteUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestWriteUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
@@ -15741,6 +15774,25 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestWriteUptimeUs", wireType)
+			}
+			m.OldestWriteUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestWriteUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)

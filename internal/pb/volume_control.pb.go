@@ -291,9 +291,11 @@ type VolumeStatus struct {
 	// Why new volumes do not have the configured erasure code, unless the cause is transient.
 	ErasureCodeProblem string `protobuf:"bytes,22,opt,name=erasure_code_problem,json=erasureCodeProblem,proto3" json:"erasure_code_problem,omitempty"`
 	// Volumes with fewer than 2 parity shards.
-	WeakCount     uint64 `protobuf:"varint,23,opt,name=weak_count,json=weakCount,proto3" json:"weak_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WeakCount uint64 `protobuf:"varint,23,opt,name=weak_count,json=weakCount,proto3" json:"weak_count,omitempty"`
+	// The size of the quarantined chunks that sweeps have found, without redundancy.
+	QuarantinedBytes int64 `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -417,6 +419,13 @@ func (x *VolumeStatus) GetWeakCount() uint64 {
 	return 0
 }
 
+func (x *VolumeStatus) GetQuarantinedBytes() int64 {
+	if x != nil {
+		return x.QuarantinedBytes
+	}
+	return 0
+}
+
 var File_volume_control_proto protoreflect.FileDescriptor
 
 const file_volume_control_proto_rawDesc = "" +
@@ -438,7 +447,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
 	"\toperation\"S\n" +
 	"\x15VolumeControlResponse\x12:\n" +
-	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xf2\x04\n" +
+	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\x9f\x05\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -454,7 +463,8 @@ const file_volume_control_proto_rawDesc = "" +
 	"\rexposed_count\x18\x15 \x01(\x04R\fexposedCount\x120\n" +
 	"\x14erasure_code_problem\x18\x16 \x01(\tR\x12erasureCodeProblem\x12\x1d\n" +
 	"\n" +
-	"weak_count\x18\x17 \x01(\x04R\tweakCount\x1a?\n" +
+	"weak_count\x18\x17 \x01(\x04R\tweakCount\x12+\n" +
+	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x1a?\n" +
 	"\x11MemberCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"

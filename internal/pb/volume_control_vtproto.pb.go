@@ -143,6 +143,7 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.ExposedCount = m.ExposedCount
 	r.ErasureCodeProblem = m.ErasureCodeProblem
 	r.WeakCount = m.WeakCount
+	r.QuarantinedBytes = m.QuarantinedBytes
 	if rhs := m.MemberCounts; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -378,6 +379,9 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 		return false
 	}
 	if this.WeakCount != that.WeakCount {
+		return false
+	}
+	if this.QuarantinedBytes != that.QuarantinedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -667,6 +671,13 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuarantinedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.WeakCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WeakCount))
 		i--
@@ -910,6 +921,9 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	}
 	if m.WeakCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WeakCount))
+	}
+	if m.QuarantinedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantinedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1849,6 +1863,25 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WeakCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedBytes", wireType)
+			}
+			m.QuarantinedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantinedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2833,6 +2866,25 @@ func (m *VolumeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WeakCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedBytes", wireType)
+			}
+			m.QuarantinedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantinedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

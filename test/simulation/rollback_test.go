@@ -15,9 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/volume"
 	"github.com/rangestore/rangestore/internal/volumefile"
 	"github.com/rangestore/rangestore/internal/witness"
 	"github.com/rangestore/rangestore/test/fault/client"
@@ -413,16 +416,20 @@ func TestUnwitnessedVersionInARecordedVolumeIsNotSwept(t *testing.T) {
 
 	r.waitUntilHealthy()
 	_, volumeIDs := r.surveyStorage()
+	r.waitUntilSwept(volumeIDs)
+	laterShardCount, _ := r.surveyStorage()
+	require.Equal(t, shardCount, laterShardCount)
+}
+
+func (r *rollback) waitUntilSwept(volumeIDs []uint64) {
 	r.waitUntil(func() error {
 		for _, volumeID := range volumeIDs {
-			if volume, err := r.admin.Metadata.GetVolume(t.Context(), volumeID); err != nil || !volume.IsSwept {
+			if record, err := r.admin.Metadata.GetVolume(r.Context(), volumeID); err != nil || !record.IsSwept {
 				return errors.Join(err, fmt.Errorf("volume %d is not swept", volumeID))
 			}
 		}
 		return nil
 	})
-	laterShardCount, _ := r.surveyStorage()
-	require.Equal(t, shardCount, laterShardCount)
 }
 
 // waitForSettledVolumes has every gateway write once, so that no further volume needs to be opened.
@@ -449,4 +456,61 @@ func (r *rollback) surveyStorage() (shardCount uint64, volumeIDs []uint64) {
 		}
 	}
 	return shardCount, volumeIDs
+}
+
+func (r *rollback) setCommitFloor(floor time.Duration) {
+	r.waitUntil(func() error {
+		_, err := r.admin.UpdateSettings(r.Context(), func(settings *pb.Settings) { settings.CommitFloorUs = floor.Microseconds() })
+		return err
+	})
+}
+
+// writeOrphan stores a chunk that no command references, and returns the uptime at which its write began.
+func (r *rollback) writeOrphan(size int) int64 {
+	volumes := volume.NewClient(volume.Options{Client: r.admin.Transport, Metadata: r.admin.Metadata, NodeName: "storage-0", Logger: r.logger})
+	defer volumes.Close()
+	status, err := r.getStatus()
+	require.NoError(r, err)
+	key, uptime := r.getObjectKey(), status.Cluster.Time.UptimeUs
+	writeID, data := object.NewWriteID(uptime), buffer.Get(size)
+	defer data.Release()
+	chunk := &pb.ChunkReference{Owner: &pb.ChunkOwner{RangeKey: key, ContentId: writeID[:], PartNumber: 1}, WriteId: writeID[:]}
+	_, err = volumes.WriteChunk(r.Context(), chunk, data)
+	require.NoError(r, err)
+	return uptime
+}
+
+func TestPowerLossQuarantinesOnlyUnsettledWrites(t *testing.T) {
+	const settledSize, unsettledSize = 30_000, 300
+	r := startRollback(t, smallTopologySeed)
+	r.setCommitFloor(time.Hour)
+	r.putVersion()
+	uptime := r.writeOrphan(settledSize)
+	r.waitUntil(func() error {
+		if settled := r.waitUntilHealthy().Cluster.Time.SettledUptimeUs; settled <= uptime {
+			return fmt.Errorf("the settled uptime is %d, expected more than %d", settled, uptime)
+		}
+		return nil
+	})
+	// The last report of a stopped gateway holds the settled uptime back, like a write in progress.
+	r.stopMachines(r.storageMachines[3])
+	r.writeOrphan(unsettledSize)
+	r.stopMachines(slices.Concat(r.metadataMachines, r.storageMachines[:3])...)
+	r.startMachines(r.listMachines()...)
+	r.putVersion()
+	r.setCommitFloor(commitFloor)
+	// A new controller sweeps by the new floor, and the one after it reads the result from the volume records.
+	for range 2 {
+		r.stopMachines(r.listMachines()...)
+		r.startMachines(r.listMachines()...)
+		_, volumeIDs := r.surveyStorage()
+		r.waitUntilSwept(volumeIDs)
+		r.waitUntil(func() error {
+			// A write that is retried without the stopped node leaves its chunk in several volumes.
+			if size := r.waitUntilHealthy().Volumes.QuarantinedBytes; size == 0 || size%unsettledSize != 0 || size >= settledSize {
+				return fmt.Errorf("%d bytes are quarantined, expected a small multiple of %d", size, unsettledSize)
+			}
+			return nil
+		})
+	}
 }

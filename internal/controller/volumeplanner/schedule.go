@@ -30,6 +30,7 @@ type scheduler struct {
 
 	degradedCount, unavailableCount, runningRepairCount int
 	repairedBytes                                       int64
+	quarantinedBytes                                    int64
 }
 
 type actionKind uint8

@@ -154,7 +154,8 @@ func (p *Planner) handleRepairError(v *volume, failed action, err error) {
 
 func (p *Planner) startSweep(v *volume, executor *node) {
 	v.isBusy = true
-	request := &pb.SweepVolumeRequest{VolumeId: v.id, OfflineSlots: uint64(v.getOfflineSlots()), CheckedDigest: v.checkedDigest}
+	request := &pb.SweepVolumeRequest{VolumeId: v.id, OfflineSlots: uint64(v.getOfflineSlots()),
+		CheckedDigest: v.checkedDigest, QuarantinedBytes: v.quarantinedBytes}
 	p.startNodeTask(executor, copyTaskLoad, func(ctx context.Context) func() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -169,6 +170,9 @@ func (p *Planner) startSweep(v *volume, executor *node) {
 			} else {
 				v.sweepAt = p.now + time.Duration(result.NextSweepDelayUs)*time.Microsecond
 				v.memberSize, v.checkedDigest = result.MemberSize, result.CheckedDigest
+				if !v.isSwept {
+					p.setQuarantinedBytes(v, result.QuarantinedBytes)
+				}
 			}
 			p.evaluateVolume(v)
 		}

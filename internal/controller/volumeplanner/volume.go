@@ -50,8 +50,9 @@ type volume struct {
 	// memberSize is the last known number of bytes in one member.
 	memberSize int64
 	// partialTarget holds the shards that a failed repair has already rebuilt.
-	partialTarget *disk
-	checkedDigest uint64
+	partialTarget    *disk
+	checkedDigest    uint64
+	quarantinedBytes int64
 
 	retryAt, repairedAt, sweepAt, timerAt time.Duration
 }
@@ -125,6 +126,9 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 	if v.isSwept && !record.IsSwept {
 		v.sweepAt = 0
 	}
+	if record.IsSwept {
+		p.setQuarantinedBytes(v, record.QuarantinedBytes)
+	}
 	v.generation, v.isSealed, v.isSwept = record.Generation, record.IsSealed, record.IsSwept
 	if addedCount := len(record.Members) - len(v.disks); addedCount > 0 {
 		v.disks = slices.Concat(v.disks, make([]*disk, addedCount))
@@ -144,6 +148,10 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 		p.adoptOpenVolume(v, record)
 	}
 	return v
+}
+
+func (p *Planner) setQuarantinedBytes(v *volume, size int64) {
+	p.quarantinedBytes, v.quarantinedBytes = p.quarantinedBytes+size-v.quarantinedBytes, size
 }
 
 func (p *Planner) replaceMember(v *volume, slot int, replacement *disk) {

@@ -191,9 +191,10 @@ func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolume
 	if err != nil {
 		return nil, nil, err
 	}
-	// A lost command came after the range's last one, for a write that had begun within the commit floor.
+	// A lost command came after the range's last one, for a write that had begun within the commit floor and
+	// had not settled. The settled uptime has stood still since the range stopped.
 	quarantine := &pb.UptimeInterval{
-		StartUs: state.UptimeUs - settings.CommitFloorUs - quarantineMargin.Microseconds(),
+		StartUs: max(state.UptimeUs-settings.CommitFloorUs-quarantineMargin.Microseconds(), r.Cluster.GetSettledUptime()),
 		EndUs:   max(state.UptimeUs, now.UptimeUs+now.ElapsedUs) + quarantineMargin.Microseconds(),
 	}
 	operation := &pb.Command_ResumeRange{ResumeRange: &pb.ResumeRange{Quarantine: quarantine}}

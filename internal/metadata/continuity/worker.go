@@ -39,6 +39,7 @@ const (
 type Cluster interface {
 	GetTime() *pb.CommandTime
 	GetSettings() *pb.Settings
+	GetSettledUptime() int64
 }
 
 // Controller is the part of *metadataclient.Client that the worker uses.

@@ -17,8 +17,9 @@ const (
 // sweepPass is the outcome of one pass over a volume. Every pass starts at the first chunk, because
 // a slow writer can add a chunk with any write ID to an open volume.
 type sweepPass struct {
-	deletedCount int
-	hasUndecided bool
+	deletedCount     int
+	quarantinedBytes int64
+	hasUndecided     bool
 	// nextDueDelay is the time until the floor reaches the first chunk that the pass did not check.
 	nextDueDelay time.Duration
 }
@@ -39,13 +40,14 @@ func (w *Worker) sweepVolume(ctx context.Context, request *pb.SweepVolumeRequest
 	}
 	members := w.surveyMembers(ctx, record, slotSet(request.OfflineSlots), method)
 	result := &pb.VolumeTaskResult{Volume: record, MemberSize: members.getMemberSize()}
-	var pass sweepPass
+	pass := sweepPass{quarantinedBytes: request.QuarantinedBytes}
 	digest := members.combineDigests()
 	if !record.IsSwept && digest != request.CheckedDigest {
 		if pass, err = w.runSweepPass(ctx, members, floor); err != nil {
 			return nil, err
 		}
 	}
+	result.QuarantinedBytes = pass.quarantinedBytes
 	if pass.deletedCount > 0 {
 		w.options.Logger.Info("deleted unreferenced chunks", "volume_id", record.Id, "chunk_count", pass.deletedCount)
 	} else if !pass.hasUndecided {
@@ -58,7 +60,8 @@ func (w *Worker) sweepVolume(ctx context.Context, request *pb.SweepVolumeRequest
 	result.NextSweepDelayUs = max(delay, minSweepDelay, sweepIdleFactor*time.Since(startTime)).Microseconds()
 	if record.IsSealed && !record.IsSwept && !pass.hasUndecided && members.lost|members.unreachable == 0 {
 		// A repair that adds shards raises the generation, so this fails if one has begun since the listing.
-		if result.Volume, err = w.updateRecord(ctx, record, func(updated *pb.Volume) { updated.IsSwept = true }); err != nil {
+		markSwept := func(updated *pb.Volume) { updated.IsSwept, updated.QuarantinedBytes = true, pass.quarantinedBytes }
+		if result.Volume, err = w.updateRecord(ctx, record, markSwept); err != nil {
 			return nil, err
 		}
 	}
@@ -114,6 +117,8 @@ func (w *Worker) sweepBatch(ctx context.Context, volumeID uint64, cursors []*cur
 			reclaimable = append(reclaimable, batch[index])
 		case pb.ChunkState_CHUNK_STATE_UNDECIDED:
 			pass.hasUndecided = true
+		case pb.ChunkState_CHUNK_STATE_QUARANTINED:
+			pass.quarantinedBytes += int64(batch[index].header.ChunkSize)
 		}
 	}
 	pass.deletedCount += len(reclaimable)
