@@ -35,6 +35,10 @@ type fakeCluster struct {
 	// staleSpans, unless nil, replaces the true spans in LookupRanges.
 	staleSpans []keys.Span
 
+	// storeMutex keeps the store open for a speculative scan that outlives its listing.
+	storeMutex sync.RWMutex
+	isClosed   bool
+
 	store   *objectstatetest.Store
 	buckets map[string]*pb.Bucket
 	mutex   sync.Mutex
@@ -49,6 +53,11 @@ type fakeChunk struct {
 // newFakeCluster returns a cluster with the versioned bucket testBucket, and a gateway.
 func newFakeCluster(t testing.TB) (*fakeCluster, *Gateway) {
 	c := &fakeCluster{t: t, store: objectstatetest.NewStore(t), buckets: map[string]*pb.Bucket{}, chunks: map[volume.ChunkAddress]fakeChunk{}}
+	t.Cleanup(func() {
+		c.storeMutex.Lock()
+		defer c.storeMutex.Unlock()
+		c.isClosed = true
+	})
 	c.uptime.Store(time.Hour.Microseconds())
 	c.replaceBucket()
 	return c, c.newGateway(0)
@@ -117,8 +126,12 @@ func (c *fakeCluster) Query(ctx context.Context, key keys.RangeKey, query *pb.Qu
 	if c.beforeQuery != nil {
 		c.beforeQuery(key)
 	}
+	c.storeMutex.RLock()
+	defer c.storeMutex.RUnlock()
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
+	} else if c.isClosed {
+		return nil, context.Canceled
 	}
 	result := c.store.RunQuery(key, query)
 	return result, object.DecodeError(result.Error)
