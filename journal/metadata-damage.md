@@ -17,6 +17,9 @@ and then deletes the tables that it does not know. So the check has to run befor
 | A counter in every batch | Needs a store-wide order of commits, so a mutex around the memtable insertion. One chain per replica misses a gap unless that replica wrote both in it and after it. Not built. |
 | An inventory file, written after each MANIFEST sync and WAL creation | Chosen. It is a lower bound, so no crash can violate it. It costs two syncs per flush, compaction and WAL, and none per request. Its MANIFEST and table parts do not depend on Pebble's WAL. |
 
+That slack also hid a short WAL that was lost together with the inventory. A store of format 2 without a current inventory now gets none. For
+format 1 it stays, because an ingestion before the upgrade must not cost a store; the checksums of its ranges are compared at once instead.
+
 A test that copies the disk before every write found one false alarm, which format 1 had too: Pebble can make a MANIFEST's marker durable before
 the file's directory entry. The store now syncs the directory in between.
 

@@ -50,6 +50,8 @@ type engine struct {
 	inventory inventory
 	damage    damagedFiles
 	isOpen    atomic.Bool
+	// mayHaveGap is set by openDatabase if neither the inventory nor the sequence numbers prove that no WAL is missing.
+	mayHaveGap bool
 
 	fail func(error)
 	// halted is closed by haltEngine, after it has set haltCause.
@@ -213,6 +215,7 @@ func (e *engine) openDatabase() error {
 	case !description.Exists && slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") }):
 		return fmt.Errorf("%w: data files without a manifest", errCorrupt)
 	}
+	e.mayHaveGap = false
 	expected, err := readInventory(e.checkedFS, path)
 	switch {
 	case err != nil:
@@ -282,6 +285,8 @@ func (e *engine) loadStoreRecord() (*pb.StoreRecord, error) {
 		return nil, err
 	case record.FormatVersion > formatVersion:
 		return nil, fmt.Errorf("a newer release wrote this store: format version %d, supported %d", record.FormatVersion, formatVersion)
+	case record.FormatVersion == formatVersion && e.mayHaveGap:
+		return nil, fmt.Errorf("%w: %s is missing or outdated, and the WALs are not continuous", errCorrupt, inventoryName)
 	case isFound:
 		return record, nil
 	}

@@ -38,6 +38,8 @@ type manifestSummary struct {
 	// minWALNumber is the oldest WAL that is not flushed. nextSequence was the next sequence number
 	// when the MANIFEST recorded that, or is 0 if it is unknown.
 	minWALNumber, nextSequence uint64
+	// isFromOpen is set if that was recorded while the MANIFEST was created, as by the flush in Open.
+	isFromOpen bool
 }
 
 // walSummary has zero sequence numbers for a WAL without batches.
@@ -70,18 +72,24 @@ func (e *engine) checkGaps(manifestName string, names []string, expected *pb.Inv
 		}
 	}
 	slices.Sort(numbers)
-	return e.checkWALs(manifest, numbers)
+	return e.checkWALs(manifest, numbers, expected)
 }
 
 // checkWALs needs no inventory: every unflushed WAL but the last is complete, and their sequence numbers
-// continue those of the MANIFEST.
-func (e *engine) checkWALs(manifest manifestSummary, numbers []uint64) error {
+// continue those of the MANIFEST. A gap that an ingestion could explain sets mayHaveGap, unless the inventory
+// lists every WAL that has batches.
+func (e *engine) checkWALs(manifest manifestSummary, numbers []uint64, expected *pb.InventoryRecord) error {
 	if manifest.minWALNumber != 0 && manifest.nextSequence == 0 {
 		return fmt.Errorf("%w: %s lacks the edit with which it was created", errCorrupt, manifestKind.formatName(manifest.number))
 	}
 	// After the flush in Open, minWALNumber names no file, and the next WAL begins at nextSequence.
 	// After any other flush, that WAL exists and begins at or before nextSequence.
 	maxSequence := max(firstSequence, manifest.nextSequence)
+	// exactSequence is where the next WAL begins if nothing was ingested, or 0 if that is unknown.
+	exactSequence, isContinuous, isListed := uint64(0), true, expected != nil
+	if manifest.isFromOpen || manifest.minWALNumber == 0 {
+		exactSequence = maxSequence
+	}
 	for index, number := range numbers {
 		isLast := index == len(numbers)-1
 		wal, err := e.readWAL(number, isLast)
@@ -94,22 +102,27 @@ func (e *engine) checkWALs(manifest manifestSummary, numbers []uint64) error {
 			return fmt.Errorf("%w: WAL %s begins at sequence number %d, expected at most %d", errCorrupt,
 				walKind.formatName(number), wal.firstSequence, maxSequence)
 		case wal.nextSequence != 0:
-			maxSequence = wal.nextSequence
+			isListed = isListed && slices.Contains(expected.WalNumbers, number)
+			isContinuous = isContinuous && (number == manifest.minWALNumber || wal.firstSequence == exactSequence)
+			maxSequence, exactSequence = wal.nextSequence, wal.nextSequence
 		}
 		maxSequence += maxIngestedTableCount
 	}
+	e.mayHaveGap = !isListed && !isContinuous
 	return nil
 }
 
 func (e *engine) readManifest(name string) (summary manifestSummary, err error) {
 	summary.number, _ = manifestKind.parseName(name)
+	editCount := 0
 	summary.size, _, err = e.readRecords(name, 0, func(edit []byte) bool {
+		editCount++
 		for input := (packed.Decoder{Data: edit}); len(input.Data) > 0 && !input.IsMalformed; {
 			switch input.ReadVarint() {
 			case tagComparator:
 				input.ReadField()
 			case tagLogNumber:
-				summary.minWALNumber, summary.nextSequence = input.ReadVarint(), 0
+				summary.minWALNumber, summary.nextSequence, summary.isFromOpen = input.ReadVarint(), 0, editCount <= 2
 			case tagNextFileNumber:
 				input.ReadVarint()
 			case tagLastSequence:

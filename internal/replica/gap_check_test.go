@@ -312,3 +312,56 @@ func TestCrashIsNeverMistakenForDamage(t *testing.T) {
 		require.GreaterOrEqual(t, count, image.syncedCount)
 	}
 }
+
+// Each WAL has far fewer keys than an ingestion can take sequence numbers.
+func TestLossOfAShortWALIsDetectedWithoutACurrentInventory(t *testing.T) {
+	for _, hasFlushed := range []bool{false, true} {
+		var flushGate sync.RWMutex
+		disk, writer := vfs.NewCrashableMem(), &sequenceWriter{t: t}
+		gated := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
+				flushGate.RLock()
+				defer flushGate.RUnlock()
+			}
+			return nil
+		}))
+		e, err := openTestEngine(gated, func(err error) { t.Error(err) })
+		require.NoError(t, err)
+		olderInventory := readFile(t, disk, testPebblePath+inventoryName)
+		require.NoError(t, errors.Join(e.db.Set([]byte{prefixStore}, []byte{1 << 3, formatVersion}, nil), e.closeEngine()))
+		e, err = openTestEngine(gated, func(err error) { t.Error(err) })
+		require.NoError(t, err)
+		if writer.writeKeys(e.db, 1); hasFlushed {
+			require.NoError(t, e.db.Flush())
+		}
+		flushGate.Lock()
+		for range 2 {
+			writer.writeKeys(e.db, 1)
+			_, err := e.db.AsyncFlush()
+			require.NoError(t, err)
+		}
+		writer.writeKeys(e.db, 1)
+		image := copyDisk(disk)
+		flushGate.Unlock()
+		require.NoError(t, e.closeEngine())
+
+		names := listFiles(t, image, ".log")
+		for _, inventory := range [][]byte{nil, olderInventory} {
+			for _, missing := range []string{"", names[len(names)-3], names[len(names)-2]} {
+				damaged := copyDisk(image)
+				if require.NoError(t, damaged.Remove(testPebblePath+inventoryName)); inventory != nil {
+					writeFile(t, damaged, testPebblePath+inventoryName, inventory)
+				}
+				if missing != "" {
+					require.NoError(t, damaged.Remove(testPebblePath+missing))
+				}
+				e, err := openTestEngine(damaged, func(error) {})
+				if err == nil {
+					_, err = e.loadStoreRecord()
+				}
+				require.Equal(t, missing != "", isCorruption(err), "flushed %v, missing %q: %v", hasFlushed, missing, err)
+				require.NoError(t, e.closeEngine())
+			}
+		}
+	}
+}

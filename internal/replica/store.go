@@ -225,6 +225,10 @@ func (s *Store) loadRecords() error {
 	s.registry.tombstones, s.registry.termFloors = tombstones, termFloors
 	var replicas []*replica
 	for _, rangeID := range slices.Sorted(maps.Keys(records)) {
+		if record.GetFormatVersion() < formatVersion {
+			// Format 1 had no inventory, and may have opened a store with a gap at any time.
+			appliedRecords[rangeID].CheckedAtUs = overdueCheckTime
+		}
 		r, err := newReplica(s, records[rangeID], appliedRecords[rangeID], states[rangeID])
 		if err != nil {
 			return err
