@@ -30,7 +30,8 @@ func TestUptimeSettlesOnlyAfterEveryWriteHasEndedAndEveryRangeHasServed(t *testi
 		"restarted node":       {func(s state) { s.leader.Report.BootId++; s.gateway.Report.OldestWriteUptimeUs = 0 }, 0},
 	} {
 		current := state{
-			leader:  &pb.NodeStatus{IsLive: true, HasReported: true, Report: &pb.NodeReport{Role: pb.NodeRole_NODE_ROLE_METADATA, StoreId: 1}},
+			leader: &pb.NodeStatus{IsLive: true, HasReported: true,
+				Report: &pb.NodeReport{Role: pb.NodeRole_NODE_ROLE_METADATA, StoreId: 1}},
 			gateway: &pb.NodeStatus{IsLive: true, Report: &pb.NodeReport{Role: pb.NodeRole_NODE_ROLE_GATEWAY, OldestWriteUptimeUs: 100}},
 			report: &pb.RangeReport{Location: &pb.RangeLocation{LeaderStoreId: 1, Range: &pb.RangeDescriptor{
 				StartKey: keys.SpaceSystem.GetSpan().Start, EndKey: keys.SpaceObject.GetSpan().End,

@@ -1,6 +1,10 @@
 package gateway
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
 
 // runningWrites counts the writes in progress by a lower bound of their write IDs.
 type runningWrites struct {
@@ -25,5 +29,5 @@ func (g *Gateway) GetOldestWriteUptime() int64 {
 	for uptime := range g.writes.countByUptime {
 		oldest = min(oldest, uptime)
 	}
-	return oldest
+	return object.NewWriteID(oldest).GetStartUptime() // A write ID rounds its uptime down.
 }

@@ -467,7 +467,8 @@ func (r *rollback) setCommitFloor(floor time.Duration) {
 
 // writeOrphan stores a chunk that no command references, and returns the uptime at which its write began.
 func (r *rollback) writeOrphan(size int) int64 {
-	volumes := volume.NewClient(volume.Options{Client: r.admin.Transport, Metadata: r.admin.Metadata, NodeName: "storage-0", Logger: r.logger})
+	volumes := volume.NewClient(volume.Options{Client: r.admin.Transport, Metadata: r.admin.Metadata,
+		NodeName: "storage-0", Logger: r.logger})
 	defer volumes.Close()
 	status, err := r.getStatus()
 	require.NoError(r, err)
