@@ -38,10 +38,14 @@ func TestEmptyMetadataNodesReclaimNothing(t *testing.T) {
 
 	// Only an `init` that can see no node of the first cluster creates a second one.
 	originalAdmin := s.admin
-	s.stopMachines(s.listMachines()...)
+	s.network.blockLinks(s.storageMachines, s.metadataMachines)
+	s.stopMachines(s.metadataMachines...)
 	s.startMachines(s.metadataMachines...)
 	s.initializeCluster()
-	s.startMachines(s.storageMachines...)
+	// One storage node meets the second cluster at startup, and the others while they run.
+	s.network.unblockLinks()
+	s.stopMachines(s.storageMachines[0])
+	s.startMachines(s.storageMachines[0])
 	time.Sleep(2 * commitFloor)
 	var status *admin.Status
 	s.waitUntil(func() (err error) {
