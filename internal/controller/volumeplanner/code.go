@@ -29,11 +29,11 @@ func (p *Planner) computeRedundancy() redundancy {
 	code := p.settings.GetErasureCode()
 	parityCount := max(int(code.GetParityCount()), systemstate.MinParityCount)
 	if nodeCount < minCodedNodeCount {
-		if isDefaultCode(code) {
+		if isDefaultCode(code) || int(code.GetDataCount())+parityCount > nodeCount {
 			return redundancy{copyCount: baseCopyCount}
 		}
 		// The copies survive as many disk losses as the code that the operator has chosen.
-		return redundancy{copyCount: max(baseCopyCount, min(parityCount+1, nodeCount))}
+		return redundancy{copyCount: parityCount + 1}
 	}
 	shardCount := min(int(code.GetDataCount())+parityCount, systemstate.MaxShardCount)
 	if shardCount > nodeCount {
