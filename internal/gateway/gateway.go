@@ -93,6 +93,7 @@ type Gateway struct {
 	metrics   *Metrics
 	// spoolFailureMinute is the minute of the last message about the spool.
 	spoolFailureMinute atomic.Int64
+	writes             runningWrites
 }
 
 // New returns a Gateway. It starts no goroutine.
@@ -106,6 +107,7 @@ func New(options Options) *Gateway {
 		budget:   newBudget(options.BufferSize, options.Admission),
 		getKey:   options.GetKey,
 		spool:    spool.New(options.SpoolDirectories),
+		writes:   runningWrites{countByUptime: map[int64]int{}},
 	}
 	g.metrics = newMetrics(g)
 	return g

@@ -34,6 +34,9 @@ type partWrite struct {
 }
 
 func (w *partWrite) storeAndCommitPart(ctx context.Context) (*pb.Outcome, error) {
+	uptime := w.gateway.cluster.GetTime().GetUptimeUs()
+	w.gateway.writes.addWrites(uptime, 1)
+	defer w.gateway.writes.addWrites(uptime, -1)
 	if w.body.Size > object.MaxPartSize {
 		return nil, newTooLargeError(w.body.Size)
 	}

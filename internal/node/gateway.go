@@ -47,6 +47,7 @@ func (n *Node) startS3Server(options GatewayOptions, volumes *volume.Client) err
 		BufferSize: options.BufferSize, SpoolDirectories: options.SpoolDirectories, Logger: logger,
 		Limiter: limiter, Admission: n.admission})
 	n.metrics.MustRegister(objects.GetMetrics())
+	n.gateway.Store(objects)
 	server, err := s3api.NewServer(s3api.Options{Gateway: objects, Cluster: n.member, Domains: options.Domains,
 		CertificateFile: options.CertificateFile, KeyFile: options.KeyFile, Logger: logger, AuditLogger: logger.With("log", "audit"), Metrics: n.metrics,
 		Limiter: limiter, Admission: n.admission})

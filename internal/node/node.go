@@ -22,6 +22,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
@@ -64,6 +65,7 @@ type Node struct {
 	metadata    *metadataclient.Client
 	member      *membership.Member
 	slowNodes   *slownode.Monitor
+	gateway     atomic.Pointer[gateway.Gateway] // nil on a metadata node
 	metrics     *prometheus.Registry
 	admission   *admission.Metrics
 	// clusterKey is nil until the first configuration has arrived.
@@ -162,6 +164,9 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: admin.SummarizeTraffic(n.metrics),
 			MaxClusterVersion: clusterversion.Latest, Latency: n.slowNodes.MakeReport()}
 		report.ForeignClusters = n.credentials.ListForeignClusters(admin.MaxForeignContactAge)
+		if objects := n.gateway.Load(); objects != nil {
+			report.OldestWriteUptimeUs = objects.GetOldestWriteUptime()
+		}
 		addToReport(report)
 		return report
 	}

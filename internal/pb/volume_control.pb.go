@@ -291,10 +291,12 @@ type VolumeStatus struct {
 	// Why new volumes do not have the configured erasure code, unless the cause is transient.
 	ErasureCodeProblem string `protobuf:"bytes,22,opt,name=erasure_code_problem,json=erasureCodeProblem,proto3" json:"erasure_code_problem,omitempty"`
 	// Volumes with fewer than 2 parity shards.
-	WeakCount     uint64       `protobuf:"varint,23,opt,name=weak_count,json=weakCount,proto3" json:"weak_count,omitempty"`
-	DiskDrains    []*DiskDrain `protobuf:"bytes,140,rep,name=disk_drains,json=diskDrains,proto3" json:"disk_drains,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WeakCount uint64 `protobuf:"varint,23,opt,name=weak_count,json=weakCount,proto3" json:"weak_count,omitempty"`
+	// The size of the quarantined chunks that sweeps have found, without redundancy.
+	QuarantinedBytes int64        `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
+	DiskDrains       []*DiskDrain `protobuf:"bytes,140,rep,name=disk_drains,json=diskDrains,proto3" json:"disk_drains,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -418,6 +420,13 @@ func (x *VolumeStatus) GetWeakCount() uint64 {
 	return 0
 }
 
+func (x *VolumeStatus) GetQuarantinedBytes() int64 {
+	if x != nil {
+		return x.QuarantinedBytes
+	}
+	return 0
+}
+
 func (x *VolumeStatus) GetDiskDrains() []*DiskDrain {
 	if x != nil {
 		return x.DiskDrains
@@ -517,7 +526,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
 	"\toperation\"S\n" +
 	"\x15VolumeControlResponse\x12:\n" +
-	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xab\x05\n" +
+	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xd8\x05\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -533,7 +542,8 @@ const file_volume_control_proto_rawDesc = "" +
 	"\rexposed_count\x18\x15 \x01(\x04R\fexposedCount\x120\n" +
 	"\x14erasure_code_problem\x18\x16 \x01(\tR\x12erasureCodeProblem\x12\x1d\n" +
 	"\n" +
-	"weak_count\x18\x17 \x01(\x04R\tweakCount\x127\n" +
+	"weak_count\x18\x17 \x01(\x04R\tweakCount\x12+\n" +
+	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x127\n" +
 	"\vdisk_drains\x18\x8c\x01 \x03(\v2\x15.rangestore.DiskDrainR\n" +
 	"diskDrains\x1a?\n" +
 	"\x11MemberCountsEntry\x12\x10\n" +
