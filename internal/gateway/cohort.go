@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"math/rand/v2"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +24,8 @@ const (
 type cohort struct {
 	startedAt time.Time
 	// size counts the last chunks of the uploads that use the spool.
-	size atomic.Int64
+	size        atomic.Int64
+	uploadCount atomic.Int64
 }
 
 // splitPlan has the offsets at which one upload ends a chunk early if its cohort is large.
@@ -38,7 +39,7 @@ type splitPlan struct {
 	hasJoined bool
 }
 
-// planSplits draws the offsets, so that the cohort stores its bytes at an even rate.
+// planSplits spreads the offsets, so that the cohort stores its bytes at an even rate.
 func (g *Gateway) planSplits(bodySize int64) splitPlan {
 	current := g.cohort.Load()
 	if current == nil || time.Since(current.startedAt) > cohortPeriod {
@@ -48,7 +49,9 @@ func (g *Gateway) planSplits(bodySize int64) splitPlan {
 	if bodySize == UnknownSize {
 		bodySize = object.ChunkSize
 	}
-	plan, quantile := splitPlan{cohort: current, lastSize: min(bodySize, object.ChunkSize)}, rand.Float64()
+	plan := splitPlan{cohort: current, lastSize: min(bodySize, object.ChunkSize)}
+	// Any number of consecutive multiples of the golden ratio are spread evenly modulo 1.
+	_, quantile := math.Modf(float64(current.uploadCount.Add(1)) * math.Phi)
 	for index, remainingFraction := range []float64{0.6 - 0.42*quantile, 0.18 - 0.15*quantile} {
 		offset := bodySize - max(int64(remainingFraction*float64(plan.lastSize)), minSplitChunkSize)
 		plan.offsets[index] = offset - offset%object.CipherBlockSize
