@@ -27,6 +27,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -49,6 +50,8 @@ type Options struct {
 	Client   *rpc.Client
 	Clock    clock.Clock
 	Logger   *slog.Logger
+	// Meter, if set, keeps the starvation of this process from counting as the silence of other nodes.
+	Meter *starvation.Meter
 	// CheckWitness fails unless the storage node at address has witnessed nothing that the system range lacks.
 	CheckWitness func(ctx context.Context, address string) error
 	// AnnounceContacts sends contacts to a node that sends no heartbeats. It may block, and may be nil.
@@ -72,6 +75,7 @@ type volumePlanner interface {
 type Controller struct {
 	store  Store
 	clock  clock.Clock
+	meter  *starvation.Meter
 	logger *slog.Logger
 	secret clusterkey.Secret
 
@@ -90,7 +94,7 @@ type Controller struct {
 func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
-		secret:        options.Secret,
+		secret: options.Secret, meter: options.Meter,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query, checkWitness: options.CheckWitness,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)

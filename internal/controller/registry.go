@@ -10,11 +10,13 @@ import (
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 const (
-	// livenessTimeout is the silence after which a node is not live.
-	livenessTimeout = 6 * membership.HeartbeatInterval
+	// livenessTimeout is the silence after which a node is not live. It grows up to maxLivenessTimeout for a starved node.
+	livenessTimeout    = 6 * membership.HeartbeatInterval
+	maxLivenessTimeout = 5 * livenessTimeout
 	// restartSilence is the silence after which another process may take over a node's address.
 	restartSilence = 2 * membership.HeartbeatInterval
 	// renameSilence is the silence after which a process at another address may take over the name
@@ -26,6 +28,7 @@ const (
 // A gateway has no address, and is absent from byAddress.
 type registry struct {
 	clock     clock.Clock
+	meter     *starvation.Meter
 	mutex     sync.Mutex
 	byName    map[string]*node
 	byAddress map[string]*node
@@ -43,7 +46,8 @@ type node struct {
 	drainingDiskIDs []uint64
 	hasReported     bool
 	// receivedAt is the monotonic time of the last heartbeat, or of the start of the term.
-	receivedAt              time.Duration
+	// lostTime is the meter's lost time at that moment.
+	receivedAt, lostTime    time.Duration
 	sequence, configVersion uint64
 	// challengerBootID is the last process that was refused at this node's address. It is most likely
 	// the node's successor, so from its first heartbeat until the node's next one isChallenged is set
@@ -63,11 +67,11 @@ type admission struct {
 	displacedName string
 }
 
-func newRegistry(local clock.Clock, records []*pb.NodeRecord) *registry {
-	r := &registry{clock: local, byName: make(map[string]*node), byAddress: make(map[string]*node)}
+func newRegistry(local clock.Clock, meter *starvation.Meter, records []*pb.NodeRecord) *registry {
+	r := &registry{clock: local, meter: meter, byName: make(map[string]*node), byAddress: make(map[string]*node)}
 	for _, record := range records {
 		r.indexNode(&node{report: record.Report, registration: record.Report, state: record.State,
-			drainingDiskIDs: record.DrainingDiskIds, receivedAt: local.GetMonotonic()})
+			drainingDiskIDs: record.DrainingDiskIds, receivedAt: local.GetMonotonic(), lostTime: meter.GetLostTime()})
 	}
 	return r
 }
@@ -120,7 +124,7 @@ func (r *registry) admitHeartbeat(heartbeat *pb.Heartbeat) (admission, error) {
 	if result.isLatest {
 		delete(r.byAddress, current.report.Address)
 		current.report, current.hasReported, current.isChallenged, current.receivedAt = report, true, false, now
-		current.sequence, current.configVersion = heartbeat.Sequence, heartbeat.ConfigVersion
+		current.sequence, current.configVersion, current.lostTime = heartbeat.Sequence, heartbeat.ConfigVersion, r.meter.GetLostTime()
 		r.indexNode(current)
 		if identity := getIdentity(report); !identity.EqualVT(current.registration) {
 			result.changedIdentity = identity
@@ -193,10 +197,10 @@ func (r *registry) listExpiredNames(silence time.Duration) (names []string) {
 // listNodes returns new statuses, in name order, of the nodes with the given roles or of all nodes.
 func (r *registry) listNodes(roles ...pb.NodeRole) (statuses []*pb.NodeStatus) {
 	r.mutex.Lock()
-	now := r.clock.GetMonotonic()
+	now, lostTime := r.clock.GetMonotonic(), r.meter.GetLostTime()
 	for _, current := range r.byName {
 		if len(roles) == 0 || slices.Contains(roles, current.report.Role) {
-			status := current.getStatus(now)
+			status := current.getStatus(now, lostTime)
 			if exclusions := r.exclusions[current.report.Name]; len(exclusions) > 0 && exclusions[0].BootId == current.report.BootId {
 				status.Exclusions = exclusions
 			}
@@ -212,16 +216,18 @@ func (r *registry) getNode(name string) (*pb.NodeStatus, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if current := r.byName[name]; current != nil {
-		return current.getStatus(r.clock.GetMonotonic()), nil
+		return current.getStatus(r.clock.GetMonotonic(), r.meter.GetLostTime()), nil
 	}
 	return nil, object.NewError(object.NotFound, "no node is named %q", name)
 }
 
-func (n *node) getStatus(now time.Duration) *pb.NodeStatus {
+// getStatus does not count the time in which the controller itself was starved or paused against the node.
+func (n *node) getStatus(now, lostTime time.Duration) *pb.NodeStatus {
 	silence := now - n.receivedAt
+	timeout := min(starvation.ExtendTimeout(livenessTimeout, toDuration(n.report.SchedulingDelayUs)), maxLivenessTimeout)
 	return &pb.NodeStatus{
 		Report: n.report, State: n.state, HasReported: n.hasReported, DrainingDiskIds: n.drainingDiskIDs,
-		IsLive: silence < livenessTimeout && !n.isChallenged, SilenceUs: silence.Microseconds(),
+		IsLive: silence-(lostTime-n.lostTime) < timeout && !n.isChallenged, SilenceUs: silence.Microseconds(),
 	}
 }
 

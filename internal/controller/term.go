@@ -87,7 +87,7 @@ func (t *term) loadState() error {
 	var pendingChanges []*pb.PendingBucketChange
 	err = t.readView(func(view statemachine.View) error {
 		records, nodesErr := systemstate.ReadNodes(view)
-		t.nodes = newRegistry(t.clock, records)
+		t.nodes = newRegistry(t.clock, t.meter, records)
 		var changesErr error
 		pendingChanges, changesErr = systemstate.ReadPendingChanges(view)
 		return errors.Join(nodesErr, changesErr, t.loadConfirmedState(view))

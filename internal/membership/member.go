@@ -20,6 +20,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 // HeartbeatInterval is the time between two heartbeats, unless one is requested earlier.
@@ -28,7 +29,12 @@ const HeartbeatInterval = 500 * time.Millisecond
 const (
 	// minHeartbeatInterval bounds the load that requests with unknown access keys can cause.
 	minHeartbeatInterval = 20 * time.Millisecond
-	heartbeatTimeout     = 2 * time.Second
+	// heartbeatTimeout grows to maxHeartbeatTimeout on a starved node, where a retry would be as slow.
+	heartbeatTimeout    = 2 * time.Second
+	maxHeartbeatTimeout = 2 * heartbeatTimeout
+	// On a starved node, requests wait while the configuration is between these ages, so that the heartbeat gets the CPU.
+	minYieldAge = 3 * HeartbeatInterval
+	maxYieldAge = 3500 * time.Millisecond
 	// maxConfigAge leaves a margin below the 5 s within which a revoked key stops working.
 	maxConfigAge       = 4500 * time.Millisecond
 	refreshTimeout     = 3 * time.Second
@@ -44,6 +50,8 @@ type Controller interface {
 type Options struct {
 	Metadata Controller
 	Clock    clock.Clock
+	// Meter may be nil.
+	Meter *starvation.Meter
 	// Report returns a new message, to which the Member adds the wall time and the replica counts.
 	Report func() *pb.NodeReport
 	// ListRanges returns every local replica. It is nil unless the node has a store.
@@ -67,6 +75,7 @@ type Member struct {
 	clusterTime *clock.Cluster
 	latest      atomic.Pointer[snapshot]
 	wakeup      chan struct{}
+	metrics     metrics
 
 	// These belong to the goroutine of Run.
 	clusterID, controllerID, sequence uint64
@@ -92,7 +101,7 @@ type snapshot struct {
 
 // New returns a Member that does nothing until Run is called.
 func New(options Options) *Member {
-	member := &Member{options: options, clusterTime: clock.NewCluster(options.Clock), wakeup: make(chan struct{}, 1)}
+	member := &Member{options: options, clusterTime: clock.NewCluster(options.Clock), wakeup: make(chan struct{}, 1), metrics: newMetrics()}
 	member.latest.Store(&snapshot{replaced: make(chan struct{})})
 	return member
 }
@@ -138,7 +147,7 @@ func (m *Member) SendHeartbeatSoon() {
 }
 
 func (m *Member) sendHeartbeat(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	ctx, cancel := context.WithTimeout(ctx, min(starvation.ExtendTimeout(heartbeatTimeout, m.options.Meter.GetDelay()), maxHeartbeatTimeout))
 	defer cancel()
 	previous := m.latest.Load()
 	m.sequence++
@@ -151,8 +160,10 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 	}
 	requestedAt := clock.TakeReading(m.options.Clock)
 	heartbeat.Node.WallUs = m.options.Clock.GetWall().UnixMicro()
+	heartbeat.Node.SchedulingDelayUs = m.options.Meter.GetDelay().Microseconds()
 	heartbeat.CarriedTime = m.clusterTime.GetCarriedTime()
 	reply, err := m.options.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Heartbeat{Heartbeat: heartbeat}})
+	m.metrics.roundTripSeconds.Observe((m.options.Clock.GetMonotonic() - requestedAt.Monotonic).Seconds())
 	if err != nil {
 		m.ranges.invalidateReports(heartbeat.ChangedRanges)
 		return err
@@ -176,7 +187,7 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 		return nil
 	}
 	// The duration of the call is added to the node's time, so a pause during it would put that time ahead.
-	if duration := m.options.Clock.GetMonotonic() - requestedAt.Monotonic; duration > 2*heartbeatTimeout {
+	if duration := m.options.Clock.GetMonotonic() - requestedAt.Monotonic; duration > maxHeartbeatTimeout {
 		return fmt.Errorf("the heartbeat response arrived after %v", duration)
 	}
 	if m.options.OnNewerRanges != nil {
@@ -205,6 +216,9 @@ func (m *Member) acceptClusterID(clusterID uint64) error {
 func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt clock.Reading) {
 	m.clusterTime.SetSample(response.Sample, time.Duration(response.SampleAgeUs)*time.Microsecond, requestedAt)
 	next := *m.latest.Load()
+	if next.config != nil && !m.IsReady() {
+		m.metrics.leaseExpirations.Inc()
+	}
 	next.state, next.confirmedAt, next.refusal = response.State, requestedAt.Monotonic, nil
 	next.settledUptime = response.Sample.SettledUptimeUs
 	if response.Contacts != nil {
@@ -275,10 +289,27 @@ func (m *Member) GetSettings() *pb.Settings { return m.latest.Load().config.GetS
 // GetState returns the state that the operator has set for this node.
 func (m *Member) GetState() pb.NodeState { return m.latest.Load().state }
 
+// yieldToHeartbeat holds a request while a starved node's heartbeat is overdue. Requests that went on
+// would lengthen the run queue in which it waits.
+func (m *Member) yieldToHeartbeat(ctx context.Context) {
+	if !m.options.Meter.IsStarved() {
+		return
+	}
+	latest := m.latest.Load()
+	if age := m.options.Clock.GetMonotonic() - latest.confirmedAt; age >= minYieldAge && age < maxYieldAge {
+		select {
+		case <-latest.replaced:
+		case <-time.After(maxYieldAge - age):
+		case <-ctx.Done():
+		}
+	}
+}
+
 // GetAccessKey returns the read-only key with this ID. It fails with object.NotFound only if the
 // key did not exist at some moment during the call, and with object.ServiceUnavailable if the
 // controller has not confirmed the configuration recently.
 func (m *Member) GetAccessKey(ctx context.Context, id string) (*pb.AccessKey, error) {
+	m.yieldToHeartbeat(ctx)
 	latest, calledAt := m.latest.Load(), m.options.Clock.GetMonotonic()
 	if key := latest.accessKeys[id]; key != nil && calledAt-latest.confirmedAt < maxConfigAge {
 		return key, nil

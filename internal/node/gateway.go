@@ -35,7 +35,7 @@ func StartGateway(options Options, gatewayOptions GatewayOptions) (*Node, error)
 
 func (n *Node) startVolumeClient(localAddress string, cacheSize int64) *volume.Client {
 	volumes := volume.NewClient(volume.Options{Client: n.client, Metadata: n.metadata, NodeName: n.options.Name,
-		LocalAddress: localAddress, CacheSize: cacheSize, Logger: n.options.Logger})
+		LocalAddress: localAddress, CacheSize: cacheSize, Meter: n.meter, Logger: n.options.Logger})
 	n.closeOnStop(volumes.Close)
 	n.slowNodes.AddListener(volumes.SetExclusions)
 	return volumes
@@ -49,8 +49,8 @@ func (n *Node) startS3Server(options GatewayOptions, volumes *volume.Client) err
 	n.metrics.MustRegister(objects.GetMetrics())
 	n.gateway.Store(objects)
 	server, err := s3api.NewServer(s3api.Options{Gateway: objects, Cluster: n.member, Domains: options.Domains,
-		CertificateFile: options.CertificateFile, KeyFile: options.KeyFile, Logger: logger, AuditLogger: logger.With("log", "audit"), Metrics: n.metrics,
-		Limiter: limiter, Admission: n.admission})
+		CertificateFile: options.CertificateFile, KeyFile: options.KeyFile, Logger: logger, AuditLogger: logger.With("log", "audit"),
+		Metrics: n.trafficMetrics, Limiter: limiter, Admission: n.admission})
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		Admission: n.admission,
 		Directory: options.Directory, FS: options.FS, Address: n.address, Server: n.server, Client: n.client, Clock: n.options.Clock,
 		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: logger, OnFatal: n.reportFailure,
-		OnHistoryChange: historyChanges.NotifyWaiter,
+		OnHistoryChange: historyChanges.NotifyWaiter, Meter: n.meter,
 		OnLeadershipChange: func(span keys.Span, _ bool) {
 			if control := startedController.Load(); control != nil && span.Start.GetSpace() == keys.SpaceSystem {
 				control.NotifyLeadershipChange()
@@ -54,6 +54,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		return err
 	}
 	n.stopSteps = append(n.stopSteps, store.Close)
+	n.metrics.MustRegister(store.ListCollectors()...)
 	// No handler may outlive the store.
 	n.closeOnStop(n.server.Close)
 	if err := n.checkClusterKey(store); err != nil {
@@ -90,7 +91,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Server: n.server, Client: n.client,
 		Controller: n.metadata, Cluster: n.member, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
-		AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), CheckWitness: witnessed.CheckWitness})
+		Meter: n.meter, AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), CheckWitness: witnessed.CheckWitness})
 	startedController.Store(control)
 	control.NotifyLeadershipChange()
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger, Admission: n.admission,

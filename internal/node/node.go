@@ -29,6 +29,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/slownode"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 // Options are the settings of every role.
@@ -66,8 +67,10 @@ type Node struct {
 	member      *membership.Member
 	slowNodes   *slownode.Monitor
 	gateway     atomic.Pointer[gateway.Gateway] // nil on a metadata node
-	metrics     *prometheus.Registry
-	admission   *admission.Metrics
+	meter       *starvation.Meter
+	// Heartbeats gather only trafficMetrics, so that they wait for no other collector.
+	metrics, trafficMetrics *prometheus.Registry
+	admission               *admission.Metrics
 	// clusterKey is nil until the first configuration has arrived.
 	clusterKey atomic.Pointer[clusterkey.Key]
 	// S3Address is the address of the S3 listener, if the node has one.
@@ -88,7 +91,9 @@ func startNode(options Options, role pb.NodeRole, startRole func(*Node) error) (
 	n := &Node{options: options, role: role, bootID: object.NewRandomID(), metrics: prometheus.NewRegistry(), failures: make(chan error, 1),
 		stopping: make(chan struct{}), isController: func() bool { return false }}
 	n.admission = admission.NewMetrics()
-	n.metrics.MustRegister(n.admission)
+	n.meter, n.trafficMetrics = starvation.NewMeter(), prometheus.NewRegistry()
+	n.metrics.MustRegister(n.admission, n.meter.NewCollector())
+	n.startWorker(n.meter.Run)
 	err := n.startTransport()
 	if err == nil {
 		err = startRole(n)
@@ -130,7 +135,8 @@ func (n *Node) startTransport() (err error) {
 		}
 		n.adminURL = "http://" + net.JoinHostPort(host, port)
 	}
-	n.client = rpc.NewClient(rpc.ClientOptions{Credentials: n.credentials, LocalServer: n.server, AddressMap: options.AddressMap, ChooseFault: options.ChooseFault})
+	n.client = rpc.NewClient(rpc.ClientOptions{Credentials: n.credentials, LocalServer: n.server, AddressMap: options.AddressMap,
+		Meter: n.meter, ChooseFault: options.ChooseFault})
 	n.closeOnStop(n.client.Close)
 	n.metadata = metadataclient.New(n.client, options.JoinAddresses)
 	n.slowNodes = slownode.NewMonitor(n.client, n.server, n.address)
@@ -158,10 +164,10 @@ func (n *Node) openListener(purpose, address string) (net.Listener, error) {
 // writes the cluster ID to the node's disks.
 func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.NodeReport), storeClusterID func(uint64) error) {
 	options.Metadata, options.Clock, options.Logger = n.metadata, n.options.Clock, n.options.Logger
-	options.OnContacts, options.OnResponse = n.metadata.SetContacts, n.slowNodes.HandleResponse
+	options.OnContacts, options.OnResponse, options.Meter = n.metadata.SetContacts, n.slowNodes.HandleResponse, n.meter
 	options.Report = func() *pb.NodeReport {
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
-			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: admin.SummarizeTraffic(n.metrics),
+			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: admin.SummarizeTraffic(n.trafficMetrics),
 			MaxClusterVersion: clusterversion.Latest, Latency: n.slowNodes.MakeReport()}
 		report.ForeignClusters = n.credentials.ListForeignClusters(admin.MaxForeignContactAge)
 		if objects := n.gateway.Load(); objects != nil {
@@ -190,6 +196,7 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 		}
 	}
 	n.member = membership.New(options)
+	n.metrics.MustRegister(n.member.ListCollectors()...)
 }
 
 func (n *Node) unwrapClusterKey(wrapped []byte) error {
@@ -206,7 +213,7 @@ func (n *Node) startAdminServer() {
 	}
 	server := admin.NewServer(admin.ServerOptions{NodeName: n.options.Name, Token: n.credentials.GetAdminToken(), ContactsKey: n.credentials.GetContactsKey(),
 		Metadata: n.metadata, Transport: n.client, IsReady: n.isReady, Stopping: n.stopping,
-		IsController: n.isController, S3Metrics: n.metrics, Logger: n.options.Logger})
+		IsController: n.isController, S3Metrics: prometheus.Gatherers{n.metrics, n.trafficMetrics}, Logger: n.options.Logger})
 	go func() { _ = server.Serve(n.adminListener) }()
 	n.stopSteps = append(n.stopSteps, server.Close)
 }

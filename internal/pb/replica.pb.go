@@ -733,8 +733,16 @@ type RaftBatch struct {
 	IsDiscarding bool `protobuf:"varint,31,opt,name=is_discarding,json=isDiscarding,proto3" json:"is_discarding,omitempty"`
 	// The batch only states that the sender has taken the address of this store.
 	ReplacedStoreId uint64 `protobuf:"fixed64,24,opt,name=replaced_store_id,json=replacedStoreId,proto3" json:"replaced_store_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How long the sender's goroutines wait for a CPU. The recipient extends its timeouts for the sender.
+	SchedulingDelayUs int64 `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
+	// The entry data that the sender applies, in bytes per second.
+	ApplyRate int64 `protobuf:"varint,121,opt,name=apply_rate,json=applyRate,proto3" json:"apply_rate,omitempty"`
+	// The sender's monotonic time, if it measures the round trip, and the last such value that it has
+	// received from the recipient, plus the time since.
+	SentAtUs       int64 `protobuf:"varint,122,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sent_at_us,omitempty"`
+	EchoedSentAtUs int64 `protobuf:"varint,123,opt,name=echoed_sent_at_us,json=echoedSentAtUs,proto3" json:"echoed_sent_at_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -889,6 +897,34 @@ func (x *RaftBatch) GetIsDiscarding() bool {
 func (x *RaftBatch) GetReplacedStoreId() uint64 {
 	if x != nil {
 		return x.ReplacedStoreId
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetSchedulingDelayUs() int64 {
+	if x != nil {
+		return x.SchedulingDelayUs
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetApplyRate() int64 {
+	if x != nil {
+		return x.ApplyRate
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetSentAtUs() int64 {
+	if x != nil {
+		return x.SentAtUs
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetEchoedSentAtUs() int64 {
+	if x != nil {
+		return x.EchoedSentAtUs
 	}
 	return 0
 }
@@ -1290,7 +1326,7 @@ const file_replica_proto_rawDesc = "" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xae\x06\n" +
+	"generation\"\xc6\a\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1313,7 +1349,13 @@ const file_replica_proto_rawDesc = "" +
 	"\x0fis_disk_stalled\x18\x0f \x01(\bR\risDiskStalled\x12H\n" +
 	"\x11integrity_reports\x18\x1e \x03(\v2\x1b.rangestore.IntegrityReportR\x10integrityReports\x12#\n" +
 	"\ris_discarding\x18\x1f \x01(\bR\fisDiscarding\x12*\n" +
-	"\x11replaced_store_id\x18\x18 \x01(\x06R\x0freplacedStoreId\"\xde\x01\n" +
+	"\x11replaced_store_id\x18\x18 \x01(\x06R\x0freplacedStoreId\x12.\n" +
+	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12\x1d\n" +
+	"\n" +
+	"apply_rate\x18y \x01(\x03R\tapplyRate\x12\x1c\n" +
+	"\n" +
+	"sent_at_us\x18z \x01(\x03R\bsentAtUs\x12)\n" +
+	"\x11echoed_sent_at_us\x18{ \x01(\x03R\x0eechoedSentAtUs\"\xde\x01\n" +
 	"\x0eSnapshotHeader\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.rangestore.RangeRecordR\x06record\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.rangestore.AppliedRecordR\aapplied\x12\x1d\n" +

@@ -220,6 +220,10 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.IsDiskStalled = m.IsDiskStalled
 	r.IsDiscarding = m.IsDiscarding
 	r.ReplacedStoreId = m.ReplacedStoreId
+	r.SchedulingDelayUs = m.SchedulingDelayUs
+	r.ApplyRate = m.ApplyRate
+	r.SentAtUs = m.SentAtUs
+	r.EchoedSentAtUs = m.EchoedSentAtUs
 	if rhs := m.Messages; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -772,6 +776,18 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		}
 	}
 	if this.IsDiscarding != that.IsDiscarding {
+		return false
+	}
+	if this.SchedulingDelayUs != that.SchedulingDelayUs {
+		return false
+	}
+	if this.ApplyRate != that.ApplyRate {
+		return false
+	}
+	if this.SentAtUs != that.SentAtUs {
+		return false
+	}
+	if this.EchoedSentAtUs != that.EchoedSentAtUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1511,6 +1527,34 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoedSentAtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoedSentAtUs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.SentAtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAtUs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.ApplyRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplyRate))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.SchedulingDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SchedulingDelayUs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IsDiscarding {
 		i--
@@ -2276,6 +2320,18 @@ func (m *RaftBatch) SizeVT() (n int) {
 	}
 	if m.IsDiscarding {
 		n += 3
+	}
+	if m.SchedulingDelayUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SchedulingDelayUs))
+	}
+	if m.ApplyRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApplyRate))
+	}
+	if m.SentAtUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentAtUs))
+	}
+	if m.EchoedSentAtUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedSentAtUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4230,6 +4286,82 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiscarding = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchedulingDelayUs", wireType)
+			}
+			m.SchedulingDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SchedulingDelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyRate", wireType)
+			}
+			m.ApplyRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplyRate |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtUs", wireType)
+			}
+			m.SentAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentAtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedSentAtUs", wireType)
+			}
+			m.EchoedSentAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoedSentAtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6747,6 +6879,82 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiscarding = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchedulingDelayUs", wireType)
+			}
+			m.SchedulingDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SchedulingDelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyRate", wireType)
+			}
+			m.ApplyRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplyRate |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtUs", wireType)
+			}
+			m.SentAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentAtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedSentAtUs", wireType)
+			}
+			m.EchoedSentAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoedSentAtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

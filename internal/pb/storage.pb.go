@@ -1220,9 +1220,11 @@ func (x *DiskReport) GetBootId() uint64 {
 type DiskProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For how long the oldest running batch has been running. Time in the queue does not count.
-	CommitAgeUs   int64 `protobuf:"varint,1,opt,name=commit_age_us,json=commitAgeUs,proto3" json:"commit_age_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitAgeUs int64 `protobuf:"varint,1,opt,name=commit_age_us,json=commitAgeUs,proto3" json:"commit_age_us,omitempty"`
+	// How long the node's goroutines wait for a CPU.
+	SchedulingDelayUs int64 `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DiskProgress) Reset() {
@@ -1258,6 +1260,13 @@ func (*DiskProgress) Descriptor() ([]byte, []int) {
 func (x *DiskProgress) GetCommitAgeUs() int64 {
 	if x != nil {
 		return x.CommitAgeUs
+	}
+	return 0
+}
+
+func (x *DiskProgress) GetSchedulingDelayUs() int64 {
+	if x != nil {
+		return x.SchedulingDelayUs
 	}
 	return 0
 }
@@ -1363,9 +1372,10 @@ const file_storage_proto_rawDesc = "" +
 	"\x0fopen_volume_ids\x18\a \x03(\x04R\ropenVolumeIds\x12,\n" +
 	"\x12damaged_volume_ids\x18\b \x03(\x04R\x10damagedVolumeIds\x12-\n" +
 	"\x05syncs\x18\x82\x01 \x01(\v2\x16.rangestore.SyncTotalsR\x05syncs\x12\x18\n" +
-	"\aboot_id\x18\x8c\x01 \x01(\x06R\x06bootId\"2\n" +
+	"\aboot_id\x18\x8c\x01 \x01(\x06R\x06bootId\"b\n" +
 	"\fDiskProgress\x12\"\n" +
-	"\rcommit_age_us\x18\x01 \x01(\x03R\vcommitAgeUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\rcommit_age_us\x18\x01 \x01(\x03R\vcommitAgeUs\x12.\n" +
+	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once

@@ -412,6 +412,7 @@ func (m *DiskProgress) CloneVT() *DiskProgress {
 	}
 	r := new(DiskProgress)
 	r.CommitAgeUs = m.CommitAgeUs
+	r.SchedulingDelayUs = m.SchedulingDelayUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -988,6 +989,9 @@ func (this *DiskProgress) EqualVT(that *DiskProgress) bool {
 		return false
 	}
 	if this.CommitAgeUs != that.CommitAgeUs {
+		return false
+	}
+	if this.SchedulingDelayUs != that.SchedulingDelayUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2157,6 +2161,13 @@ func (m *DiskProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SchedulingDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SchedulingDelayUs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CommitAgeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitAgeUs))
 		i--
@@ -2586,6 +2597,9 @@ func (m *DiskProgress) SizeVT() (n int) {
 	_ = l
 	if m.CommitAgeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitAgeUs))
+	}
+	if m.SchedulingDelayUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SchedulingDelayUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5198,6 +5212,25 @@ func (m *DiskProgress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitAgeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchedulingDelayUs", wireType)
+			}
+			m.SchedulingDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SchedulingDelayUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7836,6 +7869,25 @@ func (m *DiskProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitAgeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchedulingDelayUs", wireType)
+			}
+			m.SchedulingDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SchedulingDelayUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

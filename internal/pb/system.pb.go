@@ -354,12 +354,14 @@ type NodeReport struct {
 	RecoveringCount   uint32 `protobuf:"varint,13,opt,name=recovering_count,json=recoveringCount,proto3" json:"recovering_count,omitempty"`
 	StoreBytes        int64  `protobuf:"varint,14,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
 	// Garbage records that await reclaiming in the ranges that the node leads.
-	ReclaimBacklog  uint64            `protobuf:"varint,15,opt,name=reclaim_backlog,json=reclaimBacklog,proto3" json:"reclaim_backlog,omitempty"`
-	Integrity       *IntegrityStatus  `protobuf:"bytes,70,opt,name=integrity,proto3" json:"integrity,omitempty"`
-	Disks           []*DiskReport     `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
-	Traffic         *TrafficReport    `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	ForeignClusters []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
-	Latency         *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
+	ReclaimBacklog uint64           `protobuf:"varint,15,opt,name=reclaim_backlog,json=reclaimBacklog,proto3" json:"reclaim_backlog,omitempty"`
+	Integrity      *IntegrityStatus `protobuf:"bytes,70,opt,name=integrity,proto3" json:"integrity,omitempty"`
+	Disks          []*DiskReport    `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
+	Traffic        *TrafficReport   `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// How long the node's goroutines wait for a CPU.
+	SchedulingDelayUs int64             `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
+	ForeignClusters   []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
+	Latency           *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
 	// Gateways and storage nodes: no write that the node may still commit began before this uptime. 0 if unknown.
 	OldestWriteUptimeUs int64 `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -520,6 +522,13 @@ func (x *NodeReport) GetTraffic() *TrafficReport {
 		return x.Traffic
 	}
 	return nil
+}
+
+func (x *NodeReport) GetSchedulingDelayUs() int64 {
+	if x != nil {
+		return x.SchedulingDelayUs
+	}
+	return 0
 }
 
 func (x *NodeReport) GetForeignClusters() []*ForeignCluster {
@@ -3391,7 +3400,7 @@ const file_system_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x11.rangestore.GrantR\x06grants\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
 	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\x12%\n" +
-	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\xcc\x06\n" +
+	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\xfc\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3413,7 +3422,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0freclaim_backlog\x18\x0f \x01(\x04R\x0ereclaimBacklog\x129\n" +
 	"\tintegrity\x18F \x01(\v2\x1b.rangestore.IntegrityStatusR\tintegrity\x12,\n" +
 	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\x123\n" +
-	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12E\n" +
+	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12.\n" +
+	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12E\n" +
 	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x124\n" +
 	"\alatency\x18\x82\x01 \x01(\v2\x19.rangestore.LatencyReportR\alatency\x123\n" +
 	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\"E\n" +

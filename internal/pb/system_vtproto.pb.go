@@ -100,6 +100,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.ReclaimBacklog = m.ReclaimBacklog
 	r.Integrity = m.Integrity.CloneVT()
 	r.Traffic = m.Traffic.CloneVT()
+	r.SchedulingDelayUs = m.SchedulingDelayUs
 	r.Latency = m.Latency.CloneVT()
 	r.OldestWriteUptimeUs = m.OldestWriteUptimeUs
 	if rhs := m.Disks; rhs != nil {
@@ -1399,6 +1400,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if !this.Integrity.EqualVT(that.Integrity) {
+		return false
+	}
+	if this.SchedulingDelayUs != that.SchedulingDelayUs {
 		return false
 	}
 	if !this.Latency.EqualVT(that.Latency) {
@@ -3620,6 +3624,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.SchedulingDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SchedulingDelayUs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Integrity != nil {
 		size, err := m.Integrity.MarshalToSizedBufferVT(dAtA[:i])
@@ -6682,6 +6693,9 @@ func (m *NodeReport) SizeVT() (n int) {
 		l = m.Integrity.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SchedulingDelayUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SchedulingDelayUs))
+	}
 	if m.Latency != nil {
 		l = m.Latency.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8856,6 +8870,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchedulingDelayUs", wireType)
+			}
+			m.SchedulingDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SchedulingDelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Latency", wireType)
@@ -16427,6 +16460,25 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchedulingDelayUs", wireType)
+			}
+			m.SchedulingDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SchedulingDelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Latency", wireType)

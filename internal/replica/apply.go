@@ -38,6 +38,10 @@ type applyState struct {
 	results   []commandResult
 	// wakeupSize is the entry data applied since the replica last yielded.
 	wakeupSize int
+	// pending holds the MsgStorageApply messages that wait for a permit. Raft bounds their size.
+	pending []*raftpb.Message
+	// behindTick is the tick since which every wakeup has left committed entries to apply, or 0.
+	behindTick uint64
 }
 
 type commandResult struct {

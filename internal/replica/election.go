@@ -35,7 +35,7 @@ func (r *replica) hasUsableLeader() bool {
 	if leader == nil || leader.peer == nil || leader.peer.isFailed() {
 		return false
 	}
-	return r.isQuiescent || r.store.getTick() < r.election.leaderContactTick+leaderTimeoutTicks
+	return r.isQuiescent || r.store.getTick() < r.election.leaderContactTick+leaderTimeoutTicks*uint64(leader.peer.getTimeoutFactor())
 }
 
 func (r *replica) isLeaderSuspect() bool {

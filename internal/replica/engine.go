@@ -53,6 +53,8 @@ type engine struct {
 	// mayHaveGap is set by openDatabase if neither the inventory nor the sequence numbers prove that no WAL is missing.
 	mayHaveGap bool
 
+	writeStallCount atomic.Int64
+
 	fail func(error)
 	// halted is closed by haltEngine, after it has set haltCause.
 	halted    chan struct{}
@@ -148,6 +150,7 @@ func (e *engine) newEventListener(logger *slog.Logger) *pebble.EventListener {
 				e.haltEngine(info.Err) // pebble.Open would repeat the flush forever.
 			}
 		},
+		WriteStallBegin: func(pebble.WriteStallBeginInfo) { e.writeStallCount.Add(1) },
 		ManifestCreated: e.inventory.recordManifest,
 		WALCreated:      e.inventory.recordWAL,
 		WALDeleted:      func(info pebble.WALDeleteInfo) { e.inventory.forgetWAL(uint64(info.FileNum)) },

@@ -18,8 +18,6 @@ const (
 	liveLogFactor = 4
 	// maxFollowerLag is the number of entries by which a follower that keeps up may be behind.
 	maxFollowerLag = 256
-	// maxApplyLag is how many entries a quorum may have left to apply before a burst has to wait.
-	maxApplyLag = 16
 )
 
 // errBusy means that a control entry cannot be proposed yet.
@@ -48,6 +46,9 @@ type leaderTransfer struct {
 }
 
 func (r *replica) handleLeadershipChange() {
+	if r.isLeader() {
+		r.store.metrics.leadershipChanges.Inc()
+	}
 	control := r.leadership.control
 	r.leadership = leadershipState{activityTick: r.store.getTick()}
 	r.election = electionState{leaderContactTick: r.store.getTick()}
@@ -91,7 +92,7 @@ func (r *replica) handleResponse(sender *member, m message) {
 		r.stepRaft(m.Message)
 		return
 	}
-	sender.applied = max(sender.applied, m.progress)
+	r.recordApplyProgress(sender, m)
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		// A response with a context acknowledges every earlier read too, so the last one is enough.
 		if sender.heldResponse == nil || len(m.Context) > 0 {
@@ -130,17 +131,8 @@ func (r *replica) getEvictionIndex() uint64 {
 }
 
 func (r *replica) isKeepingUp(m *member) bool {
-	return m.peer == nil || !m.peer.isFailed() && m.state == tracker.StateReplicate && m.match+maxFollowerLag >= r.log.commit
-}
-
-// isBurstHeld reports whether a burst of commands must wait for the followers' apply. Appending costs
-// far less than applying, so without this a slow quorum builds an unbounded backlog, which a new
-// leader has to apply before it can serve. A slow minority holds nothing.
-func (r *replica) isBurstHeld() bool {
-	return len(r.requests.queuedProposals) >= maxEntryCommandCount && !hasQuorum(r.record.Range, func(replicaID uint64) bool {
-		m := r.findMember(replicaID)
-		return m.peer == nil || m.applied+maxApplyLag >= r.applied.Index
-	})
+	return m.peer == nil || !m.peer.isFailed() && m.state == tracker.StateReplicate && m.match+maxFollowerLag >= r.log.commit &&
+		(!m.isBacklogged || m.applied+maxFollowerLag >= r.applied.Index)
 }
 
 func (r *replica) listLaggingStores() (storeIDs []uint64) {
@@ -169,8 +161,8 @@ func (r *replica) runLeaderStep() (hasStepped bool) {
 	if transfer := r.leadership.transfer; transfer != nil {
 		hasStepped = r.continueTransfer(transfer) || hasStepped
 	}
-	if transfer := r.leadership.transfer; (transfer == nil || !transfer.isHolding) && r.isServing() && !r.isBurstHeld() {
-		hasStepped = r.proposeCommands() || hasStepped
+	if transfer := r.leadership.transfer; (transfer == nil || !transfer.isHolding) && r.isServing() {
+		hasStepped = r.proposePacedCommands() || hasStepped
 	}
 	r.splitIfNeeded()
 	if r.isQuiescent && !r.canQuiesce() {
@@ -188,6 +180,9 @@ func (r *replica) tickLeader() {
 		r.sendHeartbeat(transfer.target, flagReportApplied)
 	}
 	isBurstHeld := r.isBurstHeld()
+	if isBurstHeld {
+		r.store.metrics.throttledSeconds.Add(tickInterval.Seconds())
+	}
 	for _, m := range r.members {
 		if isBurstHeld && m.isListed && m.peer != nil {
 			r.sendHeartbeat(m, flagReportApplied)
@@ -289,7 +284,8 @@ func (r *replica) proposeControl(control *pb.RangeControl, isMembershipChange bo
 		return r.makeGenerationError(control.Generation)
 	case !r.isServing():
 		return errBusy
-	case r.leadership.control != nil || r.leadership.transfer != nil || r.applied.Term != r.log.term || r.node.HasReady():
+	case r.leadership.control != nil || r.leadership.transfer != nil || r.applied.Term != r.log.term ||
+		r.node.HasReady() || r.hasPendingApply():
 		// Raft would silently replace a membership change by an empty entry.
 		return errBusy
 	}

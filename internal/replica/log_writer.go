@@ -76,6 +76,7 @@ func (w *logWriter) flushWrites() bool {
 		}
 		w.startTick.Store(0)
 		w.syncs.RecordSync(startedAt, group.size)
+		w.store.metrics.logSyncSeconds.Observe(time.Since(startedAt).Seconds())
 	}
 	w.queuedSize.Add(-group.size)
 	if !w.store.isStopped() {

@@ -31,6 +31,9 @@ type member struct {
 type follower struct {
 	match, matchAtTick, applied uint64
 	state                       tracker.StateType
+	// applyCredit counts the entries that the member has applied while lagging, less the cost of the bursts since.
+	applyCredit  uint64
+	isBacklogged bool
 	// acknowledgedBootID is the boot in which the member has acknowledged an entry of this term, or 0.
 	acknowledgedBootID uint64
 	// needsProbe lets one empty append through, which detects lost ones.

@@ -18,6 +18,8 @@ const (
 	flagReportApplied
 	// flagMissing marks a store's notice that it lacks the replica. Raft never steps it.
 	flagMissing
+	// flagBacklogged, on a follower's message, means that it receives entries faster than it applies them.
+	flagBacklogged
 )
 
 // message is a Raft message with its envelope.

@@ -93,6 +93,7 @@ func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
 	}
 	for _, other := range m.nodes {
 		other.isDiskSlow, other.areReadersBusy = m.random.IntN(16) == 0, m.random.IntN(8) == 0
+		other.applyPermits.setLimit(min(1, m.random.IntN(8)))
 	}
 	m.connected = m.chooseGroup(node.index)
 	startEvent(node, key)

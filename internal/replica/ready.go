@@ -6,8 +6,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// handleReady sends messages and queues log writes first, so that they overlap with apply.
-func (r *replica) handleReady() error {
+// handleReady sends messages and queues log writes, which then overlap with apply.
+func (r *replica) handleReady() {
 	ready := r.node.Ready()
 	previous, wasLeader := r.log.logState, r.isLeader()
 	if state := ready.HardState; state != nil {
@@ -22,6 +22,11 @@ func (r *replica) handleReady() error {
 		}
 	}
 	if ready.SoftState != nil {
+		// A transfer has no pre-vote, and a new range has had no leader.
+		if r.role == raft.StatePreCandidate && ready.RaftState == raft.StateCandidate && r.hasHadLeader {
+			r.store.metrics.elections.Inc()
+		}
+		r.hasHadLeader = r.hasHadLeader || ready.Lead != raft.None
 		r.role, r.leaderID = ready.RaftState, ready.Lead
 	}
 	if wasLeader != r.isLeader() {
@@ -33,13 +38,12 @@ func (r *replica) handleReady() error {
 		r.refreshFollowers()
 	}
 
-	var applyMessage *raftpb.Message
 	for _, m := range ready.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
 			r.queueLogWrite(m, previous)
 		case raftpb.MsgStorageApply:
-			applyMessage = m
+			r.applying.pending = append(r.applying.pending, m)
 		default:
 			r.sendRaftMessage(m)
 		}
@@ -47,13 +51,6 @@ func (r *replica) handleReady() error {
 	for _, state := range ready.ReadStates {
 		r.requests.confirmReads(state)
 	}
-	if applyMessage != nil {
-		if err := r.applyOrSkipEntries(applyMessage.Entries); err != nil {
-			return err
-		}
-		r.stepRaft(applyMessage.Responses[0])
-	}
-	return nil
 }
 
 // queueLogWrite hands a MsgStorageAppend to the log writer. A new commit index alone is not
@@ -98,6 +95,8 @@ func (r *replica) wrapMessage(recipient *member, m *raftpb.Message, flags messag
 	progress := r.applied.Index
 	if isFromLeader(m) {
 		progress = r.truncationIndex
+	} else if r.isBacklogged() {
+		flags |= flagBacklogged
 	}
 	return message{Message: m, peer: recipient.peer, rangeID: r.rangeID, flags: flags, progress: progress}
 }

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"io"
-	"log"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +38,9 @@ type replica struct {
 	isComparisonRequested atomic.Bool
 	// requestCount is the number of accepted requests without an answer.
 	requestCount atomic.Int32
+	// The mutex of the store's applyPermits guards isAwaitingPermit, and changes of hasPermit.
+	hasPermit        atomic.Bool
+	isAwaitingPermit bool
 
 	inboxMutex  sync.Mutex
 	inbox       inbox
@@ -76,6 +77,7 @@ type replica struct {
 	// isQuiescent is set while the leader sends no heartbeats.
 	isQuiescent       bool
 	owesAppliedReport bool
+	hasHadLeader      bool
 	// removal, if set, is the tombstone that replaces the replica at the end of this wakeup.
 	removal   *pb.TombstoneRecord
 	isStopped bool
@@ -116,7 +118,7 @@ func (r *replica) resetRaftNode(record *pb.RangeRecord, applied *pb.AppliedRecor
 	}
 	r.log.evictEntries(r.log.last.index)
 	r.log = raftLog{replica: r, logState: state, lastTermStart: state.last.index}
-	r.applied, r.controlIndex = applied, state.last.index
+	r.applied, r.controlIndex, r.applying.pending = applied, state.last.index, nil
 	r.role, r.leaderID, r.isQuiescent = raft.StateFollower, raft.None, false
 	r.setRecord(record)
 	if err := r.resetMachine(); err != nil {
@@ -128,7 +130,7 @@ func (r *replica) resetRaftNode(record *pb.RangeRecord, applied *pb.AppliedRecor
 		ID: r.replicaID, Storage: &r.log, Applied: applied.Index, ElectionTick: checkQuorumTicks, HeartbeatTick: heartbeatTicks,
 		MaxSizePerMsg: maxAppendSize, MaxCommittedSizePerReady: maxApplyBatchSize, MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightSize,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		Logger: newRaftLogger(r),
 	})
 	return err
 }
@@ -258,22 +260,37 @@ func (r *replica) advanceRaft() {
 
 func (r *replica) runReadyLoop() error {
 	r.applying.wakeupSize = 0
-	// Decisions are taken only when no Ready is pending, because they rely on the state of the last one.
+	hasYielded, hasApplied := false, false
+	// Decisions are taken only when no Ready or apply is pending, because they rely on the state of the last one.
 	for readyCount := 0; r.removal == nil; readyCount++ {
-		if !r.node.HasReady() && !r.takeDecisions() {
+		if !r.node.HasReady() && !r.canApply() && (r.hasPendingApply() || !r.takeDecisions()) {
 			break
 		}
-		if readyCount == maxReadiesPerWakeup || r.applying.wakeupSize >= maxAppliedSizePerWakeup {
+		if hasYielded = readyCount == maxReadiesPerWakeup || r.applying.wakeupSize >= maxAppliedSizePerWakeup; hasYielded {
 			r.scheduleWakeup()
 			break
 		}
-		if err := r.handleReady(); err != nil {
-			return err
+		if r.node.HasReady() {
+			r.handleReady()
 		}
+		if r.canApply() {
+			if err := r.applyPendingEntries(); err != nil {
+				return err
+			}
+			hasApplied = true
+		}
+	}
+	// A permit that has arrived since the last check is kept for the wakeup that it has scheduled.
+	if hasApplied || !r.hasPendingApply() {
+		r.store.applyPermits.releasePermit(r)
+	}
+	if hasApplied {
+		r.store.applyRate.appliedSize.Add(int64(r.applying.wakeupSize))
 	}
 	if r.removal != nil {
 		return r.destroyReplica()
 	}
+	r.recordBacklog(r.hasPendingApply() || hasYielded && r.applied.Index < r.log.commit)
 	r.isAwake.Store(r.needsTicks())
 	r.publishStatus()
 	return r.trimLog()
@@ -312,6 +329,7 @@ func (r *replica) stopReplica() {
 		r.releaseMembers()
 		r.log.evictEntries(r.log.last.index)
 	}
+	r.store.applyPermits.releasePermit(r)
 	r.redirectQueuedRequests(^uint64(0))
 }
 

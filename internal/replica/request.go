@@ -135,7 +135,8 @@ func (s *Store) admitRequest(key keys.RangeKey, size int, add func(*inbox)) erro
 	}
 	var err error
 	count, totalSize := r.chargeRequests(1, size)
-	if count > maxRangeRequestCount || totalSize > maxStoreRequestSize {
+	// Heartbeats read the system range, so the requests of other ranges must not exclude them.
+	if count > maxRangeRequestCount || totalSize > maxStoreRequestSize && key.GetSpace() != keys.SpaceSystem {
 		err = object.NewError(object.SlowDown, "range %x has %d waiting requests, and its store %d waiting bytes", r.rangeID, count, totalSize)
 	} else {
 		r.postToInbox(func(in *inbox) {

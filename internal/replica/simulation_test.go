@@ -479,6 +479,7 @@ func (n *simulatedNode) forceTruncation(key keys.RangeKey) {
 func (s *simulation) checkLiveness(checkedKeys ...keys.RangeKey) {
 	for _, node := range s.nodes {
 		node.isDiskSlow, node.areReadersBusy = false, false
+		node.sampleLSM()
 	}
 	s.onSnapshotRequest, s.isRequestLost, s.isMessageLost = nil, nil, nil
 	err := errors.New("no write succeeded")

@@ -40,10 +40,13 @@ func (r *replica) yieldSlowLeadership() {
 	}
 }
 
-// isBetterSuccessor prefers a store that is not slow, and then the longer log.
+// isBetterSuccessor prefers a store that is not slow, then one without a backlog, and then the longer log.
 func isBetterSuccessor(candidate, best *member) bool {
 	if candidate.peer.isSlow() != best.peer.isSlow() {
 		return best.peer.isSlow()
+	}
+	if candidate.isBacklogged != best.isBacklogged {
+		return best.isBacklogged
 	}
 	return candidate.match > best.match
 }

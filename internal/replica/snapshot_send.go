@@ -71,9 +71,8 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 	isComplete := false
 	if header != nil {
 		var err error
-		if isComplete, err = s.streamSnapshot(recipient.peer, header, view); err != nil {
-			s.logger.Debug("snapshot failed", "range", r.rangeID, "peer", recipient.peer.address, "error", err)
-		}
+		isComplete, err = s.streamSnapshot(recipient.peer, header, view)
+		s.recordSnapshot(r.rangeID, recipient.peer, isComplete, err)
 		if err := view.Close(); err != nil {
 			s.failStore(err)
 		}

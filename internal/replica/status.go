@@ -18,6 +18,7 @@ type status struct {
 	leaderPeer      *peer
 	machineState    []byte
 	size            int64
+	applyLag        uint64
 	requestRate     uint32
 	rateTick        uint64
 	laggingStoreIDs []uint64
@@ -40,6 +41,7 @@ func (r *replica) publishStatus() {
 		machineState: r.applied.MachineState, size: r.applied.Size, requestRate: r.load.rate, rateTick: r.load.windowStartTick,
 		condition: r.getCondition(), isDiverged: r.applied.IsDiverged, checkedAtUs: r.applied.CheckedAtUs,
 	}
+	next.applyLag = r.log.commit - min(r.log.commit, r.applied.Index)
 	if leader := r.findMember(r.leaderID); leader != nil {
 		next.leaderPeer = leader.peer
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/slownode"
+	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
@@ -66,6 +67,8 @@ type Options struct {
 	// CacheSize is the size of the block cache in bytes; 0 selects 256 MiB.
 	CacheSize int64
 	Logger    *slog.Logger
+	// Meter, if set, slows the store's ticks while the process is starved of CPU.
+	Meter *starvation.Meter
 	// OnLeadershipChange, if set, is called when a local replica gains or loses leadership. It must not block.
 	OnLeadershipChange func(span keys.Span, isLeader bool)
 	// OnHistoryChange, if set, makes ranges wait for ResumeRange after a majority of their replicas has
@@ -94,6 +97,10 @@ type Store struct {
 	transport transport
 	snapshots snapshotReceiver
 	monitor   damageMonitor
+	metrics   *Metrics
+
+	applyPermits applyPermits
+	applyRate    applyRate
 
 	scheduler        *workQueue[*replica]
 	readQueue        *workQueue[confirmedRead]
@@ -153,7 +160,7 @@ func openStore(options Options, network network, newID func() uint64) (*Store, e
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.CacheSize = cmp.Or(options.CacheSize, defaultCacheSize)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	s := &Store{options: options, logger: options.Logger, network: network, newID: newID, bootID: newID()}
+	s := &Store{options: options, logger: options.Logger, network: network, newID: newID, bootID: newID(), metrics: newMetrics()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.tickCount.Store(1)
 	s.rangeMaxSize.Store(defaultRangeMaxSize)
@@ -184,6 +191,7 @@ func openStore(options Options, network network, newID func() uint64) (*Store, e
 	if err != nil {
 		return nil, errors.Join(err, s.engine.closeEngine())
 	}
+	s.sampleLSM()
 	return s, nil
 }
 
@@ -247,8 +255,7 @@ func (s *Store) loadRecords() error {
 func (s *Store) startWorkers() {
 	s.isStarted.Store(true)
 	processorCount := runtime.GOMAXPROCS(0)
-	// Both pools exceed the processor count on small machines, because they wait for disk reads.
-	s.scheduler.startWorkers(&s.workers, min(16, max(8, processorCount)))
+	s.scheduler.startWorkers(&s.workers, getSchedulerWorkerCount())
 	s.readQueue.startWorkers(&s.workers, min(32, max(16, 2*processorCount)))
 	s.snapshotQueue.startWorkers(&s.workers, maxOutgoingSnapshots)
 	s.measurementQueue.startWorkers(&s.workers, 2)
@@ -263,10 +270,15 @@ func (s *Store) startWorkers() {
 	s.workers.Go(func() { runOnEvent(s.ctx, s.logWriter.wakeup, func() { s.logWriter.flushWrites() }) })
 	s.workers.Go(func() { runOnEvent(s.ctx, s.transport.wakeup, s.transport.flushOutboxes) })
 	s.workers.Go(func() {
-		ticker := time.NewTicker(tickInterval)
-		defer ticker.Stop()
-		runOnEvent(s.ctx, ticker.C, s.runTick)
+		s.options.Meter.RunTicker(s.ctx, tickInterval, func(isCounted bool) {
+			if isCounted {
+				s.runTick()
+			} else {
+				s.transport.sendHeartbeats()
+			}
+		})
 	})
+	s.workers.Go(s.runLSMSampler)
 
 	server := s.options.Server
 	methodRaftBatch.HandleAsync(server, func(batch *pb.RaftBatch, _ buffer.Slice, _ rpc.Reply[*pb.Empty]) { s.receiveBatch(batch) })
@@ -290,6 +302,7 @@ func runOnEvent[Event any](ctx context.Context, events <-chan Event, run func())
 // runTick advances the store's time. Quiescent replicas are visited only when a peer's liveness changes.
 func (s *Store) runTick() {
 	tick := s.tickCount.Add(1)
+	s.applyRate.updateRate(s.options.Clock.GetMonotonic())
 	hasLivenessChanged := s.transport.runTick()
 	for _, entry := range s.registry.listRoutes() {
 		r := entry.replica
@@ -404,11 +417,5 @@ func (s *Store) DescribeDisk() *pb.DiskReport {
 	return report
 }
 
-// GetDiskUsage returns the bytes of the store's files.
-func (s *Store) GetDiskUsage() int64 {
-	if s.beginUse() != nil {
-		return 0
-	}
-	defer s.endUse()
-	return int64(s.db.Metrics().DiskSpaceUsage())
-}
+// GetDiskUsage returns the bytes of the store's files at the last sample. It does not block.
+func (s *Store) GetDiskUsage() int64 { return int64(s.metrics.lsm.Load().DiskSpaceUsage()) }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 var (
@@ -22,6 +24,8 @@ const (
 	maxOutboxCount = 16384
 	// maxSpareSize limits the buffer that an idle peer keeps.
 	maxSpareSize = 1 << 20
+	// maxTimeoutFactor limits how far a peer's own starvation extends the timeouts for it.
+	maxTimeoutFactor = 5
 )
 
 // network reaches other stores. The model check replaces it.
@@ -45,7 +49,8 @@ func (n rpcNetwork) sendSnapshotRequest(ctx context.Context, address string, req
 // peer is another store: its outbox and its liveness.
 //
 // A peer is live while it echoes new tick counts of this store, which proves that both directions
-// work. Silence is counted in local ticks, so it does not grow while this process is paused.
+// work. Silence is counted in local ticks, so it does not grow while this process is paused, and slowly
+// while it is starved.
 type peer struct {
 	transport *transport
 	storeID   uint64
@@ -59,6 +64,8 @@ type peer struct {
 	isHandingOver, isDiskStalled, isDiscarding atomic.Bool
 	// isReplaced is set while another store answers at the peer's address.
 	isReplaced atomic.Bool
+	// schedulingDelay and applyRate are those of the peer's last batch.
+	schedulingDelay, applyRate atomic.Int64
 
 	mutex          sync.Mutex
 	outbox         *pb.RaftBatch
@@ -71,6 +78,12 @@ type peer struct {
 	hasChanged bool
 	// demandTicks is the number of heartbeats still owed to a peer that lists this store.
 	demandTicks int
+	// skippedTicks is the number of ticks without an echo that silentTicks has not counted.
+	skippedTicks int
+	// isRoundTripDue asks the next batch to measure the round trip. echoOffsetUs, unless 0, converts the local
+	// time to the EchoedSentAtUs of that batch.
+	isRoundTripDue bool
+	echoOffsetUs   int64
 
 	// spare belongs to flushOutboxes.
 	spare *pb.RaftBatch
@@ -108,6 +121,37 @@ func (p *peer) isFailed() bool { return p != nil && (p.isSilent() || p.isDiskSta
 
 // isSuspect reports whether the peer is silent enough for a range with waiting requests to fail over.
 func (p *peer) isSuspect() bool { return p != nil && p.silentTicks.Load() >= suspicionTicks }
+
+// getTimeoutFactor returns how many local ticks count as one for a peer that is more starved than this store.
+func (p *peer) getTimeoutFactor() int {
+	local := starvation.GetSlowdown(p.transport.store.options.Meter.GetDelay())
+	return min(max(int(starvation.GetSlowdown(time.Duration(p.schedulingDelay.Load()))/local+0.5), 1), maxTimeoutFactor)
+}
+
+// stampRoundTrip requires the peer's mutex.
+func (p *peer) stampRoundTrip(batch *pb.RaftBatch) {
+	if p.isRoundTripDue {
+		batch.SentAtUs = p.transport.store.options.Clock.GetMonotonic().Microseconds()
+	}
+	if p.echoOffsetUs != 0 {
+		batch.EchoedSentAtUs = p.transport.store.options.Clock.GetMonotonic().Microseconds() + p.echoOffsetUs
+	}
+	p.isRoundTripDue, p.echoOffsetUs = false, 0
+}
+
+// recordRoundTrip requires the peer's mutex.
+func (p *peer) recordRoundTrip(batch *pb.RaftBatch) {
+	s := p.transport.store
+	if batch.SentAtUs != 0 {
+		p.echoOffsetUs = batch.SentAtUs - s.options.Clock.GetMonotonic().Microseconds()
+	}
+	if batch.EchoedSentAtUs != 0 {
+		// An echo for an earlier boot can be ahead of the local clock.
+		if roundTrip := s.options.Clock.GetMonotonic() - time.Duration(batch.EchoedSentAtUs)*time.Microsecond; roundTrip >= 0 {
+			s.metrics.roundTripSeconds.Observe(roundTrip.Seconds())
+		}
+	}
+}
 
 // markSuspect skips the wait for suspicionTicks: a process that dies resets its connections. A
 // mistake deposes no leader, because a quorum must suspect it, and the next echo corrects it.
@@ -166,12 +210,14 @@ func (t *transport) flushOutboxes() {
 		batch := p.outbox
 		p.outbox, p.isDirty = p.spare, false
 		batch.EchoedTick = p.receivedTick
+		p.stampRoundTrip(batch)
 		p.mutex.Unlock()
 
 		batch.ClusterId, batch.FromStoreId, batch.ToStoreId = s.clusterID.Load(), s.storeID, p.storeID
 		batch.FromBootId, batch.FromAddress = s.bootID, s.options.Address
 		batch.Tick, batch.SharesRange = s.getTick(), p.referenceCount.Load() > 0
 		batch.IsHandingOver, batch.IsDiskStalled = s.isHandingOver.Load(), s.logWriter.isStalled()
+		batch.SchedulingDelayUs, batch.ApplyRate = s.options.Meter.GetDelay().Microseconds(), s.applyRate.current.Load()
 		batch.IsDiscarding = s.monitor.discardTick.Load() != 0
 		if errors.Is(s.network.sendBatch(p.address, batch), rpc.ErrUnreachable) {
 			p.markSuspect()
@@ -201,6 +247,9 @@ func (p *peer) recordBatch(batch *pb.RaftBatch) bool {
 		p.bootID.Store(batch.FromBootId)
 	}
 	p.receivedTick = batch.Tick
+	p.recordRoundTrip(batch)
+	p.schedulingDelay.Store(batch.SchedulingDelayUs * int64(time.Microsecond))
+	p.applyRate.Store(batch.ApplyRate)
 	p.isReplaced.Store(false)
 	p.isHandingOver.Store(batch.IsHandingOver)
 	p.isDiscarding.Store(batch.IsDiscarding)
@@ -216,7 +265,7 @@ func (p *peer) recordBatch(batch *pb.RaftBatch) bool {
 	return true
 }
 
-// sendHeartbeats tells the peers of a change before the next tick.
+// sendHeartbeats tells the peers of a change, or that this store is alive, before the next tick.
 func (t *transport) sendHeartbeats() {
 	for _, p := range t.listPeers() {
 		if p.referenceCount.Load() > 0 {
@@ -243,9 +292,12 @@ func (t *transport) runTick() (hasChanged bool) {
 		needsHeartbeat := p.referenceCount.Load() > 0 || p.demandTicks > 0
 		if p.hasNewEcho || !needsHeartbeat {
 			p.silentTicks.Store(0)
-		} else if !wasSilent {
+			p.skippedTicks = 0
+		} else if p.skippedTicks++; !wasSilent && p.skippedTicks >= p.getTimeoutFactor() {
 			p.silentTicks.Add(1)
+			p.skippedTicks = 0
 		}
+		p.isRoundTripDue = needsHeartbeat
 		hasChanged = hasChanged || p.hasChanged
 		p.hasNewEcho, p.hasChanged, p.demandTicks = false, false, max(0, p.demandTicks-1)
 		p.mutex.Unlock()

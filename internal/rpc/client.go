@@ -6,10 +6,10 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 const (
@@ -24,6 +24,8 @@ type ClientOptions struct {
 	LocalServer *Server
 	// AddressMap gives the current address of each node that has moved from its advertised one.
 	AddressMap map[string]string
+	// Meter, if set, keeps the starvation of this process from counting as a peer's silence.
+	Meter *starvation.Meter
 	// ChooseFault, if set, is asked before each request to another node. It is for tests.
 	ChooseFault func(address string, method MethodID) Fault
 }
@@ -114,16 +116,11 @@ func (c *Client) visitConnections(visit func(*clientConnection)) {
 }
 
 func (c *Client) monitorConnections() {
-	ticker := time.NewTicker(livenessInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-c.ctx.Done():
-			return
-		case <-ticker.C:
+	c.options.Meter.RunTicker(c.ctx, livenessInterval, func(isCounted bool) {
+		if isCounted {
 			c.visitConnections((*clientConnection).checkLiveness)
 		}
-	}
+	})
 }
 
 func (c *Client) startCall(

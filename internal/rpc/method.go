@@ -183,9 +183,9 @@ func (r Reply[Response]) SendWithPayload(response Response, payload buffer.Slice
 }
 
 // Run answers with the result of handle, which runs on its own goroutine, or with object.SlowDown
-// if the server has too many of them.
+// if the server has too many of them for the call's class.
 func (r Reply[Response]) Run(server *Server, handle func(ctx context.Context) (Response, error)) {
-	if err := server.startTask(func() { r.Send(handle(r.target.responder.getContext())) }); err != nil {
+	if err := server.startTask(r.target.label.Class, func() { r.Send(handle(r.target.responder.getContext())) }); err != nil {
 		r.target.sendResponse(nil, buffer.Slice{}, err)
 	}
 }

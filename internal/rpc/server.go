@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	// maxTaskCount applies to each class, so that client work cannot exclude heartbeats.
 	maxTaskCount     = 8192
 	handshakeTimeout = 10 * time.Second
 	acceptBackoff    = 50 * time.Millisecond
@@ -57,9 +58,9 @@ type Server struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 
-	mutex     sync.Mutex
-	taskCount int
-	tasks     sync.WaitGroup
+	mutex      sync.Mutex
+	taskCounts [admission.ClassCount]int
+	tasks      sync.WaitGroup
 }
 
 // NewServer returns a server that other nodes reach at address. Handlers may be added at any time.
@@ -101,20 +102,20 @@ func (s *Server) Close() {
 
 func (s *Server) setHandler(id MethodID, handler handlerFunc) { s.handlers[id].Store(&handler) }
 
-func (s *Server) startTask(task func()) error {
+func (s *Server) startTask(class admission.Class, task func()) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil {
 		return object.NewError(object.ServiceUnavailable, "node %s is shutting down", s.address)
 	}
-	if s.taskCount == maxTaskCount {
-		return object.NewError(object.SlowDown, "node %s runs %d handlers, which is its limit", s.address, maxTaskCount)
+	if s.taskCounts[class] == maxTaskCount {
+		return object.NewError(object.SlowDown, "node %s runs %d handlers of class %v, which is its limit", s.address, maxTaskCount, class)
 	}
-	s.taskCount++
+	s.taskCounts[class]++
 	s.tasks.Go(func() {
 		task()
 		s.mutex.Lock()
-		s.taskCount--
+		s.taskCounts[class]--
 		s.mutex.Unlock()
 	})
 	return nil

@@ -140,7 +140,8 @@ func (s *Service) probeDisk(request *pb.MemberID, payload buffer.Slice, reply rp
 		reply.Send(nil, err)
 		return
 	}
-	reply.Send(&pb.DiskProgress{CommitAgeUs: d.store.GetCommitAge().Microseconds()}, nil)
+	reply.Send(&pb.DiskProgress{CommitAgeUs: d.store.GetCommitAge().Microseconds(),
+		SchedulingDelayUs: s.options.Meter.GetDelay().Microseconds()}, nil)
 }
 
 func (s *Service) openMember(_ context.Context, request *pb.OpenMemberRequest) (*pb.Empty, error) {

@@ -25,6 +25,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
 
@@ -38,6 +39,8 @@ type Options struct {
 	Server  *rpc.Server
 	BootID  uint64
 	Clock   clock.Clock
+	// Meter may be nil.
+	Meter *starvation.Meter
 	// GetSettings may return nil, which postpones scrubbing.
 	GetSettings func() *pb.Settings
 	// CheckClusterKey, if set, returns an error for a wrapped cluster key that the node cannot use.

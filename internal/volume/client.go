@@ -27,6 +27,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 const (
@@ -56,6 +57,8 @@ type Options struct {
 	// CacheSize bounds the cache of small chunks, in bytes. 0 disables it.
 	CacheSize int64
 	Logger    *slog.Logger
+	// Meter, if set, keeps the starvation of this process from counting as a stall of other nodes.
+	Meter *starvation.Meter
 }
 
 // ChunkAddress locates a stored chunk.
@@ -110,7 +113,7 @@ func NewClient(options Options) *Client {
 	c.health = newHealthMonitor(options.Client, options.Logger, c.listOpenDisks)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.openVolumes.Store(&openVolumeSet{})
-	c.workers.Go(func() { c.health.runMonitor(c.ctx) })
+	c.workers.Go(func() { c.health.runMonitor(c.ctx, options.Meter) })
 	c.workers.Go(c.runRefresher)
 	return c
 }

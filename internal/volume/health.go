@@ -14,9 +14,10 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/slownode"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
-// Durations are counted in ticks of the monitor, so a pause of this process marks no node as stalled.
+// Durations are counted in ticks of the monitor, so a pause or starvation of this process marks no node as stalled.
 const (
 	tickInterval = 50 * time.Millisecond
 	// A disk is stalled after a delay of twice the typical one, within these limits.
@@ -25,6 +26,8 @@ const (
 	probeTicks    = 3
 	// decayTicks is how often a disk's peak delay falls by one tick.
 	decayTicks = 10
+	// maxStarvedTicks limits how far a node's own starvation extends the stall timeout for it.
+	maxStarvedTicks = 2 * maxStallTicks
 	// activeTicks is how long after its last write a disk counts toward the typical delay.
 	activeTicks = 200
 	// recoveryTicks is how long a node that answers again, or had a full queue, is the last choice.
@@ -87,6 +90,8 @@ type diskHealth struct {
 	// probeResult is set by a probe's callback and consumed by the monitor: probeNone, probeFailed,
 	// or 1 more than the age of the running batch in ticks.
 	probeResult atomic.Int64
+	// schedulingDelay is that of the disk's node at its last probe.
+	schedulingDelay atomic.Int64
 
 	// Only the monitor uses these. delayTicks is the time without evidence of progress, longestDelayTicks
 	// its maximum since the last answered write, and peakDelayTicks the decaying maximum of those.
@@ -173,17 +178,12 @@ func isNodeFailure(err error) bool {
 	return errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, object.ServiceUnavailable)
 }
 
-func (h *healthMonitor) runMonitor(ctx context.Context) {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
+func (h *healthMonitor) runMonitor(ctx context.Context, meter *starvation.Meter) {
+	meter.RunTicker(ctx, tickInterval, func(isCounted bool) {
+		if isCounted {
 			h.runTick()
 		}
-	}
+	})
 }
 
 func (h *healthMonitor) runTick() {
@@ -261,16 +261,21 @@ func (h *healthMonitor) checkDisk(disk *diskHealth) {
 	case disk.isStalled.Load():
 		// The result of a probe that began before the stall does not count.
 		disk.stalledTicks++
-		if probeResult > 0 && disk.delayTicks < int(h.stallTicks.Load()) && disk.stalledTicks > 1 || disk.stalledTicks > maxStalledTicks {
+		if probeResult > 0 && disk.delayTicks < h.getStallTicks(disk) && disk.stalledTicks > 1 || disk.stalledTicks > maxStalledTicks {
 			h.markRecovering(disk)
 		} else if disk.stalledTicks%probeTicks == 1 {
 			h.startProbe(disk)
 		}
-	case probeResult == probeFailed || disk.delayTicks >= int(h.stallTicks.Load()):
+	case probeResult == probeFailed || disk.delayTicks >= h.getStallTicks(disk):
 		h.markStalled(disk, errNoProgress)
 	case disk.delayTicks >= probeTicks-1:
 		h.startProbe(disk)
 	}
+}
+
+// getStallTicks allows for the starvation of the disk's node, which delays its batches and probes.
+func (h *healthMonitor) getStallTicks(disk *diskHealth) int {
+	return min(int(float64(h.stallTicks.Load())*starvation.GetSlowdown(time.Duration(disk.schedulingDelay.Load()))), maxStarvedTicks)
 }
 
 func (d *diskHealth) startRecovery() {
@@ -298,6 +303,7 @@ func (h *healthMonitor) startProbe(disk *diskHealth) {
 		if isNodeFailure(err) {
 			disk.probeResult.Store(probeFailed)
 		} else {
+			disk.schedulingDelay.Store(progress.GetSchedulingDelayUs() * int64(time.Microsecond))
 			disk.probeResult.Store(1 + progress.GetCommitAgeUs()/tickInterval.Microseconds())
 		}
 		disk.isProbing.Store(false)

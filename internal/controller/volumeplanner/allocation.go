@@ -150,18 +150,21 @@ func (p *Planner) checkOpenVolumes() {
 		canReplace[kind], domainLimits[kind] = p.canOpen(kind, poolCandidates), p.getDomainLimit(kind, poolCandidates)
 	}
 	for id, open := range p.openVolumes {
+		// A report that is merely late is no evidence that a member has closed.
 		isBroken, isConfirmed := false, true
 		for _, d := range open.disks {
 			if d.condition != conditionUnknown {
 				isBroken = isBroken || !d.isReachable() || d.isFull() || d.isDraining || open.kind == poolCoded && !d.isActive()
-				isConfirmed = isConfirmed && slices.Contains(d.report.GetOpenVolumeIds(), id)
+				if open.record != nil && !slices.Contains(d.report.GetOpenVolumeIds(), id) {
+					isBroken, isConfirmed = isBroken || d.node.reportedAt-open.confirmedAt > openReportTimeout, false
+				}
 			}
 		}
-		if isConfirmed || open.record == nil {
+		if isConfirmed {
 			open.confirmedAt = p.now
 		}
 		switch {
-		case isBroken, p.now-open.confirmedAt > openReportTimeout:
+		case isBroken:
 			p.closeVolume(id, 0)
 		case open.record == nil || open.isClosing:
 		case open.kind != poolCoded && len(open.record.Members) < p.redundancy.copyCount:

@@ -57,6 +57,8 @@ type node struct {
 	isEligible bool
 	// lastLiveAt is the last time that the node was live, or the time at which it became known.
 	lastLiveAt time.Duration
+	// reportedAt is when report was first observed.
+	reportedAt time.Duration
 	disks      []*disk
 
 	// weight is the node's share of new members relative to the mean, or 0 if it can take none.
@@ -179,7 +181,7 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 	switch {
 	case status.GetIsLive() && status.GetHasReported():
 		n.condition, n.lastLiveAt = conditionOnline, p.now
-	case n.condition == conditionUnknown && silence < firstReportTimeout:
+	case n.condition == conditionUnknown && (silence < firstReportTimeout || status.GetIsLive()):
 	case silence < time.Duration(p.settings.GetRepairDelayUs())*time.Microsecond:
 		n.condition = conditionOffline
 	default:
@@ -198,7 +200,7 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 		}
 	}
 	if isNewReport {
-		n.report = status.Report
+		n.report, n.reportedAt = status.Report, p.now
 		for _, d := range n.disks {
 			d.report = nil
 		}

@@ -1,0 +1,145 @@
+// Package starvation measures how long a process's goroutines wait for a CPU, so that failure
+// detectors can tell an overloaded process from a failed peer.
+//
+// Go has no goroutine priorities: a heartbeat waits in the same run queue as client work, several
+// times per round trip. Liveness timeouts therefore count responsive time, which is real time on an
+// idle process, slower by GetSlowdown on a starved one, and stopped on a paused one.
+//
+// Invariants:
+//
+//  1. Responsive time never goes back, and never advances faster than real time.
+//  2. One pause, however long, does not raise the delay.
+//  3. Responsive time affects only liveness. No lease or cluster time is counted in it.
+//
+// A nil *Meter reports a process that is never starved.
+package starvation
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rangestore/rangestore/internal/clock"
+)
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	// toleratedDelay is the scheduling delay that the nominal timeouts allow for.
+	toleratedDelay = 50 * time.Millisecond
+	// windowSize is the number of samples of which the second largest is the delay.
+	windowSize  = 20
+	maxSlowdown = 20
+)
+
+// Meter measures one process. It is safe for concurrent use.
+type Meter struct {
+	startedAt time.Time
+	delay     atomic.Int64
+
+	mutex       sync.Mutex
+	samples     [windowSize]time.Duration
+	sampleCount int
+	// sampledAt is the real time of the last sample since startedAt, and responsiveTime the responsive time then.
+	sampledAt, responsiveTime time.Duration
+}
+
+// NewMeter returns a Meter whose responsive time advances only while Run is running.
+func NewMeter() *Meter { return &Meter{startedAt: time.Now()} }
+
+// Run takes samples until ctx ends.
+func (m *Meter) Run(ctx context.Context) {
+	for {
+		dueAt := time.Now().Add(sampleInterval)
+		if clock.WaitForDuration(ctx, sampleInterval) != nil {
+			return
+		}
+		// A timer's goroutine runs next, whereas one that the network wakes joins the end of the run queue.
+		runtime.Gosched()
+		m.RecordDelay(time.Since(dueAt))
+	}
+}
+
+// RecordDelay adds a sample that ends now. Only Run and tests call it.
+func (m *Meter) RecordDelay(delay time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Since(m.startedAt)
+	m.responsiveTime, m.sampledAt = m.computeResponsiveTime(now), now
+	m.samples[m.sampleCount%windowSize] = delay
+	m.sampleCount++
+	sorted := m.samples
+	slices.Sort(sorted[:])
+	m.delay.Store(int64(sorted[windowSize-2]))
+}
+
+// computeResponsiveTime stops at an overdue sample, so starvation counts before it has been measured.
+func (m *Meter) computeResponsiveTime(now time.Duration) time.Duration {
+	return m.responsiveTime + min(time.Duration(float64(now-m.sampledAt)/GetSlowdown(m.GetDelay())), sampleInterval+toleratedDelay)
+}
+
+// GetDelay returns how long goroutines have recently waited for a CPU.
+func (m *Meter) GetDelay() time.Duration {
+	if m == nil {
+		return 0
+	}
+	return time.Duration(m.delay.Load())
+}
+
+// IsStarved reports whether timeouts are extended.
+func (m *Meter) IsStarved() bool { return m.GetDelay() > toleratedDelay }
+
+// GetSlowdown returns the factor, at least 1, by which timeouts grow for a process with this scheduling delay.
+func GetSlowdown(delay time.Duration) float64 {
+	return min(max(float64(delay)/float64(toleratedDelay), 1), maxSlowdown)
+}
+
+// ExtendTimeout multiplies timeout by GetSlowdown(delay).
+func ExtendTimeout(timeout, delay time.Duration) time.Duration {
+	return time.Duration(float64(timeout) * GetSlowdown(delay))
+}
+
+// GetLostTime returns the real time that has not counted as responsive time.
+func (m *Meter) GetLostTime() time.Duration {
+	if m == nil {
+		return 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Since(m.startedAt)
+	return now - m.computeResponsiveTime(now)
+}
+
+// RunTicker calls handleTick after each interval of real time, until ctx ends. isCounted is set once
+// per interval of responsive time.
+func (m *Meter) RunTicker(ctx context.Context, interval time.Duration, handleTick func(isCounted bool)) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	previous := time.Now().Add(-m.GetLostTime())
+	// The initial credit keeps a tick that is slightly early from being skipped.
+	for credit := interval / 2; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := time.Now().Add(-m.GetLostTime())
+		credit, previous = min(credit+now.Sub(previous), 2*interval), now
+		isCounted := credit >= interval
+		if isCounted {
+			credit -= interval
+		}
+		handleTick(isCounted)
+	}
+}
+
+// NewCollector exports the delay.
+func (m *Meter) NewCollector() prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "rangestore_scheduling_delay_seconds", Help: "Recent wait of a goroutine for a CPU. Above 0.05, liveness timeouts grow in proportion.",
+	}, func() float64 { return m.GetDelay().Seconds() })
+}
