@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 // EvaluationInterval is the time between two calls of Detector.EvaluateNodes.
@@ -27,7 +28,8 @@ const (
 	overloadedRoundTrip   = 25 * time.Millisecond
 	overloadedSyncLatency = 100 * time.Millisecond
 	// maxSilence allows for one late heartbeat.
-	maxSilence = 1200 * time.Millisecond
+	maxSilence        = 1200 * time.Millisecond
+	maxStarvedSilence = 5 * maxSilence
 	// syncSampleLifetime is how long the last sample of an idle disk counts toward the baseline.
 	syncSampleLifetime = 30 * time.Second
 	minMeasuredCount   = 3
@@ -154,8 +156,18 @@ func (n *nodeState) listExclusions() (exclusions []*pb.Exclusion) {
 	return exclusions
 }
 
-func (n *nodeState) isSilent() bool       { return toDuration(n.status.SilenceUs) > maxSilence }
-func (n *nodeState) isCPUSaturated() bool { return n.status.Report.Latency.GetIsCpuSaturated() }
+func (n *nodeState) getSchedulingDelay() time.Duration {
+	return toDuration(n.status.Report.SchedulingDelayUs)
+}
+
+func (n *nodeState) isSilent() bool {
+	return toDuration(n.status.SilenceUs) > min(starvation.ExtendTimeout(maxSilence, n.getSchedulingDelay()), maxStarvedSilence)
+}
+
+// isCPUSaturated includes a node that shares its cores with other processes.
+func (n *nodeState) isCPUSaturated() bool {
+	return n.status.Report.Latency.GetIsCpuSaturated() || starvation.GetSlowdown(n.getSchedulingDelay()) > 1
+}
 
 func (n *nodeState) getRoundTrip() time.Duration {
 	return toDuration(n.status.Report.Latency.GetHeartbeatUs())

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,4 +67,13 @@ func TestHedgeBudgetIsRefilledByWrites(t *testing.T) {
 	budget.addCredit(100 * hedgeRatio)
 	require.False(t, budget.takeCredit(101))
 	require.True(t, budget.takeCredit(100))
+}
+
+func TestStallTimeoutAllowsForTheStarvationOfTheNode(t *testing.T) {
+	monitor := newSimulatedMonitor()
+	simulateDisks(monitor, 10, 1, 1, 1, 1, 1)
+	monitor.diskList[4].schedulingDelay.Store(int64(time.Second))
+	require.Equal(t, []int{0, 0, 0, 1, 0}, simulateDisks(monitor, maxStarvedTicks-1, 1, 1, 1, 1000, 1000))
+	monitor.diskList[4].schedulingDelay.Store(int64(time.Hour))
+	require.Equal(t, []int{0, 0, 0, 0, 1}, simulateDisks(monitor, maxStarvedTicks, 1, 1, 1, 1000, 1000))
 }

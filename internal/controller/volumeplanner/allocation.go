@@ -53,6 +53,8 @@ type allocator struct {
 	isPoolStale  bool
 	// poolChanged is closed and replaced when an attempt to open a volume ends.
 	poolChanged chan struct{}
+	// lacksVolumeSince has, by gateway name, the first of the consecutive requests that got no full volume.
+	lacksVolumeSince map[string]time.Duration
 }
 
 type openVolume struct {

@@ -72,12 +72,13 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 		p.openOnDemand(poolCoded, avoided)
 	}
 	if len(volumes.Replicated) > 0 {
+		delete(p.lacksVolumeSince, request.NodeName)
 		return volumes
 	}
 	if p.isOutOfSpace(nil) {
 		return &pb.OpenVolumes{IsFull: true}
 	}
-	if p.openOnDemand(poolReplicated, avoided) {
+	if p.openOnDemand(poolReplicated, avoided) || p.shouldAwaitStarvedNodes(request.NodeName, avoided) {
 		return nil
 	}
 	if volumes.Replicated = p.selectVolumes(poolReduced, request, avoided); len(volumes.Replicated) > 0 {

@@ -101,7 +101,8 @@ func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 		inventory: inventory{
 			volumes: map[uint64]*volume{}, isStale: map[memberKey]bool{}, keptMembers: map[memberKey]string{}, uncheckedDisks: map[*volume][]*disk{},
 		},
-		allocator: allocator{openVolumes: map[uint64]*openVolume{}, nextVolumeID: 1, poolChanged: make(chan struct{})},
+		allocator: allocator{openVolumes: map[uint64]*openVolume{}, nextVolumeID: 1, poolChanged: make(chan struct{}),
+			lacksVolumeSince: map[string]time.Duration{}},
 		scheduler: scheduler{
 			blockingCauses: map[*volume]string{}, skippedChunks: map[*volume]skippedChunks{}, sweepCancels: map[*volume]context.CancelFunc{},
 		},

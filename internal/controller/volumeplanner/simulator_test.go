@@ -33,6 +33,8 @@ type simulatedDisk struct {
 }
 
 type simulatedNode struct {
+	schedulingDelay time.Duration
+
 	address, domain string
 	bootID          uint64
 	isLive          bool
@@ -252,7 +254,8 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 	defer s.mutex.Unlock()
 	for _, n := range s.nodes {
 		if n.report == nil {
-			n.report = &pb.NodeReport{Name: n.address, Address: n.address, FailureDomain: n.domain, BootId: n.bootID}
+			n.report = &pb.NodeReport{Name: n.address, Address: n.address, FailureDomain: n.domain, BootId: n.bootID,
+				SchedulingDelayUs: n.schedulingDelay.Microseconds()}
 			for _, id := range slices.Sorted(maps.Keys(n.disks)) {
 				report := &pb.DiskReport{DiskId: id, BootId: n.disks[id].bootID, CapacityBytes: simulatedCapacity}
 				for _, member := range n.disks[id].members {

@@ -1,0 +1,26 @@
+package volumeplanner
+
+import (
+	"time"
+
+	"github.com/rangestore/rangestore/internal/starvation"
+)
+
+const (
+	// A gateway waits for a full volume for starvationGrace per unit of slowdown, up to maxStarvationGrace.
+	starvationGrace    = 2 * time.Second
+	maxStarvationGrace = 10 * time.Second
+)
+
+// shouldAwaitStarvedNodes reports whether a gateway that has no full volume must wait for the nodes that
+// it avoids. A node that is starved of CPU soon answers again, and a reduced volume would then need a rebuild.
+func (p *Planner) shouldAwaitStarvedNodes(gatewayName string, avoided map[*node]bool) bool {
+	if _, isKnown := p.lacksVolumeSince[gatewayName]; !isKnown {
+		p.lacksVolumeSince[gatewayName] = p.now
+	}
+	var delay time.Duration
+	for n := range avoided {
+		delay = max(delay, time.Duration(n.report.GetSchedulingDelayUs())*time.Microsecond)
+	}
+	return p.now-p.lacksVolumeSince[gatewayName] < min(starvation.ExtendTimeout(starvationGrace, delay)-starvationGrace, maxStarvationGrace)
+}

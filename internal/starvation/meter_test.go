@@ -1,0 +1,63 @@
+package starvation
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// countTicks runs a ticker for duration, while every sample has delay.
+func countTicks(m *Meter, duration, delay time.Duration) (countedCount, totalCount int64) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var counted, total atomic.Int64
+	go m.RunTicker(ctx, sampleInterval, func(isCounted bool) {
+		if total.Add(1); isCounted {
+			counted.Add(1)
+		}
+	})
+	for end := time.Now().Add(duration); time.Now().Before(end); m.RecordDelay(delay) {
+		time.Sleep(sampleInterval + delay)
+	}
+	synctest.Wait()
+	return counted.Load(), total.Load()
+}
+
+func TestEveryTickCountsUpToTheToleratedDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, delay := range []time.Duration{0, toleratedDelay} {
+			m := NewMeter()
+			countedCount, totalCount := countTicks(m, time.Minute, delay)
+			require.Equal(t, totalCount, countedCount)
+			require.False(t, m.IsStarved())
+			require.Zero(t, m.GetLostTime())
+		}
+	})
+}
+
+func TestTicksSlowDownInProportionToTheDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMeter()
+		countedCount, totalCount := countTicks(m, time.Minute, 10*toleratedDelay)
+		require.InDelta(t, totalCount/10, countedCount, 4)
+		require.True(t, m.IsStarved())
+		countTicks(m, windowSize*sampleInterval, 0)
+		require.False(t, m.IsStarved())
+	})
+}
+
+func TestPauseStopsTheTicksAndRaisesNoDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMeter()
+		countedCount, _ := countTicks(m, time.Minute, time.Minute)
+		require.LessOrEqual(t, countedCount, int64(2))
+		require.False(t, m.IsStarved())
+		require.Equal(t, time.Minute-toleratedDelay, m.GetLostTime())
+		countedCount, totalCount := countTicks(m, time.Second, 0)
+		require.Equal(t, totalCount, countedCount)
+	})
+}
