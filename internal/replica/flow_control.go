@@ -112,14 +112,14 @@ func (r *replica) proposePacedCommands() bool {
 }
 
 // getSchedulerWorkerCount exceeds the processor count on small machines, because workers wait for disk reads.
-func getSchedulerWorkerCount() int { return min(16, max(8, runtime.GOMAXPROCS(0))) }
+func getSchedulerWorkerCount(processorCount int) int { return min(16, max(8, processorCount)) }
 
 // computePermitLimit slows apply while L0 is deep. Each sublevel makes apply dearer, and goroutines
 // share the processors equally, so apply would otherwise starve the compactions that it needs.
-func computePermitLimit(metrics *pebble.Metrics) int {
-	limit := getSchedulerWorkerCount() - reservedWorkerCount
+func computePermitLimit(metrics *pebble.Metrics, processorCount int) int {
+	limit := getSchedulerWorkerCount(processorCount) - reservedWorkerCount
 	if metrics.Levels[0].Sublevels >= maxL0SublevelCount {
-		return min(limit, max(1, runtime.GOMAXPROCS(0)/2))
+		return min(limit, max(1, processorCount/2))
 	}
 	return limit
 }
@@ -128,7 +128,7 @@ func computePermitLimit(metrics *pebble.Metrics) int {
 func (s *Store) sampleLSM() {
 	metrics := s.db.Metrics()
 	s.metrics.lsm.Store(metrics)
-	s.applyPermits.setLimit(computePermitLimit(metrics))
+	s.applyPermits.setLimit(computePermitLimit(metrics, runtime.GOMAXPROCS(0)))
 }
 
 func (s *Store) runLSMSampler() {

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
 )
 
@@ -85,6 +87,7 @@ func TestSlowMinorityPacesBurstsAndCatchesUp(t *testing.T) {
 		leader, follower := s.nodes[1].findReplica(key), s.nodes[2].findReplica(key)
 		require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess(), "single commands are not paced")
 		firstIndex, firstLag := leader.applied.Index, leader.applied.Index-follower.applied.Index
+		s.nodes[1].applyRate.current.Store(0)
 		s.nodes[1].applyRate.peak.Store(0)
 		outcome := s.nodes[1].startBurst(key, 12)
 		s.deliverAll(0, 1, 2)
@@ -124,10 +127,10 @@ func TestBackloggedFollowerRedirectsRequests(t *testing.T) {
 
 func TestDeepL0LowersThePermitLimit(t *testing.T) {
 	var metrics pebble.Metrics
-	limit := computePermitLimit(&metrics)
-	require.Equal(t, getSchedulerWorkerCount()-reservedWorkerCount, limit)
+	require.Equal(t, getSchedulerWorkerCount(4)-reservedWorkerCount, computePermitLimit(&metrics, 4))
 	metrics.Levels[0].Sublevels = maxL0SublevelCount
-	require.Less(t, computePermitLimit(&metrics), limit)
+	require.Equal(t, 2, computePermitLimit(&metrics, 4))
+	require.Equal(t, 1, computePermitLimit(&metrics, 1))
 }
 
 func TestStarvedLeaderKeepsItsRangesLongerButNotForever(t *testing.T) {
@@ -144,15 +147,21 @@ func TestStarvedLeaderKeepsItsRangesLongerButNotForever(t *testing.T) {
 	})
 }
 
-func TestSystemRangeIsExemptFromTheStoreRequestLimit(t *testing.T) {
+func TestSystemRangeDoesNotWaitForTheRequestsOfOtherRanges(t *testing.T) {
 	s := newSimulation(1, 1)
 	require.Nil(t, s.runScript(func() {
-		s.bootstrapRanges(1, 1)
+		plan, span := makeTestPlan(s.getStores(), 1, 100), keys.SpaceSystem.GetSpan()
+		plan.Ranges = append(plan.Ranges,
+			&pb.RangeDescriptor{RangeId: 2, Generation: 1, StartKey: span.Start, EndKey: span.End, Replicas: makeVoters(s.getStores()...)})
+		require.NoError(t, s.nodes[0].Bootstrap(plan))
+		s.runTicks(2, 0)
+		s.nodes[0].areReadersBusy = true
+		s.nodes[0].applyPermits.setLimit(0)
 		s.nodes[0].requestSize.Store(maxStoreRequestSize)
-		require.Error(t, s.nodes[0].startRead(makeTestKey(0)).err)
-		outcome := s.nodes[0].startRead(keys.MakeSystemKey())
+		require.ErrorIs(t, s.nodes[0].admitRequest(makeTestKey(0), 0, func(*inbox) {}), object.SlowDown)
+		readOutcome, writeOutcome := s.nodes[0].startRead(keys.MakeSystemKey()), s.nodes[0].startWrite(keys.MakeSystemKey())
 		s.deliverAll(0)
-		require.True(t, outcome.isSuccess())
+		require.True(t, readOutcome.isSuccess() && writeOutcome.isSuccess())
 	}))
 }
 

@@ -228,7 +228,7 @@ func (r *replica) serveReads() bool {
 	q := &r.requests
 	for len(q.rounds) > 0 && q.rounds[0].index != 0 && q.rounds[0].index <= r.applied.Index {
 		for _, request := range q.rounds[0].reads {
-			r.store.readQueue.pushLabeledItem(request.label, confirmedRead{read: request, replica: r})
+			r.getReadQueue().pushLabeledItem(request.label, confirmedRead{read: request, replica: r})
 		}
 		q.rounds = slices.Delete(q.rounds, 0, 1)
 	}
@@ -240,6 +240,13 @@ func (r *replica) serveReads() bool {
 	q.rounds, q.queuedReads = append(q.rounds, readRound{id: q.lastID, reads: q.queuedReads}), nil
 	r.node.ReadIndex(binary.AppendUvarint(nil, q.lastID))
 	return true
+}
+
+func (r *replica) getReadQueue() *workQueue[confirmedRead] {
+	if r.span.Start.GetSpace() == keys.SpaceSystem {
+		return r.store.systemReadQueue
+	}
+	return r.store.readQueue
 }
 
 func (q *requestState) getUnconfirmedRound() *readRound {
@@ -311,7 +318,7 @@ func (r *replica) redirectQueuedRequests(lastTick uint64) {
 	})
 	q.queuedReads = slices.DeleteFunc(q.queuedReads, func(request read) bool {
 		if request.tick <= lastTick {
-			r.store.readQueue.pushItem(confirmedRead{request, r, err})
+			r.getReadQueue().pushItem(confirmedRead{request, r, err})
 		}
 		return request.tick <= lastTick
 	})

@@ -274,6 +274,7 @@ func (n *simulatedNode) runUntilIdle() {
 		hasWorked = n.scheduler.drainItems()+n.measurementQueue.drainItems() > 0
 		n.checkReplicas()
 		hasWorked = !n.areReadersBusy && n.readQueue.drainItems() > 0 || hasWorked
+		hasWorked = n.systemReadQueue.drainItems() > 0 || hasWorked
 		n.transport.flushOutboxes()
 		hasWorked = !n.isDiskSlow && n.logWriter.flushWrites() || hasWorked
 		hasWorked = n.snapshotQueue.handleNextItem(false) || hasWorked

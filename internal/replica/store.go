@@ -102,11 +102,12 @@ type Store struct {
 	applyPermits applyPermits
 	applyRate    applyRate
 
-	scheduler        *workQueue[*replica]
-	readQueue        *workQueue[confirmedRead]
-	snapshotQueue    *workQueue[snapshotJob]
-	measurementQueue *workQueue[measurementJob]
-	snapshotPacer    pacer
+	scheduler *workQueue[*replica]
+	// Heartbeats read the system range, so it has readers that no scan of another range can occupy.
+	readQueue, systemReadQueue *workQueue[confirmedRead]
+	snapshotQueue              *workQueue[snapshotJob]
+	measurementQueue           *workQueue[measurementJob]
+	snapshotPacer              pacer
 	// scanQueue digests records. scanCount is the number of its jobs that are for checksum entries.
 	scanQueue *workQueue[func()]
 	scanCount atomic.Int32
@@ -169,7 +170,7 @@ func openStore(options Options, network network, newID func() uint64) (*Store, e
 	s.snapshots.store, s.snapshots.transfers = s, map[uint64]*incomingSnapshot{}
 	s.registry.replicas, s.registry.earlyMessages = map[uint64]*replica{}, map[uint64][]message{}
 	s.scheduler = newWorkQueue((*replica).processInbox)
-	s.readQueue = newWorkQueue(s.serveRead)
+	s.readQueue, s.systemReadQueue = newWorkQueue(s.serveRead), newWorkQueue(s.serveRead)
 	s.snapshotQueue = newWorkQueue(s.sendSnapshot)
 	s.measurementQueue = newWorkQueue(s.runMeasurement)
 	s.scanQueue = newWorkQueue(func(scan func()) { scan() })
@@ -255,8 +256,9 @@ func (s *Store) loadRecords() error {
 func (s *Store) startWorkers() {
 	s.isStarted.Store(true)
 	processorCount := runtime.GOMAXPROCS(0)
-	s.scheduler.startWorkers(&s.workers, getSchedulerWorkerCount())
+	s.scheduler.startWorkers(&s.workers, getSchedulerWorkerCount(processorCount))
 	s.readQueue.startWorkers(&s.workers, min(32, max(16, 2*processorCount)))
+	s.systemReadQueue.startWorkers(&s.workers, 8)
 	s.snapshotQueue.startWorkers(&s.workers, maxOutgoingSnapshots)
 	s.measurementQueue.startWorkers(&s.workers, 2)
 	s.scanQueue.startWorkers(&s.workers, 1)
@@ -376,6 +378,7 @@ func (s *Store) Close() (err error) {
 		defer s.usageMutex.Unlock()
 		s.scheduler.closeQueue()
 		s.readQueue.closeQueue()
+		s.systemReadQueue.closeQueue()
 		s.snapshotQueue.closeQueue()
 		s.measurementQueue.closeQueue()
 		s.scanQueue.closeQueue()
@@ -385,6 +388,7 @@ func (s *Store) Close() (err error) {
 		}
 		s.scheduler.drainItems()
 		s.readQueue.drainItems()
+		s.systemReadQueue.drainItems()
 		s.scanQueue.drainItems()
 		s.snapshots.discardAllTransfers()
 		err = s.engine.closeEngine()

@@ -75,5 +75,5 @@ func TestStallTimeoutAllowsForTheStarvationOfTheNode(t *testing.T) {
 	monitor.diskList[4].schedulingDelay.Store(int64(time.Second))
 	require.Equal(t, []int{0, 0, 0, 1, 0}, simulateDisks(monitor, maxStarvedTicks-1, 1, 1, 1, 1000, 1000))
 	monitor.diskList[4].schedulingDelay.Store(int64(time.Hour))
-	require.Equal(t, []int{0, 0, 0, 0, 1}, simulateDisks(monitor, maxStarvedTicks, 1, 1, 1, 1000, 1000))
+	require.Equal(t, []int{0, 0, 0, 0, 1}, simulateDisks(monitor, maxStarvedTicks, 1, 1, 1, 1, 1000))
 }

@@ -57,7 +57,7 @@ type node struct {
 	isEligible bool
 	// lastLiveAt is the last time that the node was live, or the time at which it became known.
 	lastLiveAt time.Duration
-	// reportedAt is when report was first observed.
+	// reportedAt is when the last heartbeat arrived.
 	reportedAt time.Duration
 	disks      []*disk
 
@@ -180,7 +180,7 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 	silence := max(p.now-n.lastLiveAt, time.Duration(status.GetSilenceUs())*time.Microsecond)
 	switch {
 	case status.GetIsLive() && status.GetHasReported():
-		n.condition, n.lastLiveAt = conditionOnline, p.now
+		n.condition, n.lastLiveAt, n.reportedAt = conditionOnline, p.now, p.now-time.Duration(status.SilenceUs)*time.Microsecond
 	case n.condition == conditionUnknown && (silence < firstReportTimeout || status.GetIsLive()):
 	case silence < time.Duration(p.settings.GetRepairDelayUs())*time.Microsecond:
 		n.condition = conditionOffline
@@ -200,7 +200,7 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 		}
 	}
 	if isNewReport {
-		n.report, n.reportedAt = status.Report, p.now
+		n.report = status.Report
 		for _, d := range n.disks {
 			d.report = nil
 		}
