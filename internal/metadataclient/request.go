@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 	hedgeDelay      = admission.MetadataHedgeDelay
 	minBackoff      = 2 * time.Millisecond
 	maxBackoff      = 80 * time.Millisecond
+	maxPollInterval = 500 * time.Millisecond
 	// maxAttemptCount bounds the attempts in flight, each to a different node.
 	maxAttemptCount = 5
 	// Every refreshPeriod failures, the request assumes that its cached route is useless.
@@ -146,7 +148,7 @@ func (c *Client) startAttempt(ctx context.Context, r *routedRequest, request *pb
 		})
 		r.attempts = append(r.attempts, attempt{address, pending})
 	}
-	r.timer.Reset(hedgeDelay)
+	r.timer.Reset(c.extendDelay(hedgeDelay))
 }
 
 // recordLeader makes later requests for key go to the node that has answered.
@@ -158,11 +160,21 @@ func (c *Client) recordLeader(key keys.RangeKey, address string) {
 	}
 }
 
-func (r *routedRequest) computeBackoff() time.Duration {
+// extendDelay slows the retries of a starved process, which would otherwise keep it starved.
+func (c *Client) extendDelay(delay time.Duration) time.Duration {
+	return starvation.ExtendTimeout(delay, c.transport.GetSchedulingDelay())
+}
+
+// computeBackoff grows with the request's age while an attempt is in flight. That node is probably a
+// busy leader, and every further attempt would only be redirected to it.
+func (r *routedRequest) computeBackoff(age time.Duration) time.Duration {
 	if r.failureCount < 2 {
 		return 0
 	}
 	backoff := min(maxBackoff, minBackoff<<min(r.failureCount-2, 8))
+	if len(r.attempts) > 0 {
+		backoff = max(backoff, min(age/4, maxPollInterval))
+	}
 	return backoff/2 + rand.N(backoff/2)
 }
 
@@ -195,7 +207,7 @@ func (c *Client) sendRequest(ctx context.Context, request *pb.RangeRequest) ([]b
 				}
 			}
 			r.failureCount++
-			r.timer.Reset(r.computeBackoff())
+			r.timer.Reset(c.extendDelay(r.computeBackoff(time.Since(start))))
 			isBackingOff = true
 		case <-r.timer.C:
 			if time.Since(start) > requestTimeout {

@@ -89,6 +89,8 @@ func TestSlowMinorityPacesBurstsAndCatchesUp(t *testing.T) {
 		firstIndex, firstLag := leader.applied.Index, leader.applied.Index-follower.applied.Index
 		s.nodes[1].applyRate.current.Store(0)
 		s.nodes[1].applyRate.peak.Store(0)
+		s.nodes[2].applyOneBatch()
+		s.runTicks(2, 0, 1, 2)
 		outcome := s.nodes[1].startBurst(key, 12)
 		s.deliverAll(0, 1, 2)
 		require.Equal(t, firstIndex, leader.applied.Index)

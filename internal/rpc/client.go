@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
@@ -59,6 +60,9 @@ func (c *Client) Close() { c.cancel() }
 
 // GetClusterID returns the cluster ID of the client's credentials.
 func (c *Client) GetClusterID() uint64 { return c.options.Credentials.GetClusterID() }
+
+// GetSchedulingDelay returns how long the goroutines of this process wait for a CPU, or 0 without a Meter.
+func (c *Client) GetSchedulingDelay() time.Duration { return c.options.Meter.GetDelay() }
 
 // GetConnectionCount returns the number of outgoing connections.
 func (c *Client) GetConnectionCount() (count int) {
