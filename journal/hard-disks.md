@@ -8,7 +8,7 @@ of 60 s. A restart loaded every member twice. A failed disk needed a restart of 
 ## Method
 
 `volumefile.ModelFS` charges each operation to one arm: a seek unless it continues the last transfer, requests of 512 KiB, and 2 seeks or
-9 operations per sync. **All figures come from this model** (`seek_test.go`), not from a hard disk. It has no kernel read-ahead and no elevator,
+9 operations per sync. **The tables come from this model** (`seek_test.go`), not from a hard disk. It has no kernel read-ahead and no elevator,
 so it overstates the former cost of small shards, and it knows nothing of fragmentation.
 
 | Work | Seeks before | After | Change |
@@ -54,6 +54,8 @@ The capped model adds the time of a sync to that of the data, which a device wit
 I expected the bandwidth to be the problem. It was the reads: each of their five dependent operations queued behind two batches.
 Batches of 16 MiB would bring the age of a batch near the 500 ms at which gateways take a disk for stalled. Pacing applies only while
 large writes run below 300 MiB/s, because waiting for reads would cap a flash disk at 80 MiB/s.
+On a real virtual disk that 8 nodes and other jobs shared, `BenchmarkWriteChunk` at 4+2 wrote 555, 513 and 464 MB/s with pacing and 664, 468
+and 502 MB/s without, at the same CPU time. These runs are too noisy to rule out a small cost.
 
 ## Limits
 
