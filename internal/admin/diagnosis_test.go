@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -68,5 +69,18 @@ func TestCommandsAreAdvisedOnlyWhereTheyHelp(t *testing.T) {
 				require.NotContains(t, text, command, test.states)
 			}
 		}
+	}
+}
+
+func TestWitnessesAreBlamedOnlyIfTheSystemRangeWaitsForThem(t *testing.T) {
+	for expectedCode, startKey := range map[string]keys.RangeKey{
+		"ranges_awaiting_witnesses": keys.SpaceSystem.GetSpan().Start,
+		"controller_unavailable":    keys.SpaceObject.GetSpan().Start,
+	} {
+		probes := makeProbes("rrs")
+		leader := probes[0].status
+		leader.Replicas[0].Suspension, leader.Replicas[0].Location.Range.StartKey = pb.Suspension_SUSPENSION_AWAITING_WITNESSES, startKey
+		leader.SuspendedCounts = countSuspensions(leader.Replicas)
+		require.Equal(t, expectedCode, diagnoseProbes(probes).Checks[0].Code)
 	}
 }

@@ -66,8 +66,8 @@ func RegisterService(options ServiceOptions) {
 			for _, replica := range descriptor.Replicas {
 				peers = append(peers, replica.Address)
 			}
-			status.Replicas = append(status.Replicas, &pb.RangeReport{IsRecovering: report.IsRecovering, Location: &pb.RangeLocation{
-				Range: &pb.RangeDescriptor{RangeId: descriptor.RangeId, Generation: descriptor.Generation, Replicas: descriptor.Replicas}}})
+			status.Replicas = append(status.Replicas, &pb.RangeReport{IsRecovering: report.IsRecovering, Suspension: report.Suspension,
+				Location: &pb.RangeLocation{Range: descriptor}})
 		}
 		status.SuspendedCounts = countSuspensions(reports)
 		status.PeerAddresses = slices.Compact(slices.Sorted(slices.Values(peers)))

@@ -2,13 +2,15 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // diagnoseSuspensions reports the ranges whose leaders serve nothing, from the answers of the metadata nodes.
-// After a rollback it omits the waiting ranges, which wait because of that.
+// Ranges also wait after a rollback, and while the system range cannot list the witnesses; then they are omitted.
 func diagnoseSuspensions(probes []probe) []Check {
 	for _, suspension := range []pb.Suspension{pb.Suspension_SUSPENSION_ROLLED_BACK, pb.Suspension_SUSPENSION_AWAITING_WITNESSES} {
 		definition := witness.DescribeSuspension(suspension)
@@ -19,11 +21,18 @@ func diagnoseSuspensions(probes []probe) []Check {
 				check.Details = append(check.Details, fmt.Sprintf("%s leads %d of them", result.status.Name, count))
 			}
 		}
-		if check.Count > 0 {
+		if check.Count > 0 && (suspension == pb.Suspension_SUSPENSION_ROLLED_BACK || slices.ContainsFunc(probes, leadsWaitingSystemRange)) {
 			return []Check{check}
 		}
 	}
 	return nil
+}
+
+func leadsWaitingSystemRange(result probe) bool {
+	return slices.ContainsFunc(result.status.GetReplicas(), func(report *pb.RangeReport) bool {
+		return report.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES &&
+			keys.RangeKey(report.Location.Range.StartKey).GetSpace() == keys.SpaceSystem
+	})
 }
 
 func countSuspensions(reports []*pb.RangeReport) map[int32]uint32 {
