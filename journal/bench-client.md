@@ -37,3 +37,10 @@ after a retry counts as an unknown outcome, not as a wrong answer.
 - **The wait between slices is a read** with a deadline, so a `SlowDown` sent before the body is read ends the attempt at once.
 - **Hashing** of large bodies is limited to all cores but one. 1,000 agents start with 8 GiB of MD5, and the second tenant's goroutines would
   queue behind them. An agent's clock starts after its first hash. Omitting Content-MD5 was rejected: AWS requires it under object lock.
+
+One run each, on a shared machine under other load, with 7 nodes on 3 cores and the driver on 2 (one of them shared):
+
+| Load | Achieved of offered | Driver CPU | Driver memory |
+|---|---|---|---|
+| 250 agents, 8 MiB parts at 200 KB/s, second tenant | 99.7% | 19 s in 45 s | 168 MiB |
+| 1,000 downloads of 8 MiB at 300 KB/s, second tenant | 97.3% | 22 s in 31 s | 296 MiB |

@@ -41,3 +41,68 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 latency of listings is above 100 ms.
+      - alert: RangestoreFrequentElections
+        expr: sum(rate(rangestore_raft_elections_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Ranges keep electing leaders. Check the network and the scheduling delay of the metadata nodes."
+      - alert: RangestoreApplyLag
+        expr: max by (instance) (rangestore_raft_apply_lag_entries) > 1000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} is over 1,000 entries behind its log."
+      - alert: RangestoreSlowLogSync
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(rangestore_raft_log_sync_seconds_bucket[5m]))) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 latency of Raft log syncs on {{ $labels.instance }} is above 100 ms."
+      - alert: RangestoreLSMWriteStalls
+        expr: sum by (instance) (rate(rangestore_lsm_write_stalls_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes on {{ $labels.instance }} keep waiting for compactions. Add metadata nodes, or use a faster disk."
+      # Bulk work waits by design while the cluster is saturated.
+      - alert: RangestoreQueueDelay
+        expr: histogram_quantile(0.99, sum by (queue, class, le) (rate(rangestore_admission_queue_delay_seconds_bucket{class!="bulk"}[5m]))) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 delay of {{ $labels.class }} work in the {{ $labels.queue }} queue is above 100 ms."
+      - alert: RangestoreLoadShedding
+        expr: sum by (cause) (rate(rangestore_admission_slowdowns_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests keep getting SlowDown from the {{ $labels.cause }} limit."
+      - alert: RangestoreKeyLeaseExpired
+        expr: sum by (instance) (increase(rangestore_key_lease_expirations_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refused requests, because it could not reach the controller to confirm the access keys."
+      - alert: RangestoreSpoolFailures
+        expr: sum by (instance) (increase(rangestore_gateway_spool_failures_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The spool of {{ $labels.instance }} fails, so slow uploads hold buffer memory. Check --spool-dir."
+      - alert: RangestoreNodeSlow
+        expr: max by (node, cause) (rangestore_node_slow) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is avoided as slow, with the cause {{ $labels.cause }}."
+      - alert: RangestoreDiskFailed
+        expr: max by (instance, directory) (rangestore_disk_failed) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replace the disk of {{ $labels.directory }} on {{ $labels.instance }}."
+      # A repair usually ends before the check replicas_damaged raises an alert.
+      - alert: RangestoreReplicaRepaired
+        expr: max by (node) (rangestore_node_replicas_repaired) > max by (node) (rangestore_node_replicas_repaired offset 15m)
+        labels: {severity: warning}
+        annotations:
+          summary: "A damaged replica on {{ $labels.node }} was repaired. Check its disk and memory."

@@ -62,6 +62,8 @@ func NewMetrics() *Metrics {
 	for cause := range causeCount {
 		m.refusals[cause] = refusals.WithLabelValues(cause.String())
 	}
+	m.dropped.WithLabelValues("canceled")
+	m.dropped.WithLabelValues("deadline")
 	m.collectors = []prometheus.Collector{m.delayVector, refusals, m.dropped, m.limit}
 	return m
 }
