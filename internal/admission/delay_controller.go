@@ -9,7 +9,7 @@ const (
 	maxMinLimit     = 320
 	maxLimit        = 1 << 16
 	// A call is late if it exceeds twice its operation's baseline by targetDelay, plus delayPerCost for its size.
-	targetDelay = 40 * time.Millisecond
+	targetDelay = 25 * time.Millisecond
 	// Reads wait for no sync and gain little from large batches, so their target is lower.
 	readTargetDelay = 15 * time.Millisecond
 	delayPerCost    = 200 * time.Microsecond

@@ -52,15 +52,15 @@ func (l *Limiter) HasBacklog() bool {
 	return l.queue.isOverloaded || oldest != nil && time.Since(oldest.enqueuedAt) > overdueDelay
 }
 
-// WaitForIntake delays a new connection as far as the admitted work requires.
+// WaitForIntake delays a new connection as far as the work that already waits requires.
 func (l *Limiter) WaitForIntake() {
-	for l.HasBacklog() {
-		l.queue.mutex.Lock()
-		hasToken := l.intake.takeToken(time.Now())
-		l.queue.mutex.Unlock()
-		if hasToken {
-			return
-		}
+	for l != nil && !l.tryIntake() {
 		time.Sleep(intakeRetryDelay)
 	}
+}
+
+func (l *Limiter) tryIntake() bool {
+	l.queue.mutex.Lock()
+	defer l.queue.mutex.Unlock()
+	return l.queue.isEmpty() || l.intake.takeToken(time.Now())
 }

@@ -37,21 +37,33 @@ func (o Operation) getCost(size int) int64 {
 	}
 }
 
-// reserveSize is the cost that each class may have in flight beyond the limit, for small calls of
-// flows without a backlog. They would otherwise wait for the end of a large transfer.
+// reserveSize is the highest cost of a small call. Each class has a reserve beyond the limit for the
+// small calls of flows without a backlog. They would otherwise wait for the end of a large transfer.
 const reserveSize = 32
+
+// getReserveLimit leaves room for a few listings at once.
+func getReserveLimit(class Class) int64 {
+	if class == ClassInteractive {
+		return 4 * reserveSize
+	}
+	return reserveSize
+}
 
 // Limiter bounds the cost of the calls that one gateway has in flight. It is safe for concurrent
 // use. A nil Limiter admits every call.
 type Limiter struct {
 	queue waitQueue
 	// The queue's mutex guards the other fields.
-	controller delayController
+	controller   delayController
+	small, large permitWindow
+	intake       intakeBudget
+}
+
+// permitWindow counts the permits of the current and the previous epoch, at the index epoch%2.
+type permitWindow struct {
 	epoch      uint64
 	epochStart time.Time
-	// inFlight has the costs of the current and the previous epoch, at the index epoch%2.
-	inFlight [2]inFlightCost
-	intake   intakeBudget
+	inFlight   [2]inFlightCost
 }
 
 // inFlightCost is indexed by pool: sharedPool, or a class for its reserve.
@@ -118,11 +130,12 @@ func (l *Limiter) AdmitCall(ctx context.Context, operation Operation, size int) 
 func (l *Limiter) acquirePermit(ctx context.Context, label Label, cost int64, isStarted, isCommit bool) (Permit, error) {
 	now := time.Now()
 	l.queue.mutex.Lock()
-	l.advanceEpoch(now)
+	l.advanceEpochs(now)
 	pool := sharedPool
 	if !isCommit && (!l.queue.isEmpty() || l.getInFlightCost(sharedPool) >= l.controller.limit) {
 		l.controller.wasLimiting = true
-		if pool = label.Class; cost > reserveSize || l.getInFlightCost(pool) >= reserveSize || l.queue.scheduler.getFlow(label).isBacklogged() {
+		pool = label.Class
+		if cost > reserveSize || l.getInFlightCost(pool) >= getReserveLimit(pool) || l.queue.scheduler.getFlow(label).isBacklogged() {
 			return l.queue.waitForGrant(ctx, label, cost, isStarted, now)
 		}
 	}
@@ -136,7 +149,7 @@ func (l *Limiter) acquirePermit(ctx context.Context, label Label, cost int64, is
 
 // tryAcquire lets the last call exceed the limit, so that a call of any cost can run.
 func (l *Limiter) tryAcquire(cost int64, now time.Time) (Permit, bool) {
-	if l.advanceEpoch(now); l.getInFlightCost(sharedPool) >= l.controller.limit {
+	if l.advanceEpochs(now); l.getInFlightCost(sharedPool) >= l.controller.limit {
 		l.controller.wasLimiting = true
 		return Permit{}, false
 	}
@@ -145,17 +158,32 @@ func (l *Limiter) tryAcquire(cost int64, now time.Time) (Permit, bool) {
 
 func (l *Limiter) makePermit(pool Class, cost int64, now time.Time) Permit {
 	isUnloaded := l.getInFlightCost(sharedPool) < l.controller.minLimit
-	l.inFlight[l.epoch%2][pool] += cost
+	window := l.getWindow(cost)
+	window.inFlight[window.epoch%2][pool] += cost
 	l.intake.addWork(cost)
-	return Permit{limiter: l, pool: pool, isUnloaded: isUnloaded, cost: cost, epoch: l.epoch, grantedAt: now}
+	return Permit{limiter: l, pool: pool, isUnloaded: isUnloaded, cost: cost, epoch: window.epoch, grantedAt: now}
 }
 
-func (l *Limiter) getInFlightCost(pool Class) int64 { return l.inFlight[0][pool] + l.inFlight[1][pool] }
+func (l *Limiter) getWindow(cost int64) *permitWindow {
+	if cost > reserveSize {
+		return &l.large
+	}
+	return &l.small
+}
 
-func (l *Limiter) advanceEpoch(now time.Time) {
-	if now.Sub(l.epochStart) >= permitEpoch {
-		l.epoch++
-		l.epochStart, l.inFlight[l.epoch%2] = now, inFlightCost{}
+func (l *Limiter) getInFlightCost(pool Class) int64 {
+	return l.small.inFlight[0][pool] + l.small.inFlight[1][pool] + l.large.inFlight[0][pool] + l.large.inFlight[1][pool]
+}
+
+func (l *Limiter) advanceEpochs(now time.Time) {
+	l.small.advanceEpoch(now, permitEpoch)
+	l.large.advanceEpoch(now, largePermitEpoch)
+}
+
+func (w *permitWindow) advanceEpoch(now time.Time, duration time.Duration) {
+	if now.Sub(w.epochStart) >= duration {
+		w.epoch++
+		w.epochStart, w.inFlight[w.epoch%2] = now, inFlightCost{}
 	}
 }
 
@@ -168,8 +196,8 @@ func (p Permit) FinishCall(isAnswered bool) {
 	now := time.Now()
 	l.queue.mutex.Lock()
 	defer l.queue.mutex.Unlock()
-	if p.epoch+1 >= l.epoch {
-		l.inFlight[p.epoch%2][p.pool] -= p.cost
+	if window := l.getWindow(p.cost); p.epoch+1 >= window.epoch {
+		window.inFlight[p.epoch%2][p.pool] -= p.cost
 	}
 	if isAnswered && l.controller.recordCall(p, now) {
 		l.queue.metrics.setLimit(l.controller.limit)

@@ -69,7 +69,7 @@ func runSimulation(t *testing.T, costDuration, baseDelay time.Duration, loads ..
 		}
 		s.clients.Wait()
 		require.True(t, s.limiter.queue.isEmpty())
-		require.Zero(t, s.limiter.inFlight)
+		require.Zero(t, s.limiter.getInFlightCost(sharedPool))
 	})
 	return s
 }
@@ -206,6 +206,13 @@ func TestStalledCallsBlockOthersOnlyBriefly(t *testing.T) {
 	})
 }
 
+// A chunk takes 0.5 s, so a limit that forgot it as early as a command would lengthen the queue without bound.
+func TestSlowDisksKeepTheirQueueShort(t *testing.T) {
+	probe := makeProbe(2, ClassBulk)
+	runSimulation(t, 2*time.Millisecond, 0, probe, &load{tenant: 1, class: ClassBulk, operation: OperationChunkWrite, size: 8 << 20, clientCount: 64})
+	require.Less(t, slices.Max(probe.latencies), 1100*time.Millisecond)
+}
+
 func TestCommitsAndSystemWorkNeverWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter, start, upload := NewLimiter(1, nil), time.Now(), WithRequest(t.Context(), 1, ClassBulk)
@@ -241,7 +248,8 @@ func TestConnectionsArePacedOnlyDuringABacklog(t *testing.T) {
 			return time.Since(start)
 		}
 		require.Zero(t, measureIntake())
-		limiter.queue.isOverloaded = true
+		scheduler := &limiter.queue.scheduler
+		scheduler.activateFlow(scheduler.getFlow(Label{}))
 		require.Equal(t, time.Second, measureIntake())
 	})
 }

@@ -74,6 +74,7 @@ func TestTimeoutsAreOrdered(t *testing.T) {
 	for reason, pair := range map[string][2]time.Duration{
 		"an overdue request is helped before it is refused":   {overdueDelay, OverloadQueueTimeout},
 		"stalled calls free the limit before any is refused":  {2 * permitEpoch, OverloadQueueTimeout},
+		"stalled transfers free the limit before an overload": {2 * largePermitEpoch, overloadInterval},
 		"started requests leave new ones a turn":              {startedPrecedence, OverloadQueueTimeout},
 		"the longest admitted wait leaves time for the work":  {OverloadQueueTimeout + tickInterval + maxBaseline, shortClientTimeout},
 		"abandoned work is dropped before its turn":           {DisconnectDelay, OverloadQueueTimeout},

@@ -14,6 +14,8 @@ const (
 	// permitEpoch is the shortest time for which a permit counts against the limit, and half of the
 	// longest. Work that waits for an unavailable range or node thus blocks no other work for long.
 	permitEpoch = 250 * time.Millisecond
+	// largePermitEpoch applies instead to large transfers. With a shorter one, a slow disk would lift the limit.
+	largePermitEpoch = time.Second
 	// overdueDelay is the wait after which a request may exceed its tenant's share, unless the queue is overloaded.
 	overdueDelay = 500 * time.Millisecond
 	// startedPrecedence is how much earlier than its arrival the work of a started request is queued.

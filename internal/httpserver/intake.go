@@ -7,7 +7,8 @@ import (
 	"github.com/rangestore/rangestore/internal/admission"
 )
 
-// intakeQueue holds accepted sockets, without a goroutine or a buffer, while the limiter has a backlog.
+// intakeQueue holds accepted sockets, without a goroutine or a buffer, from the start of a backlog until
+// it has caught up.
 // In the kernel's FIFO queue, each would reach the head only as its client times out.
 type intakeQueue struct {
 	limiter   *admission.Limiter
@@ -20,11 +21,12 @@ type intakeQueue struct {
 }
 
 func (q *intakeQueue) addSocket(socket net.Conn) {
-	if !q.limiter.HasBacklog() {
+	q.mutex.Lock()
+	if !q.isDraining && !q.limiter.HasBacklog() {
+		q.mutex.Unlock()
 		q.start(socket)
 		return
 	}
-	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.sockets) == q.maxLength {
 		_ = q.sockets[0].Close()
