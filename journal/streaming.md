@@ -12,16 +12,16 @@ CPU times are therefore inflated, and identical runs differ by 25%. They are sin
 
 500 agents start together and send one 8 MiB part each at 400 KB/s, to 2 gateways of 8 storage nodes (4+3), with default buffers. No run had an error.
 
-| | Small chunks | Spool | **Spool, and three chunks in a large cohort** |
+| | Small chunks | Spool | **Spool, and four chunks in a large cohort** |
 |---|---|---|---|
-| Share of the offered rate | 98% | 81% | 92% |
-| Peak memory of a gateway, MiB | 414 | 500 | 1,028 |
-| CPU-seconds per GiB, all nodes | 15.1 | 15.0 | 19.6 |
-| Metadata per further part, bytes (limit 64) | 85 | 48 | 58 in a cohort, else 48 |
-| Syncs per stored GiB | 7,900 | 1,030 | 2,490 in a cohort |
-| Shards per GiB, computed. Repair and scrubbing visit each. | 28,672 | 896 | 2,688 in a cohort |
-| Seeks per restored GiB, computed, at one per MiB or part of it in each data shard | 16,384 | 1,024 | About 2,000 in a cohort |
-| Another customer's worst p99, ms | 97 | 19 | 28 |
+| Share of the offered rate | 98% | 81% | 95% |
+| Peak memory of a gateway, MiB | 414 | 500 | 917 |
+| CPU-seconds per GiB, all nodes | 15.1 | 15.0 | 21.0 |
+| Metadata per further part, bytes (limit 64) | 85 | 48 | 61 in a cohort, else 48 |
+| Syncs per stored GiB | 7,900 | 1,030 | 2,950 in a cohort |
+| Shards per GiB, computed. Repair and scrubbing visit each. | 28,672 | 896 | 3,584 in a cohort |
+| Seeks per restored GiB, computed, at one per MiB or part of it in each data shard | 16,384 | 1,024 | About 2,300 in a cohort |
+| Another customer's worst p99, ms | 97 | 19 | 41 |
 
 **Small chunks** ("Size chunks by the client's rate instead of spooling") need no disk and have the best rate. But a restored GiB costs 131 s of
 seeks for as long as the image is kept, the metadata is over its limit, and 256 KiB for each of 750 agents already exceeds the pool. A
@@ -30,8 +30,9 @@ client that turns slow keeps the 8 MiB that its earlier rate earned. Fast client
 **The spool alone** stores what a fast client would have stored. The wrong guess was that this suffices. Agents that a schedule starts together also
 end together, so the disks idle for 21 s and then get 7 GiB at once. That delay grows with the number of agents, up to the clients' timeouts.
 
-**Chosen:** the spool, with an early end of the last chunk at 40 to 82% and again at 82 to 97%, only if over 192 MiB of spooled uploads began
-within 2 s. Agents drift apart, so in a steady night the chunks stay whole. Five chunks per part would take 64.4 bytes. The peak memory is probably garbage from
+**Chosen:** the spool, with the last 8 MiB divided at 30 to 70%, 70 to 90% and 90 to 97%, only if over 192 MiB of spooled uploads began
+within 2 s. Agents drift apart, so in a steady night the chunks stay whole. With 320 agents at 600 KB/s, three chunks (58 bytes) reached 87, 91 and 91% of the
+offered rate, and four 93 and 94%. Five would take 64.4 bytes. The peak memory is probably garbage from
 buffers of many sizes, below the collector's limit of 1,088 MiB. Spooling was 36% of the gateway's CPU in a profile; it is avoided
 while half of the pool is free, which with a `buffer-size` of 4 GiB means up to 144 uploads.
 
@@ -41,7 +42,7 @@ chunks; and a member that fails midway needs the earlier bytes, which the gatewa
 A read from the socket can block for 20 s in five layers, so it must not pin the chunk. It goes to a buffer of 16 or 128 KiB, which
 costs fast clients one copy, and lets a timer take the chunk's memory meanwhile. With 64 fast clients, 1 to 22 of about 240 chunks were spooled needlessly.
 
-| Other runs, 4 storage nodes | Offered rate | Peak MiB | Another customer's worst p99, ms |
+| Other runs: 4 storage nodes, three chunks | Offered rate | Peak MiB | Another customer's worst p99, ms |
 |---|---|---|---|
 | 250 agents on 1 gateway, 8 MiB at 400 KB/s | 96% | 727 | 33 |
 | 40 agents on 1 gateway, 64 MiB at 2 MB/s | 99% | 725 | 13 |

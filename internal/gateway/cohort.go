@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 
 // cohort is the uploads that began within one cohortPeriod. If they are slow, as when a schedule starts many agents, they
 // also end together, and their last chunks would wait for each other at disks that were idle until then. So a large cohort
-// stores most of those bytes early, as three chunks per part; see journal/streaming.md.
+// stores most of those bytes early, as four chunks per part; see journal/streaming.md.
 type cohort struct {
 	startedAt time.Time
 	// size counts the last chunks of the uploads that use the spool.
@@ -31,7 +32,7 @@ type cohort struct {
 // splitPlan has the offsets at which one upload ends a chunk early if its cohort is large.
 type splitPlan struct {
 	cohort  *cohort
-	offsets [2]int64
+	offsets [3]int64
 	// startedAt is when the gateway began to read the body.
 	startedAt time.Time
 	// lastSize is the upload's part of cohort.size, once hasJoined.
@@ -52,7 +53,7 @@ func (g *Gateway) planSplits(bodySize int64) splitPlan {
 	plan := splitPlan{cohort: current, lastSize: min(bodySize, object.ChunkSize)}
 	// Any number of consecutive multiples of the golden ratio are spread evenly modulo 1.
 	_, quantile := math.Modf(float64(current.uploadCount.Add(1)) * math.Phi)
-	for index, remainingFraction := range []float64{0.6 - 0.42*quantile, 0.18 - 0.15*quantile} {
+	for index, remainingFraction := range []float64{0.7 - 0.4*quantile, 0.3 - 0.2*quantile, 0.1 - 0.07*quantile} {
 		offset := bodySize - max(int64(remainingFraction*float64(plan.lastSize)), minSplitChunkSize)
 		plan.offsets[index] = offset - offset%object.CipherBlockSize
 	}
@@ -84,6 +85,6 @@ func (p *splitPlan) getReadLimit(offset int64, limit int) int {
 
 // shouldSplit reports whether a spooled chunk of chunkSize bytes ends at offset.
 func (p *splitPlan) shouldSplit(offset int64, chunkSize int) bool {
-	return (offset == p.offsets[0] || offset == p.offsets[1]) && chunkSize >= minSplitChunkSize &&
+	return slices.Contains(p.offsets[:], offset) && chunkSize >= minSplitChunkSize &&
 		time.Since(p.startedAt) > minSplitDelay && p.cohort.size.Load() > maxCohortSize
 }

@@ -193,7 +193,7 @@ func TestLargeCohortStoresMostBytesBeforeItsEnd(t *testing.T) {
 		for index := range uploadCount {
 			actual, part := readObject(t, g, makeName(index))
 			require.True(t, bytes.Equal(content, actual))
-			require.Len(t, part.ChunkSizes, 3)
+			require.Len(t, part.ChunkSizes, 4)
 		}
 		require.Zero(t, g.cohort.Load().size.Load())
 	})

@@ -48,7 +48,7 @@ func TestRecordsFitSizeBudget(t *testing.T) {
 		t.Logf("%.1f bytes per version", size)
 		require.LessOrEqual(t, size, 200.0)
 	})
-	for name, chunkCount := range map[string]int{"further part": 1, "further part in 3 chunks": 3} {
+	for name, chunkCount := range map[string]int{"further part": 1, "further part in 4 chunks": 4} {
 		t.Run(name, func(t *testing.T) {
 			store := newLockedBucket(t, objectstatetest.NewDiskStore(t))
 			for index := range imageCount {
