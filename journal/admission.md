@@ -16,7 +16,7 @@ only small parts, kept batches small, and admitted everything after 250 ms. On o
 - **Overdue requests get half of the capacity.** The main job's largest customer has a fifth of the agents. At an equal share we
   calculated a wait of over 2 s for them, and so SlowDown, while the mean wait is 0.1 s.
 - **A connection per class** instead of priorities in the send queue, which cannot reorder what a socket already holds.
-- **One epoll instance for disconnects** (`EPOLLRDHUP`), registered once per connection. A request costs one allocation, its context.
+- **One epoll instance for disconnects** (`EPOLLRDHUP`), registered once per connection. A request costs one allocation, its context, and a call 0.3 µs.
 
 ## Measurements
 
@@ -38,13 +38,16 @@ cluster running on the same disk. "Slots" is commit cb64255, which does not encr
 | | 60 ms | 28,400; 32,400 | 253; 227 | 138 / 103 / 332; 127 / 90 / 288 |
 | 4 | Slots | 21,500 | 319 | 42 / 39 / 200 |
 | | 32 ms | 26,900; 28,400 | 270; 259 | 109 / 88 / 270; 101 / 75 / 253 |
+| 5, one cluster, interactive reserve of 128 | Slots | 27,900 | 252 | 37 / 30 / 126 |
+| | **25 ms (kept)** | 28,700; 36,300; 36,800 | 258; 206; 203 | 91 / 60 / 197; 59 / 70 / 198; 81 / 67 / 207 |
+| | 32 ms | 36,500; 39,200 | 203; 192 | 92 / 79 / 245; 84 / 67 / 242 |
 
 Series 1 was the main wrong guess. When the delay is not the gateway's own, a lower limit shrinks the batches and gains nothing, so the
 controller collapsed. The minimum is now 32 times one more than the core count.
 
 ### Another customer
 
-Probe p99 in ms, with a target of 32 or 40 ms. No probe request failed.
+Probe p99 in ms, with a target of 30 to 40 ms. No probe request failed.
 
 | Aggressor | Listing | Worst operation |
 |---|---|---|

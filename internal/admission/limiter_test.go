@@ -234,7 +234,7 @@ func TestCanceledRequestMakesNoFurtherCall(t *testing.T) {
 	cancel()
 	_, err := NewLimiter(1, metrics).AdmitCall(WithRequest(ctx, 1, ClassBulk), OperationCommand, 0)
 	require.ErrorIs(t, err, object.ServiceUnavailable)
-	require.EqualValues(t, 1, testutil.ToFloat64(metrics.dropped))
+	require.EqualValues(t, 1, testutil.ToFloat64(metrics.dropped.WithLabelValues("canceled")))
 }
 
 func TestConnectionsArePacedOnlyDuringABacklog(t *testing.T) {
