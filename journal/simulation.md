@@ -58,7 +58,7 @@ Seeds 1 to 3 ran at once on 2 cores of a busy machine, with `-race`:
 Heartbeats share the scheduler with requests. Once an echo takes 600 ms, stores declare each other dead and ranges lose their leaders.
 Requests then wait up to 30 s, retrying every 40 to 80 ms, and new ones are still admitted, so the load stays. A fix probably needs liveness
 timeouts that adapt to scheduling delay and admission control at the gateway. Neither was tried. The simulated clients use the same CPU,
-so the threshold of a real deployment is not known. [docs/guarantees.md](../docs/guarantees.md#known-limit-cpu-starvation) states the limit.
+so the threshold of a real deployment is not known. [Liveness under overload](liveness-under-overload.md) continues this.
 
 ### The violations were not wrong answers
 

@@ -70,6 +70,7 @@ type Node struct {
 	meter       *starvation.Meter
 	// Heartbeats gather only trafficMetrics, so that they wait for no other collector.
 	metrics, trafficMetrics *prometheus.Registry
+	traffic                 trafficSummary
 	admission               *admission.Metrics
 	// clusterKey is nil until the first configuration has arrived.
 	clusterKey atomic.Pointer[clusterkey.Key]
@@ -167,7 +168,7 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 	options.OnContacts, options.OnResponse, options.Meter = n.metadata.SetContacts, n.slowNodes.HandleResponse, n.meter
 	options.Report = func() *pb.NodeReport {
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
-			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: admin.SummarizeTraffic(n.trafficMetrics),
+			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: n.summarizeTraffic(),
 			MaxClusterVersion: clusterversion.Latest, Latency: n.slowNodes.MakeReport()}
 		report.ForeignClusters = n.credentials.ListForeignClusters(admin.MaxForeignContactAge)
 		if objects := n.gateway.Load(); objects != nil {

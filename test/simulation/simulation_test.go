@@ -33,7 +33,7 @@ var (
 
 const (
 	logName = "nodes.log"
-	// coresPerCluster keeps the clusters of parallel seeds from starving each other's heartbeats.
+	// coresPerCluster keeps the workloads of parallel seeds, whose arrival rates are fixed, from taking all the CPU.
 	coresPerCluster = 4
 )
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/storage/repair"
 )
 
@@ -37,14 +38,14 @@ type storageClient interface {
 type rpcStorageClient struct{ client *rpc.Client }
 
 func (c rpcStorageClient) OpenMember(ctx context.Context, address string, request *pb.OpenMemberRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	ctx, cancel := context.WithTimeout(ctx, starvation.ExtendTimeout(memberTimeout, c.client.GetSchedulingDelay()))
 	defer cancel()
 	_, err := rpc.OpenMember.Call(ctx, c.client, address, request)
 	return err
 }
 
 func (c rpcStorageClient) SealMember(ctx context.Context, address string, member *pb.MemberID) (*pb.MemberInfo, error) {
-	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	ctx, cancel := context.WithTimeout(ctx, starvation.ExtendTimeout(memberTimeout, c.client.GetSchedulingDelay()))
 	defer cancel()
 	return rpc.SealMember.Call(ctx, c.client, address, member)
 }

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"sync/atomic"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+type trafficSummary struct {
+	latest     atomic.Pointer[pb.TrafficReport]
+	isUpdating atomic.Bool
+}
+
+// summarizeTraffic returns the previous summary on a starved node. Gathering passes through the run
+// queue several times, and the heartbeat must not wait for that.
+func (n *Node) summarizeTraffic() *pb.TrafficReport {
+	if !n.meter.IsStarved() {
+		n.traffic.latest.Store(admin.SummarizeTraffic(n.trafficMetrics))
+	} else if n.traffic.isUpdating.CompareAndSwap(false, true) {
+		go func() {
+			defer n.traffic.isUpdating.Store(false)
+			n.traffic.latest.Store(admin.SummarizeTraffic(n.trafficMetrics))
+		}()
+	}
+	return n.traffic.latest.Load()
+}
