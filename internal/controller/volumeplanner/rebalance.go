@@ -44,7 +44,7 @@ func (p *Planner) finishMove(v *volume) {
 	p.postponeMoves()
 }
 
-// planMoves starts a round of moves from the fullest disks to the emptiest.
+// planMoves starts a round of moves from the fullest disks to the emptiest. It adds no work to a starved node.
 func (p *Planner) planMoves() {
 	if p.now < p.rebalanceAt || len(p.moves) > 0 || p.runningRepairCount > 0 {
 		return
@@ -54,7 +54,7 @@ func (p *Planner) planMoves() {
 	var stored, capacity float64
 	for _, n := range p.nodeList {
 		for _, d := range n.disks {
-			if d.isActive() && d.report.CapacityBytes > 0 {
+			if d.isActive() && !n.isStarved() && d.report.CapacityBytes > 0 {
 				diskCapacity := float64(d.report.CapacityBytes)
 				projections = append(projections, &projection{disk: d, fill: float64(d.report.StoredBytes) / diskCapacity, capacity: diskCapacity})
 				stored += float64(d.report.StoredBytes)

@@ -12,6 +12,12 @@ const (
 	maxStarvationGrace = 10 * time.Second
 )
 
+func (n *node) getSchedulingDelay() time.Duration {
+	return time.Duration(n.report.GetSchedulingDelayUs()) * time.Microsecond
+}
+
+func (n *node) isStarved() bool { return starvation.GetSlowdown(n.getSchedulingDelay()) > 1 }
+
 // shouldAwaitStarvedNodes reports whether a gateway that has no full volume must wait for the nodes that
 // it avoids. A node that is starved of CPU soon answers again, and a reduced volume would then need a rebuild.
 func (p *Planner) shouldAwaitStarvedNodes(gatewayName string, avoided map[*node]bool) bool {
@@ -20,7 +26,7 @@ func (p *Planner) shouldAwaitStarvedNodes(gatewayName string, avoided map[*node]
 	}
 	var delay time.Duration
 	for n := range avoided {
-		delay = max(delay, time.Duration(n.report.GetSchedulingDelayUs())*time.Microsecond)
+		delay = max(delay, n.getSchedulingDelay())
 	}
 	return p.now-p.lacksVolumeSince[gatewayName] < min(starvation.ExtendTimeout(starvationGrace, delay)-starvationGrace, maxStarvationGrace)
 }

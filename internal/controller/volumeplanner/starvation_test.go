@@ -32,3 +32,18 @@ func TestAvoidingStarvedNodesBrieflyOpensNoReducedVolume(t *testing.T) {
 		require.Len(t, getAddresses(volumes.Replicated[0]), minCopyCount, "a lasting stall still gets a reduced volume")
 	})
 }
+
+func TestRebalancingWaitsForStarvedNodes(t *testing.T) {
+	runSimulation(t, 4, 1, func(s *simulator) {
+		for range 40 {
+			s.addSealedVolume(64<<20, 0, 1, 2)
+		}
+		s.changeNode(3, func(n *simulatedNode) { n.schedulingDelay = time.Second })
+		s.startPlanner()
+		advanceTime(10 * rebalanceInterval)
+		require.Empty(t, s.takeRepairs())
+		s.changeNode(3, func(n *simulatedNode) { n.schedulingDelay = 0 })
+		advanceTime(10 * rebalanceInterval)
+		require.NotEmpty(t, s.takeRepairs())
+	})
+}

@@ -155,13 +155,17 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 	}
 	r.unchecked = r.findUncheckedSlots(ctx)
 	hasSkippedChunks := r.skippedCause != "" || r.record.HasSkippedChunks && (pass.hasUnreadableChunk || r.members.unreachable != 0)
+	message := "rebuilt volume member"
+	if !r.isInPlace() && r.record.Members[r.slot].GetDiskId() != 0 && (r.members.lost|r.members.unreachable)&(1<<r.slot) == 0 {
+		message = "moved volume member"
+	}
 	if !r.isInPlace() || hasSkippedChunks != r.record.HasSkippedChunks {
 		if err := r.changeRecord(ctx, hasSkippedChunks); err != nil {
 			return err
 		}
 	}
 	if r.writtenBytes > 0 {
-		r.options.Logger.Info("rebuilt volume member", "volume_id", r.record.Id, "slot", r.slot, "written_bytes", r.writtenBytes)
+		r.options.Logger.Info(message, "volume_id", r.record.Id, "slot", r.slot, "written_bytes", r.writtenBytes)
 	}
 	return nil
 }
