@@ -675,8 +675,10 @@ type NodeStatus struct {
 	State  NodeState   `protobuf:"varint,2,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
 	IsLive bool        `protobuf:"varint,3,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
 	// Time since the last heartbeat, or since this controller started.
-	SilenceUs   int64 `protobuf:"varint,4,opt,name=silence_us,json=silenceUs,proto3" json:"silence_us,omitempty"`
-	ClockSkewUs int64 `protobuf:"varint,5,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
+	SilenceUs int64 `protobuf:"varint,4,opt,name=silence_us,json=silenceUs,proto3" json:"silence_us,omitempty"`
+	// The part of silence_us in which the controller itself was starved or paused.
+	ControllerLostUs int64 `protobuf:"varint,60,opt,name=controller_lost_us,json=controllerLostUs,proto3" json:"controller_lost_us,omitempty"`
+	ClockSkewUs      int64 `protobuf:"varint,5,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
 	// This controller has had a heartbeat from the node.
 	HasReported bool `protobuf:"varint,6,opt,name=has_reported,json=hasReported,proto3" json:"has_reported,omitempty"`
 	// Set in ClusterStatus only: the bytes of the store or of all disks, and the requests that the
@@ -743,6 +745,13 @@ func (x *NodeStatus) GetIsLive() bool {
 func (x *NodeStatus) GetSilenceUs() int64 {
 	if x != nil {
 		return x.SilenceUs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetControllerLostUs() int64 {
+	if x != nil {
+		return x.ControllerLostUs
 	}
 	return 0
 }
@@ -3435,14 +3444,15 @@ const file_system_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x01 \x01(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12%\n" +
-	"\x0erequest_counts\x18\x03 \x03(\x04R\rrequestCounts\"\xa0\x03\n" +
+	"\x0erequest_counts\x18\x03 \x03(\x04R\rrequestCounts\"\xce\x03\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\x12\x17\n" +
 	"\ais_live\x18\x03 \x01(\bR\x06isLive\x12\x1d\n" +
 	"\n" +
-	"silence_us\x18\x04 \x01(\x03R\tsilenceUs\x12\"\n" +
+	"silence_us\x18\x04 \x01(\x03R\tsilenceUs\x12,\n" +
+	"\x12controller_lost_us\x18< \x01(\x03R\x10controllerLostUs\x12\"\n" +
 	"\rclock_skew_us\x18\x05 \x01(\x03R\vclockSkewUs\x12!\n" +
 	"\fhas_reported\x18\x06 \x01(\bR\vhasReported\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\x12.\n" +

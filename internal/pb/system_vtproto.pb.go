@@ -182,6 +182,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.State = m.State
 	r.IsLive = m.IsLive
 	r.SilenceUs = m.SilenceUs
+	r.ControllerLostUs = m.ControllerLostUs
 	r.ClockSkewUs = m.ClockSkewUs
 	r.HasReported = m.HasReported
 	r.StoredBytes = m.StoredBytes
@@ -1505,6 +1506,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.RequestsPerSecond != that.RequestsPerSecond {
+		return false
+	}
+	if this.ControllerLostUs != that.ControllerLostUs {
 		return false
 	}
 	if len(this.Exclusions) != len(that.Exclusions) {
@@ -3948,6 +3952,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if m.ControllerLostUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControllerLostUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RequestsPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestsPerSecond))
@@ -6777,6 +6788,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.RequestsPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestsPerSecond))
 	}
+	if m.ControllerLostUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ControllerLostUs))
+	}
 	if len(m.Exclusions) > 0 {
 		for _, e := range m.Exclusions {
 			l = e.SizeVT()
@@ -9401,6 +9415,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControllerLostUs", wireType)
+			}
+			m.ControllerLostUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControllerLostUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16995,6 +17028,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControllerLostUs", wireType)
+			}
+			m.ControllerLostUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControllerLostUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

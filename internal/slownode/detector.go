@@ -161,7 +161,8 @@ func (n *nodeState) getSchedulingDelay() time.Duration {
 }
 
 func (n *nodeState) isSilent() bool {
-	return toDuration(n.status.SilenceUs) > min(starvation.ExtendTimeout(maxSilence, n.getSchedulingDelay()), maxStarvedSilence)
+	silence := toDuration(n.status.SilenceUs - n.status.ControllerLostUs)
+	return silence > min(starvation.ExtendTimeout(maxSilence, n.getSchedulingDelay()), maxStarvedSilence)
 }
 
 // isCPUSaturated includes a node that shares its cores with other processes.

@@ -244,3 +244,18 @@ func TestHangingSyncCountsAsASample(t *testing.T) {
 	require.True(t, set.HasDisk("1", 7))
 	require.False(t, set.HasDisk("1", 8) || set.HasNode("1") || set.HasDisk("2", 7))
 }
+
+// A starved controller handles heartbeats late and unevenly, which says nothing about their senders.
+func TestSilenceWhileTheControllerIsStarvedExcludesNobody(t *testing.T) {
+	s := newSimulation(t, 5)
+	for round := range int64(20) {
+		s.now += EvaluationInterval
+		var statuses []*pb.NodeStatus
+		for index := range s.nodes {
+			statuses = append(statuses, s.makeStatus(index))
+		}
+		statuses[3].SilenceUs = round * EvaluationInterval.Microseconds()
+		statuses[3].ControllerLostUs = statuses[3].SilenceUs * 13 / 14
+		require.Empty(t, s.detector.EvaluateNodes(statuses, 1, s.now).Exclusions)
+	}
+}

@@ -48,6 +48,7 @@ func TestStarvationCausesNoFailoverOrRepair(t *testing.T) {
 
 	content, err := os.ReadFile(logFile.Name())
 	require.NoError(t, err)
-	pattern := regexp.MustCompile(`(?m)^.*(store liveness changed|disk health changed|controller term|avoiding a storage node|rebuilt volume member).*$`)
-	require.Empty(t, pattern.FindAllString(string(content[before.Size():]), 5))
+	pattern := regexp.MustCompile(`(?m)^.*(store liveness changed|slow node excluded|disk health changed|controller term|` +
+		`avoiding a storage node|rebuilt volume member).*$`)
+	require.Empty(t, pattern.FindAllString(string(content[before.Size():]), 5), "%s", content[before.Size():])
 }
