@@ -301,6 +301,23 @@ func TestDamagedDeletionRecordLeavesNoEntryWithoutAHeader(t *testing.T) {
 	}
 }
 
+// An unreadable last batch looks like a torn write, so a load would keep the footer's entry of the deleted shard.
+func TestScrubReplacesAnUnreadableDeletionRecord(t *testing.T) {
+	runWithEachReadError(t, func(t *testing.T, fileSystem *faultyFS, setBadRange func(start, end int64)) {
+		options := newTestOptions(fileSystem)
+		member, shards := createMember(t, options), makeShards(0, 40, 50_000)
+		writeOneByOne(t, member, shards)
+		require.NoError(t, sealWithFooter(member))
+		recordOffset := member.file.end
+		require.NoError(t, member.DeleteShards(getIDs(shards[:1])))
+		require.NoError(t, member.file.punchHoles())
+		setBadRange(recordOffset, member.file.end)
+		require.NoError(t, member.ScrubShards(t.Context(), skipThrottle))
+		member.store.Close()
+		requireShards(t, reopenMember(t, options), shards[1:])
+	})
+}
+
 func fillDisk(fileSystem *MemoryFS) {
 	capacity, available, _ := fileSystem.GetSpace("/")
 	fileSystem.SetCapacity(capacity - available)

@@ -52,7 +52,7 @@ type memberFile struct {
 	size   atomic.Int64
 	footer footer
 	totals totals
-	// isTailTorn means that recovery found an incomplete batch, and that no footer follows it yet.
+	// isTailTorn means that recovery or a scrub found an incomplete batch, and that no footer follows it yet.
 	isTailTorn bool
 	// isSettled means that no further shards are expected, so a footer is due after a shorter log.
 	isSettled bool

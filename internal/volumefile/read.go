@@ -153,8 +153,26 @@ type Throttle func(ctx context.Context, size int64) error
 func (m *Member) ScrubShards(ctx context.Context, throttle Throttle) error {
 	m.commitMutex.Lock()
 	m.reloadIfChanged()
+	m.scrubLog()
 	m.commitMutex.Unlock()
 	return m.visitShards(ctx, throttle, func(entry, recordHeader, []byte) {})
+}
+
+// scrubLog replaces the records after a sealed member's footer by a new footer if they no longer give the index in memory.
+// The next load would otherwise list deleted shards, which only the other members can disprove. It needs commitMutex.
+func (m *Member) scrubLog() {
+	m.mutex.Lock()
+	isSealed := m.isSealed
+	m.mutex.Unlock()
+	f := m.file
+	if !isSealed || f == nil || f.footer.offset == 0 || f.end == f.footer.end {
+		return
+	}
+	reloaded, _, err := recoverFile(f.file, f.seed, true)
+	if err != nil || reloaded.totals != f.totals || reloaded.isTailTorn || reloaded.footer.offset != f.footer.offset {
+		f.isTailTorn = true
+		m.writeFooterIfDue()
+	}
 }
 
 // visitShards calls visit with each shard that verifies, and marks the others as damaged. Shards
