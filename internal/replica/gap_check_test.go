@@ -245,16 +245,22 @@ func TestFailedReadAtOpenIsDamageUnlessItsCauseIsHarmless(t *testing.T) {
 	}
 }
 
-// lockedReuseFS excludes CrashClone, which deadlocks with the recursive lock in vfs.MemFS.ReuseForWrite.
-type lockedReuseFS struct {
+// cloneSafeFS excludes CrashClone, which deadlocks with the recursive locks in ReuseForWrite and Link of vfs.MemFS.
+type cloneSafeFS struct {
 	vfs.FS
 	mutex *sync.Mutex
 }
 
-func (l lockedReuseFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (l cloneSafeFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.FS.ReuseForWrite(oldPath, newPath, category)
+}
+
+func (l cloneSafeFS) Link(oldPath, newPath string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.FS.Link(oldPath, newPath)
 }
 
 // The disk is copied before every write of a store's creation, flushes, ingestions and restarts, with none,
@@ -270,7 +276,7 @@ func TestCrashIsNeverMistakenForDamage(t *testing.T) {
 	var syncedCount atomic.Int64
 	random := rand.New(rand.NewPCG(1, 0))
 	recordCrashes := func(disk *vfs.MemFS) vfs.FS {
-		return errorfs.Wrap(lockedReuseFS{disk, &mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		return errorfs.Wrap(cloneSafeFS{disk, &mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileWriteAt {
 				mutex.Lock()
 				defer mutex.Unlock()
