@@ -22,7 +22,7 @@ Each part had passed alone.
 | Two cells of the complete damage matrix: a bad sector under a deletion record | The scrubber read shards and footers, but not the records after the footer. An unreadable last batch looks like a torn write, so the next load listed the deleted shard again, and the two other holders had been erased by then. | The scrubber replays those records, and writes a new footer if the result differs. |
 | `TestCrashIsNeverMistakenForDamage` hung | Pebble's `MemFS.Link` takes its read lock twice, and `CrashClone` came in between. | The test's lock covers `Link`. Other tests that clone a running store have the same small window. |
 | Two tests under `-race` at a load average of 200 | A 5 s RPC timeout and a 40 ms hedge, both in real time | CI runs the race detector alone, and on the engines and the request path only. |
-| `TestOverload -long`, at a load average of 140 | The test client's own dial timed out. | None; the run was not on an idle machine. |
+| `TestOverload -long`, at a load average of 140 | The test client's own dial timed out. | None. It passed in the next long run, with no other heavy work beside it. |
 
 ## Power loss on separate machines
 

@@ -33,8 +33,8 @@ further machine that sent 8 MB/s. One run each; no error, `SlowDown` or wrong an
 
 | Load | Rate | Gates | Gates on the loaded drivers, worst |
 |---|---|---|---|
-| 3,000 agents, 8 MiB parts at 1 MB/s, 60 s | 2,904 of 3,000 MB/s | 43, 89, 140 | 70, 113, 387 |
-| Storage disks capped at 300 operations and 100 MiB per second; 720 agents without a link limit, 30 s | 2,764 MiB/s, or 81% of the disks' bandwidth with parity | 28, 43, 170 | 106, 118, 319 |
+| 3,000 agents, 8 MiB parts at 1 MB/s, 60 s | 2,903 of 3,000 MB/s | 43, 89, 140 | 70, 113, 387 |
+| Storage disks capped at 300 operations and 100 MiB per second; 720 agents without a link limit, 30 s | 2,762 MiB/s, or 81% of the disks' bandwidth with parity | 28, 43, 170 | 106, 118, 319 |
 
 Under that cap, a storage node with 7.5 GiB was erased, and the cluster was healthy about 45 s later. A cap adds no seek time, and the data was recent enough to be in the page cache.
 [slow-nodes.md](slow-nodes.md) has the runs with one sick machine, and [admission.md](admission.md) those with overload on one core.
