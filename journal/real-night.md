@@ -38,3 +38,12 @@ further machine that sent 8 MB/s. One run each; no error, `SlowDown` or wrong an
 
 Under that cap, a storage node with 7.5 GiB was erased, and the cluster was healthy about 45 s later. A cap adds no seek time, and the data was recent enough to be in the page cache.
 [slow-nodes.md](slow-nodes.md) has the runs with one sick machine, and [admission.md](admission.md) those with overload on one core.
+
+## The main job, 083dc37 against ad138ec
+
+The same kind of machine, servers on 8 cores, 20 s, alternately. No run had a wrong answer or a failed request. ad138ec encrypts.
+
+| Commit | Parts per second | Listing p99, ms | Restore | Catalog lag |
+|---|---|---|---|---|
+| 083dc37 | 22,824, 25,222, 25,279 | 56, 34, 31 | 39, 32, 34 | 213, 166, 179 |
+| ad138ec | 28,012, 31,434, 31,482 | 64, **102**, 82 | 70, 66, 73 | 207, 211, 198 |
