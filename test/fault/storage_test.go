@@ -62,21 +62,25 @@ func (s *scenario) readWithoutCache(objects *workload.Objects) {
 }
 
 // sampleCodedShards returns stored bytes of acknowledged objects. Each sequence is on one disk only, so its return proves
-// a repair. Objects with more shards than their chunks need are left out: the shards of an abandoned attempt are not repaired.
+// a repair. Objects with more shards than their chunks need are left out: the shards of an abandoned attempt, and
+// the deleted ones of a retry, are not repaired. The two chunks of one object differ in size, and two attempts of one chunk do not.
 func (s *scenario) sampleCodedShards() (patterns [][]byte) {
 	const sampleCount, patternSize, minShardSize, shardsPerChunk = 40, 24, 32 << 10, 4 + parityCount
 	keyPattern, samplesByKey := regexp.MustCompile(`object-\d+`), map[string][][]byte{}
+	shardSizesByKey := map[string][]int{}
 	for _, node := range s.cluster.ListNodes(cluster.Storage) {
 		require.NoError(s, node.VisitShards(func(descriptor, payload []byte) {
 			if key := string(keyPattern.Find(descriptor)); key != "" && len(payload) >= minShardSize {
 				offset := s.random.IntN(len(payload) - patternSize)
 				samplesByKey[key] = append(samplesByKey[key], bytes.Clone(payload[offset:offset+patternSize]))
+				shardSizesByKey[key] = append(shardSizesByKey[key], len(payload))
 			}
 		}))
 	}
 	var samples [][]byte
 	for _, key := range slices.Sorted(maps.Keys(samplesByKey)) {
-		if count := len(samplesByKey[key]); count == shardsPerChunk || count == 2*shardsPerChunk {
+		chunkCount := len(slices.Compact(slices.Sorted(slices.Values(shardSizesByKey[key]))))
+		if len(samplesByKey[key]) == chunkCount*shardsPerChunk {
 			samples = append(samples, samplesByKey[key]...)
 		}
 	}
