@@ -21,6 +21,7 @@ Each part had passed alone.
 | `TestStarvationCausesNoFailoverOrRepair`, 3 of 24 runs | The detector of slow nodes counted silence in real time, so a starved controller excluded nodes, itself included. | It subtracts the controller's lost time. 0 of 32 runs fail. |
 | Two cells of the complete damage matrix: a bad sector under a deletion record | The scrubber read shards and footers, but not the records after the footer. An unreadable last batch looks like a torn write, so the next load listed the deleted shard again, and the two other holders had been erased by then. | The scrubber replays those records, and writes a new footer if the result differs. |
 | `TestCrashIsNeverMistakenForDamage` hung | Pebble's `MemFS.Link` takes its read lock twice, and `CrashClone` came in between. | The test's lock covers `Link`. Other tests that clone a running store have the same small window. |
+| `TestErasureCoding`, once: a corrupted sequence never came back | Probably the test: a retried PUT leaves a deleted, differently encrypted copy, and its 7 shards with the live 7 passed for two chunks. A retry shortly before the flips supports that; the member files were gone. | The sample requires 7 shards for each distinct shard size. |
 | Two tests under `-race` at a load average of 200 | A 5 s RPC timeout and a 40 ms hedge, both in real time | CI runs the race detector alone, and on the engines and the request path only. |
 | `TestOverload -long`, at a load average of 140 | The test client's own dial timed out. | None. It passed in the next long run, with no other heavy work beside it. |
 
