@@ -7,4 +7,4 @@ plugins:
     opt: paths=source_relative
   - local: [go, run, github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0]
     out: internal/pb
-    opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal]
+    opt: [paths=source_relative, features=marshal+unmarshal+size+clone+equal]

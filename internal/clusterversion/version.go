@@ -18,8 +18,10 @@ const (
 	First Version = 1
 	// Base is the lowest cluster version at which this build runs. A cluster of version First is raised to it at startup.
 	Base Version = 2
-	// Latest is the highest version that this build supports.
-	Latest Version = 2
+	// Third is the version of the third release. A cluster of version Base reaches it through `upgrade finalize`.
+	Third Version = 3
+	// Latest is the highest version that this build supports, and that of a new cluster.
+	Latest Version = Third
 )
 
 // ErrUnsupported marks a command or a record of a newer build. It is not damage.

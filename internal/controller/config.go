@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/membership"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
@@ -39,6 +40,11 @@ func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*
 	}
 	if err := t.compareInitialTime(request.GetCallerWallUs()); err != nil {
 		return nil, err
+	}
+	if t.GetSettings() == nil {
+		if _, err := t.raiseClusterVersion(clusterversion.Latest); err != nil {
+			return nil, err
+		}
 	}
 	result, err := t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_Initialize{Initialize: command}})
 	if err != nil {

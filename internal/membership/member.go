@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
@@ -285,6 +286,11 @@ func (m *Member) GetSettledUptime() int64 { return m.latest.Load().settledUptime
 
 // GetSettings returns the read-only settings, or nil until the Member is ready.
 func (m *Member) GetSettings() *pb.Settings { return m.latest.Load().config.GetSettings() }
+
+// GetClusterVersion returns a lower bound of the cluster version, which is 0 before the first heartbeat is answered.
+func (m *Member) GetClusterVersion() clusterversion.Version {
+	return m.latest.Load().config.GetClusterVersion()
+}
 
 // GetState returns the state that the operator has set for this node.
 func (m *Member) GetState() pb.NodeState { return m.latest.Load().state }

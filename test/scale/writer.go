@@ -228,7 +228,7 @@ func (s *stream) sendPendingCalls() error {
 			continue
 		}
 		var outcome pb.Outcome
-		if err := outcome.UnmarshalVTUnsafe(c.response.Body); err != nil {
+		if err := outcome.UnmarshalVT(c.response.Body); err != nil {
 			return err
 		}
 		// NoSuchKey answers the repetition of a delete.
