@@ -256,6 +256,6 @@ func TestMixedFaults(t *testing.T) {
 	diskBandwidth.RLock()
 	defer diskBandwidth.RUnlock()
 	faults = listLoadFaults(bursts)
-	s.injectFaults(faults, s.selectRandomNode, len(faults), 0)
+	s.injectFaults(faults, s.selectRandomNode, len(faults), selectSize(0, 2*time.Minute))
 	s.verifyAfterRestart()
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -23,7 +22,7 @@ const (
 var errDisconnected = errors.New("the slow client disconnected within the body")
 
 // Slowness describes the bodies of a slow client. Each body takes a random time up to MaxTransferTime.
-// A quarter of them also stall once for up to MaxStallTime, and for a fifth of that on average.
+// A quarter of them also stall once for up to MaxStallTime.
 type Slowness struct {
 	MaxTransferTime, MaxStallTime time.Duration
 	// DisconnectProbability is the share of bodies whose connection is closed at a random offset.
@@ -74,7 +73,7 @@ func (s *Slowness) wrapBody(ctx context.Context, body io.ReadCloser, size int64)
 	}
 	slow := &slowBody{ReadCloser: body, ctx: ctx, size: size, transferTime: rand.N(s.MaxTransferTime + 1), stallOffset: -1, disconnectOffset: -1}
 	if rand.IntN(4) == 0 {
-		slow.stallOffset, slow.stallTime = rand.N(size), time.Duration(math.Pow(rand.Float64(), 4)*float64(s.MaxStallTime))
+		slow.stallOffset, slow.stallTime = rand.N(size), rand.N(s.MaxStallTime+1)
 	}
 	if rand.Float64() < s.DisconnectProbability {
 		slow.disconnectOffset = rand.N(size)

@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	burstObjectSize = 4 << 10
 	minBurstTimeout = 20 * time.Millisecond
 	maxBurstTimeout = 2 * time.Second
 	// burstKeyPrefix starts the keys of the writes that are not retried.
@@ -48,7 +49,7 @@ func (b *Bursts) SendOverload(ctx context.Context, clientCount int, duration tim
 	b.runWorkers(ctx, clientCount, func(w *worker) {
 		attemptContext, cancel := context.WithTimeout(ctx, minBurstTimeout+w.getRandomDuration(maxBurstTimeout-minBurstTimeout))
 		defer cancel()
-		content := b.newContent(smallObjectSize)
+		content := b.newContent(burstObjectSize)
 		counter.addResponse(b.client.SendOnce(attemptContext, w.index, history.Request{Kind: history.PutObject, Bucket: b.bucket,
 			Key: fmt.Sprintf("%s%d", burstKeyPrefix, content.ID), Content: content}, content.Generate()))
 	})
