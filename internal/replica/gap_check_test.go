@@ -304,7 +304,7 @@ func TestCrashIsNeverMistakenForDamage(t *testing.T) {
 		require.NoError(t, e.closeEngine())
 	}
 	for index, image := range slices.Clone(images) {
-		if syncedCount.Store(int64(image.syncedCount)); index%100 == 0 {
+		if syncedCount.Store(int64(image.syncedCount)); index%16 == 0 {
 			_, err := countKeys(t, recordCrashes(copyDisk(image.disk)))
 			require.NoError(t, err)
 		}
