@@ -126,6 +126,8 @@ type ResponseWriter interface {
 	WriteWithin(data []byte, timeout time.Duration) (int, error)
 	// WaitUntilWritable waits for the client, and estimates how many bytes can then be written without waiting.
 	WaitUntilWritable() (int, error)
+	// AbortResponse ends the connection so that the client cannot take a started response for complete.
+	AbortResponse()
 }
 
 // Handler answers one request.

@@ -14,7 +14,10 @@ const UnknownLength = -1
 // maxBufferedSize is the size up to which a response is copied, so that it leaves in one write.
 const maxBufferedSize = 16 << 10
 
-var errBodyTooLong = errors.New("response body exceeds its declared length")
+var (
+	errBodyTooLong = errors.New("response body exceeds its declared length")
+	errAborted     = errors.New("the handler aborted the response")
+)
 
 // response implements ResponseWriter. A connection reuses it and its buffers.
 type response struct {
@@ -67,6 +70,9 @@ func (r *response) WriteHeader(status int, contentLength int64) {
 		r.output = append(strconv.AppendInt(append(r.output, "Content-Length: "...), contentLength, 10), "\r\n"...)
 	case !r.closesConnection:
 		r.output = append(r.output, "Transfer-Encoding: chunked\r\n"...)
+	default:
+		// A FIN would complete this body, so until finishResponse any close must send a RST, even that of a crash.
+		c.socket.setResetOnClose(true)
 	}
 	r.output = append(r.output, "\r\n"...)
 	r.hasUnknownLength = contentLength == UnknownLength && !r.discardsBody
@@ -116,6 +122,8 @@ func (r *response) WaitUntilWritable() (size int, _ error) {
 	return size, r.err
 }
 
+func (r *response) AbortResponse() { r.err = errAborted }
+
 func (r *response) flushOutput() {
 	if r.err == nil {
 		r.err = r.connection.writeBuffers(r.output, nil)
@@ -127,6 +135,8 @@ func (r *response) flushOutput() {
 func (r *response) finishResponse() bool {
 	if r.hasUnknownLength && !r.closesConnection {
 		r.output = append(r.output, "0\r\n\r\n"...)
+	} else if r.hasUnknownLength && r.err == nil {
+		r.connection.socket.setResetOnClose(false)
 	}
 	r.flushOutput()
 	return r.err == nil && r.remainingSize == 0

@@ -42,6 +42,16 @@ func newSocket(accepted net.Conn, timeout time.Duration) *socket {
 	return s
 }
 
+func (s *socket) setResetOnClose(isEnabled bool) {
+	var linger unix.Linger
+	if isEnabled {
+		linger.Onoff = 1
+	}
+	s.useDescriptor(func(descriptor int) {
+		_ = unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &linger) // It fails only on a closed socket.
+	})
+}
+
 // Write serves TLS.
 func (s *socket) Write(data []byte) (count int, err error) {
 	switch {

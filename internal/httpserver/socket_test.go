@@ -130,3 +130,27 @@ func TestBodyOfUnknownLengthIsSentAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAbortedResponseFailsInEveryFraming(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, sendGet func(Options) *testClient) {
+		for _, requestStart := range []string{"GET /abort HTTP/1.1", "GET /abort HTTP/1.1\r\nConnection: close", "GET /abort HTTP/1.0"} {
+			received := make(chan struct{})
+			client := sendGet(Options{Handler: func(response ResponseWriter, request *Request) {
+				response.WriteHeader(http.StatusOK, UnknownLength)
+				if _, _ = io.WriteString(response, " "); request.Path == "/abort" {
+					<-received
+					response.AbortResponse()
+				}
+			}})
+			client.readResponse("GET")
+			client.sendText(requestStart + "\r\nHost: h\r\n\r\n")
+			response, err := http.ReadResponse(client.reader, nil)
+			close(received)
+			require.NoError(t, err)
+			_, err = io.ReadAll(response.Body)
+			require.Error(t, err, requestStart)
+			require.False(t, isTimeout(err), requestStart)
+			_ = response.Body.Close()
+		}
+	})
+}
