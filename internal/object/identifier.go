@@ -1,10 +1,12 @@
 package object
 
 import (
+	cryptorand "crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -21,11 +23,21 @@ const (
 // followed by 80 random bits. Write IDs therefore sort by start time.
 type WriteID [IDSize]byte
 
+// writeIDGenerators holds cryptographically strong generators, because a write ID selects the key of its chunks.
+// crypto/rand only seeds them: before Linux 6.11 each of its reads is a system call.
+var writeIDGenerators = sync.Pool{New: func() any {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	return rand.NewChaCha8(seed)
+}}
+
 // NewWriteID returns an ID for a write that starts at the given cluster uptime.
 func NewWriteID(uptimeMicroseconds int64) WriteID {
+	generator := writeIDGenerators.Get().(*rand.ChaCha8)
 	var id WriteID
-	binary.BigEndian.PutUint64(id[:], uint64(uptimeMicroseconds/1000)<<16|rand.Uint64()>>48)
-	binary.BigEndian.PutUint64(id[8:], rand.Uint64())
+	binary.BigEndian.PutUint64(id[:], uint64(uptimeMicroseconds/1000)<<16|generator.Uint64()>>48)
+	binary.BigEndian.PutUint64(id[8:], generator.Uint64())
+	writeIDGenerators.Put(generator)
 	return id
 }
 
