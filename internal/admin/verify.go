@@ -137,16 +137,17 @@ func (v *verifier) verifyVersion(ctx context.Context, name gateway.VersionName) 
 			return failure
 		}
 		verified = head.Version
-		if failure = v.verifyParts(ctx, name.ObjectName, verified); failure == nil {
+		if failure = v.verifyParts(ctx, name.ObjectName, &head); failure == nil {
 			return nil
 		}
 	}
 }
 
-func (v *verifier) verifyParts(ctx context.Context, name gateway.ObjectName, version *pb.Version) error {
+func (v *verifier) verifyParts(ctx context.Context, name gateway.ObjectName, head *gateway.ObjectResult) error {
+	version := head.Version
 	var size int64
 	for afterNumber, hasMore := uint32(0), true; hasMore; {
-		page, err := v.objects.ListVersionParts(ctx, name, version, afterNumber, gateway.MaxPageSize)
+		page, err := v.objects.ListVersionParts(ctx, head, afterNumber, gateway.MaxPageSize)
 		if err != nil {
 			return err
 		}

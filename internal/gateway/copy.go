@@ -24,8 +24,8 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 	if err != nil {
 		return CopyObjectResult{}, err
 	}
-	attempt := &copyAttempt{gateway: g, target: request.ObjectName, token: token, onStart: source.OnStart}
-	outcome, err := g.copyOnce(ctx, &request.Caller, source, attempt, func() (*pb.Outcome, error) {
+	attempt := &copyAttempt{gateway: g, target: request.ObjectName, token: token, source: source}
+	outcome, err := g.copyOnce(ctx, &request.Caller, attempt, func() (*pb.Outcome, error) {
 		return g.copyObject(ctx, request, attempt)
 	})
 	if err != nil {
@@ -44,14 +44,14 @@ func (s *CopySource) describeRequest() string {
 
 // copyOnce returns the recorded outcome of the token, and calls execute only if it has none yet.
 func (g *Gateway) copyOnce(
-	ctx context.Context, caller *Caller, source *CopySource, attempt *copyAttempt, execute func() (*pb.Outcome, error),
+	ctx context.Context, caller *Caller, attempt *copyAttempt, execute func() (*pb.Outcome, error),
 ) (*pb.Outcome, error) {
 	target, token := attempt.target, attempt.token
 	if outcome, err := attempt.findOutcome(ctx); outcome != nil || err != nil {
 		return outcome, err
 	}
-	if source.Refusal != nil {
-		return nil, source.Refusal
+	if attempt.source.Refusal != nil {
+		return nil, attempt.source.Refusal
 	}
 	outcome, err := execute()
 	if err == nil || token.IsGenerated || !isRejection(err) {
@@ -104,8 +104,8 @@ func (g *Gateway) CopyPart(ctx context.Context, request *CopyPartRequest) (CopyP
 	if err != nil {
 		return CopyPartResult{}, err
 	}
-	attempt := &copyAttempt{gateway: g, target: request.ObjectName, token: token, onStart: request.Source.OnStart}
-	outcome, err := g.copyOnce(ctx, &request.Caller, &request.Source, attempt, func() (*pb.Outcome, error) {
+	attempt := &copyAttempt{gateway: g, target: request.ObjectName, token: token, source: &request.Source}
+	outcome, err := g.copyOnce(ctx, &request.Caller, attempt, func() (*pb.Outcome, error) {
 		return g.copyPart(ctx, request, attempt)
 	})
 	return CopyPartResult{Part: outcome.GetPart(), SourceVersionID: outcome.GetSourceVersionId()}, err

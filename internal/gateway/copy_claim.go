@@ -20,19 +20,24 @@ const (
 
 // copyAttempt is one request for a copy.
 type copyAttempt struct {
-	gateway *Gateway
-	target  ObjectName
-	token   *pb.RequestToken
-	// onStart is CopySource.OnStart until that has been called.
-	onStart func(sourceVersionID string)
-	id      uint64
+	gateway          *Gateway
+	target           ObjectName
+	token            *pb.RequestToken
+	source           *CopySource
+	id               uint64
+	hasReportedStart bool
 }
 
-func (a *copyAttempt) reportStart(sourceVersionID string) {
-	if a.onStart != nil {
-		a.onStart(sourceVersionID)
-		a.onStart = nil
+func (a *copyAttempt) reportStart(openedVersionID string) {
+	if a.source.OnStart == nil || a.hasReportedStart {
+		return
 	}
+	a.hasReportedStart = true
+	if !a.token.IsGenerated && a.source.VersionID == "" {
+		// Another attempt, which found another current version, may commit first, even while this one holds the claim.
+		openedVersionID = ""
+	}
+	a.source.OnStart(openedVersionID)
 }
 
 // findOutcome returns neither an outcome nor an error if the token has no record.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -41,14 +42,14 @@ func (g *Gateway) GetObject(ctx context.Context, request *GetObjectRequest) (Obj
 func (g *Gateway) openObject(ctx context.Context, request *GetObjectRequest) (ObjectResult, error) {
 	result, layout, err := g.lookUpVersion(ctx, request, initialPartCount)
 	if err == nil && !result.IsNotModified {
-		result.Body = g.newReader(ctx, request.ObjectName, layout)
+		result.Body = g.newReader(ctx, request.ObjectName, result.key, layout)
 	}
 	return result, err
 }
 
 // OpenPart returns the bytes of a part that ListVersionParts returned for name. The caller closes the result.
 func (g *Gateway) OpenPart(ctx context.Context, name ObjectName, part *pb.Part) *ObjectReader {
-	return g.newReader(ctx, name, &pb.QueryResult{Parts: []*pb.Part{part}, Length: part.Size})
+	return g.newReader(ctx, name, nil, &pb.QueryResult{Parts: []*pb.Part{part}, Length: part.Size})
 }
 
 func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, maxParts uint32) (ObjectResult, *pb.QueryResult, error) {
@@ -56,9 +57,16 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 	if err != nil {
 		return ObjectResult{}, nil, err
 	}
-	layout, selectionErr := g.queryObject(ctx, request.ObjectName, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{
+	query := &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{
 		Version: versionID, Range: request.Range, PartNumber: request.PartNumber, MaxParts: maxParts,
-	}}})
+	}}}
+	var key keys.RangeKey
+	var layout *pb.QueryResult
+	selectionErr := g.runInBucket(ctx, request.Bucket, func(bucketID uint64) (err error) {
+		key = keys.MakeObjectKey(bucketID, request.Key)
+		layout, err = g.metadata.Query(ctx, key, query)
+		return convertMetadataError(err)
+	})
 	version := layout.GetVersion()
 	if version == nil {
 		if selectionErr == nil {
@@ -66,7 +74,7 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 		}
 		return ObjectResult{}, nil, selectionErr
 	}
-	result := ObjectResult{VersionResult: describeVersion(version, layout.Versioning), IsLockEnabled: layout.IsLockEnabled}
+	result := ObjectResult{VersionResult: describeVersion(version, layout.Versioning), IsLockEnabled: layout.IsLockEnabled, key: key}
 	if version.IsDeleteMarker {
 		if versionID == nil {
 			return result, nil, object.NewError(object.NoSuchKey, "the current version of key %q is a delete marker", request.Key)

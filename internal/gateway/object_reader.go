@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volume"
@@ -31,8 +32,10 @@ type ObjectReader struct {
 	gateway *Gateway
 	ctx     context.Context
 	// cancel is nil until a fetch runs on another goroutine.
-	cancel    context.CancelFunc
-	name      ObjectName
+	cancel context.CancelFunc
+	name   ObjectName
+	// key has the ID of the bucket in which the version was found. The name may since be free, or that of another bucket.
+	key       keys.RangeKey
 	contentID []byte
 
 	// Offsets count from the start of the object. offset is the next byte to deliver, fetches hold those up to
@@ -68,10 +71,10 @@ type Client interface {
 	WaitUntilWritable() (int, error)
 }
 
-func (g *Gateway) newReader(ctx context.Context, name ObjectName, layout *pb.QueryResult) *ObjectReader {
+func (g *Gateway) newReader(ctx context.Context, name ObjectName, key keys.RangeKey, layout *pb.QueryResult) *ObjectReader {
 	end := layout.Offset + layout.Length
 	r := &ObjectReader{
-		gateway: g, ctx: ctx, name: name, contentID: layout.Version.GetContentId(),
+		gateway: g, ctx: ctx, name: name, key: key, contentID: layout.Version.GetContentId(),
 		offset: layout.Offset, fetchOffset: layout.Offset, fetchLimit: end, end: end,
 	}
 	if layout.Length > 0 {
@@ -97,7 +100,7 @@ func (r *ObjectReader) setParts(parts []*pb.Part, partsOffset int64) error {
 func (r *ObjectReader) loadNextParts() error {
 	last := r.parts[len(r.parts)-1]
 	pageSize := min(max(min(r.end-r.offset, partPageSpan)/max(last.Size, 1)+1, minPartPageSize), maxPartPageSize)
-	page, err := r.gateway.listParts(r.ctx, r.name, &pb.GetParts{ContentId: r.contentID, AfterNumber: last.Number}, int(pageSize))
+	page, err := r.gateway.listParts(r.ctx, r.key, &pb.GetParts{ContentId: r.contentID, AfterNumber: last.Number}, int(pageSize))
 	if err != nil {
 		return object.NewError(object.ServiceUnavailable, "read the part records after part %d: %v", last.Number, err)
 	}

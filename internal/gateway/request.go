@@ -3,6 +3,7 @@ package gateway
 import (
 	"io"
 
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -100,6 +101,8 @@ type ObjectResult struct {
 	PartChecksum *pb.Checksum
 	// Body is set by GetObject only, and must be closed.
 	Body *ObjectReader
+	// key locates the part records of the version.
+	key keys.RangeKey
 }
 
 // DeleteObjectRequest is the input of DeleteObject.
@@ -180,7 +183,7 @@ type CopySource struct {
 	// Refusal, unless nil, is the result of a copy that has no recorded outcome: the caller may not read the source.
 	Refusal error
 	// OnStart, unless nil, is called once a copy of several chunks has passed its checks and got its first buffer, or waits
-	// for an earlier attempt. It must not block.
+	// for an earlier attempt. It must not block. sourceVersionID is empty if the outcome may name another version.
 	OnStart func(sourceVersionID string)
 }
 

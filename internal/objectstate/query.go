@@ -48,6 +48,12 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 			return &pb.QueryResult{Outcome: record.Outcome, Error: object.EncodeError(err)}, nil
 		}
 	}
+	// It also keeps the part records of its versions until they are reclaimed, for the reads in progress.
+	if request := query.GetGetParts(); request != nil && !request.RequireUpload {
+		result = &pb.QueryResult{}
+		result.Error = object.EncodeError(r.getParts(result, key, request))
+		return result, nil
+	}
 	bucket := r.readBucket(key)
 	err := checkBucketExists(bucket)
 	if err != nil {

@@ -109,6 +109,12 @@ func (c *call) sendError(err error) {
 		}
 		return
 	}
+	if c.hasStartedDocument {
+		// Some clients take any complete response with status 200 for a success, even an Error document.
+		c.logFailure("copy failed after its status was sent", err)
+		c.response.AbortResponse()
+		return
+	}
 	c.document.startPlainDocument("Error")
 	c.writeErrorFields(err)
 	c.document.writeOptionalText("BucketName", replaceControlCharacters(c.bucket))

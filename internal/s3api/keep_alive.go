@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// keepAliveDelay is how long a copy may be silent. An early header cannot have x-amz-version-id.
-	keepAliveDelay    = 3 * time.Second
+	// keepAliveDelay is how long a copy may be silent: just below the common read timeouts of 30 and 60 s, because an early
+	// header can have neither an error status nor x-amz-version-id.
+	keepAliveDelay    = 25 * time.Second
 	keepAliveInterval = time.Second
 )
 

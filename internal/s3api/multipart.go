@@ -79,6 +79,9 @@ func (c *call) copyPart() error {
 	c.document.writeTime("LastModified", result.Part.LastModifiedUs)
 	c.document.writeETag(result.Part.Md5, 0)
 	c.document.writeChecksum(result.Part.Checksum, 0)
+	if c.hasStartedDocument {
+		c.document.writeOptionalText("CopySourceVersionId", result.SourceVersionID)
+	}
 	return c.sendDocument()
 }
 

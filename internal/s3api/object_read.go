@@ -11,7 +11,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
-	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // getObject serves GetObject and HeadObject.
@@ -141,7 +140,7 @@ func (c *call) getObjectAttributes() error {
 		w.closeElement("Checksum")
 	}
 	if slices.Contains(names, "ObjectParts") && version.PartCount > 0 {
-		if err := c.writeObjectParts(version); err != nil {
+		if err := c.writeObjectParts(&result); err != nil {
 			return err
 		}
 	}
@@ -155,13 +154,14 @@ func (c *call) getObjectAttributes() error {
 	return c.sendDocument()
 }
 
-func (c *call) writeObjectParts(version *pb.Version) error {
+func (c *call) writeObjectParts(head *gateway.ObjectResult) error {
+	version := head.Version
 	maxParts, maxPartsErr := parseCount(c.Header, "x-amz-max-parts", gateway.MaxPageSize, gateway.MaxPageSize)
 	marker, markerErr := parseCount(c.Header, "x-amz-part-number-marker", 0, math.MaxInt32)
 	if err := errors.Join(maxPartsErr, markerErr); err != nil {
 		return err
 	}
-	page, err := c.server.gateway.ListVersionParts(c.Context, c.getObjectName(), version, uint32(marker), maxParts)
+	page, err := c.server.gateway.ListVersionParts(c.Context, head, uint32(marker), maxParts)
 	if err != nil {
 		return err
 	}

@@ -61,6 +61,10 @@ func (c *call) copyObject() error {
 	if keepAlive.stopSending(); err != nil {
 		return err
 	}
+	return c.sendCopyResult(result)
+}
+
+func (c *call) sendCopyResult(result gateway.CopyObjectResult) error {
 	c.addOptionalHeader("x-amz-version-id", result.VersionID)
 	c.addOptionalHeader("x-amz-copy-source-version-id", result.SourceVersionID)
 	c.document.startDocument("CopyObjectResult")
@@ -69,6 +73,7 @@ func (c *call) copyObject() error {
 	c.document.writeVersionChecksum(result.Version)
 	if c.hasStartedDocument {
 		c.document.writeOptionalText("VersionId", result.VersionID)
+		c.document.writeOptionalText("CopySourceVersionId", result.SourceVersionID)
 	}
 	return c.sendDocument()
 }

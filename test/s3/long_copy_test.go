@@ -2,9 +2,10 @@ package s3_test
 
 import (
 	"bytes"
-	"net/http"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -14,19 +15,8 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 )
 
-// headerHook calls onHeader between the header and the body of each response.
-type headerHook struct{ onHeader func(*http.Response) }
-
-func (h headerHook) Do(request *http.Request) (*http.Response, error) {
-	response, err := http.DefaultTransport.RoundTrip(request)
-	if err == nil {
-		h.onHeader(response)
-	}
-	return response, err
-}
-
-// The other storage nodes are paused until the header has arrived, so no copy can end before it.
-func TestLongCopySendsItsHeaderEarly(t *testing.T) {
+// The other storage nodes are paused for 4 s, so no copy can end earlier.
+func TestLongCopyHasItsVersionIDAndErrorStatus(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	f, client := newFixtureIn(t, cluster, versionedBucket), cluster.NewS3Client(0, disableRetries)
 	content := generateBytes(1, object.ChunkSize+1)
@@ -37,33 +27,35 @@ func TestLongCopySendsItsHeaderEarly(t *testing.T) {
 		cluster.GetNode("storage-2").SendSignal(signal)
 	}
 	defer sendSignal(syscall.SIGCONT)
-	delayCopy := func(beforeResume func()) func(*s3.Options) {
+	delayCopy := func(sendCopy, beforeResume func()) {
 		sendSignal(syscall.SIGSTOP)
-		return func(options *s3.Options) {
-			options.HTTPClient = headerHook{func(response *http.Response) {
-				require.Equal(t, http.StatusOK, response.StatusCode)
-				beforeResume()
-				sendSignal(syscall.SIGCONT)
-			}}
-		}
+		var copying sync.WaitGroup
+		copying.Go(sendCopy)
+		time.Sleep(4 * time.Second)
+		beforeResume()
+		sendSignal(syscall.SIGCONT)
+		copying.Wait()
 	}
 
 	input := &s3.CopyObjectInput{Bucket: f.bucket, Key: new("copy"), CopySource: new(*f.bucket + "/source")}
-	first, err := client.CopyObject(f.ctx, input, withToken("copy"), delayCopy(func() {}))
+	var first *s3.CopyObjectOutput
+	delayCopy(func() { first, err = client.CopyObject(f.ctx, input, withToken("copy")) }, func() {})
 	require.NoError(t, err)
 	require.Equal(t, computeETag(content), aws.ToString(first.CopyObjectResult.ETag))
 	require.Equal(t, source.VersionId, first.CopySourceVersionId)
 	retry, err := client.CopyObject(f.ctx, input, withToken("copy"))
 	require.NoError(t, err)
 	require.Equal(t, retry.VersionId, f.requireBytes(f.makeGet("copy", nil), content).VersionId)
+	require.Equal(t, retry.VersionId, first.VersionId)
 	f.requireEntryCounts(2, 0)
 
 	upload := f.openUpload("aborted")
 	partInput := &s3.UploadPartCopyInput{
 		Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: input.CopySource,
 	}
-	_, err = client.UploadPartCopy(f.ctx, partInput, delayCopy(func() {
+	var partResult *s3.UploadPartCopyOutput
+	delayCopy(func() { partResult, err = client.UploadPartCopy(f.ctx, partInput) }, func() {
 		f.requireSuccess(client.AbortMultipartUpload(f.ctx, makeAbort(upload)))
-	}))
-	require.ErrorContains(t, err, "NoSuchUpload")
+	})
+	f.expectError(404, "NoSuchUpload")(partResult, err)
 }
