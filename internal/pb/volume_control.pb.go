@@ -33,8 +33,10 @@ type GetOpenVolumes struct {
 	ClosedVolumeIds []uint64 `protobuf:"varint,3,rep,packed,name=closed_volume_ids,json=closedVolumeIds,proto3" json:"closed_volume_ids,omitempty"`
 	// Storage nodes that failed or stalled for this gateway.
 	AvoidedAddresses []string `protobuf:"bytes,4,rep,name=avoided_addresses,json=avoidedAddresses,proto3" json:"avoided_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of avoided_addresses that are reachable. They are avoided only if that costs no redundancy.
+	SlowAddresses []string `protobuf:"bytes,5,rep,name=slow_addresses,json=slowAddresses,proto3" json:"slow_addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetOpenVolumes) Reset() {
@@ -91,6 +93,13 @@ func (x *GetOpenVolumes) GetClosedVolumeIds() []uint64 {
 func (x *GetOpenVolumes) GetAvoidedAddresses() []string {
 	if x != nil {
 		return x.AvoidedAddresses
+	}
+	return nil
+}
+
+func (x *GetOpenVolumes) GetSlowAddresses() []string {
+	if x != nil {
+		return x.SlowAddresses
 	}
 	return nil
 }
@@ -510,12 +519,13 @@ var File_volume_control_proto protoreflect.FileDescriptor
 const file_volume_control_proto_rawDesc = "" +
 	"\n" +
 	"\x14volume_control.proto\x12\n" +
-	"rangestore\x1a\rstorage.proto\"\xab\x01\n" +
+	"rangestore\x1a\rstorage.proto\"\xd2\x01\n" +
 	"\x0eGetOpenVolumes\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12#\n" +
 	"\rlocal_address\x18\x02 \x01(\tR\flocalAddress\x12*\n" +
 	"\x11closed_volume_ids\x18\x03 \x03(\x04R\x0fclosedVolumeIds\x12+\n" +
-	"\x11avoided_addresses\x18\x04 \x03(\tR\x10avoidedAddresses\"\x84\x01\n" +
+	"\x11avoided_addresses\x18\x04 \x03(\tR\x10avoidedAddresses\x12%\n" +
+	"\x0eslow_addresses\x18\x05 \x03(\tR\rslowAddresses\"\x84\x01\n" +
 	"\vOpenVolumes\x122\n" +
 	"\n" +
 	"replicated\x18\x01 \x03(\v2\x12.rangestore.VolumeR\n" +

@@ -37,6 +37,11 @@ func (m *GetOpenVolumes) CloneVT() *GetOpenVolumes {
 		copy(tmpContainer, rhs)
 		r.AvoidedAddresses = tmpContainer
 	}
+	if rhs := m.SlowAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SlowAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -215,6 +220,15 @@ func (this *GetOpenVolumes) EqualVT(that *GetOpenVolumes) bool {
 	}
 	for i, vx := range this.AvoidedAddresses {
 		vy := that.AvoidedAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SlowAddresses) != len(that.SlowAddresses) {
+		return false
+	}
+	for i, vx := range this.SlowAddresses {
+		vy := that.SlowAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -495,6 +509,15 @@ func (m *GetOpenVolumes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SlowAddresses) > 0 {
+		for iNdEx := len(m.SlowAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SlowAddresses[iNdEx])
+			copy(dAtA[i:], m.SlowAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.AvoidedAddresses) > 0 {
 		for iNdEx := len(m.AvoidedAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -949,6 +972,12 @@ func (m *GetOpenVolumes) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.SlowAddresses) > 0 {
+		for _, s := range m.SlowAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1305,6 +1334,38 @@ func (m *GetOpenVolumes) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AvoidedAddresses = append(m.AvoidedAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlowAddresses = append(m.SlowAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

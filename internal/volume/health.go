@@ -35,6 +35,10 @@ const (
 	// maxStalledTicks ends the probing of a node that may have left the cluster.
 	maxStalledTicks = 6000
 	broadcastTicks  = 10
+	// A stalled disk is unreachable once a probe fails or is unanswered for unreachableTicks, or once
+	// its batch has run for hungTicks. Until then it is only slow, and lowers the copies of no write.
+	unreachableTicks = 40
+	hungTicks        = int(attemptTimeout / tickInterval)
 )
 
 var errNoProgress = errors.New("no progress within the timeout")
@@ -82,6 +86,7 @@ type diskHealth struct {
 	// Reads are counted separately because cached reads succeed on a disk that cannot write.
 	writes, reads callCounter
 	isStalled     atomic.Bool
+	isUnreachable atomic.Bool
 	isProbing     atomic.Bool
 	// isExcluded is the controller's verdict; isStalled is this client's own.
 	isExcluded atomic.Bool
@@ -97,6 +102,8 @@ type diskHealth struct {
 	// its maximum since the last answered write, and peakDelayTicks the decaying maximum of those.
 	delayTicks, longestDelayTicks, peakDelayTicks              int
 	stalledTicks, remainingRecoveryTicks, remainingActiveTicks int
+	// probingTicks is the age of the unanswered probe.
+	probingTicks int
 }
 
 const (
@@ -147,15 +154,22 @@ func (h *healthMonitor) getDisk(member *pb.VolumeMember) *diskHealth {
 	return h.disks[key]
 }
 
-func (h *healthMonitor) listStalledAddresses() (addresses []string) {
+// listStalledAddresses returns the nodes with a stalled disk, and those of them that are reachable: no disk
+// of theirs is unreachable, or one of their openDisks is not stalled.
+func (h *healthMonitor) listStalledAddresses(openDisks []*diskHealth) (stalled, slow []string) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for address, node := range h.nodes {
-		if node.stalledDiskCount.Load() > 0 {
-			addresses = append(addresses, address)
+		if node.stalledDiskCount.Load() == 0 {
+			continue
+		}
+		stalled = append(stalled, address)
+		if !slices.ContainsFunc(h.diskList, func(d *diskHealth) bool { return d.node == node && d.isStalled.Load() && d.isUnreachable.Load() }) ||
+			slices.ContainsFunc(openDisks, func(d *diskHealth) bool { return d.node == node && !d.isStalled.Load() }) {
+			slow = append(slow, address)
 		}
 	}
-	return addresses
+	return stalled, slow
 }
 
 func (d *diskHealth) isNodeStalled() bool { return d.node.stalledDiskCount.Load() > 0 }
@@ -246,6 +260,7 @@ func (h *healthMonitor) checkDisk(disk *diskHealth) {
 	default:
 		disk.delayTicks = 0
 	}
+	h.updateReachability(disk, isProbing, probeResult)
 	disk.longestDelayTicks = max(disk.longestDelayTicks, disk.delayTicks)
 	if disk.remainingRecoveryTicks > 0 {
 		if disk.remainingRecoveryTicks--; disk.remainingRecoveryTicks == 0 {
@@ -270,6 +285,18 @@ func (h *healthMonitor) checkDisk(disk *diskHealth) {
 		h.markStalled(disk, errNoProgress)
 	case disk.delayTicks >= probeTicks-1:
 		h.startProbe(disk)
+	}
+}
+
+func (h *healthMonitor) updateReachability(disk *diskHealth, isProbing bool, probeResult int64) {
+	switch {
+	case probeResult != probeNone:
+		disk.probingTicks = 0
+		disk.isUnreachable.Store(probeResult == probeFailed || disk.delayTicks >= hungTicks)
+	case isProbing:
+		if disk.probingTicks++; disk.probingTicks >= max(unreachableTicks, h.getStallTicks(disk)) {
+			disk.isUnreachable.Store(true)
+		}
 	}
 }
 

@@ -77,3 +77,52 @@ func TestStallTimeoutAllowsForTheStarvationOfTheNode(t *testing.T) {
 	monitor.diskList[4].schedulingDelay.Store(int64(time.Hour))
 	require.Equal(t, []int{0, 0, 0, 0, 1}, simulateDisks(monitor, maxStarvedTicks, 1, 1, 1, 1, 1000))
 }
+
+func TestStalledNodeIsOnlySlowWhileItAnswersAndItsDiskIsNotHung(t *testing.T) {
+	monitor := newSimulatedMonitor()
+	requireSlow := func(openDisks []*diskHealth, expected ...string) {
+		t.Helper()
+		stalled, slow := monitor.listStalledAddresses(openDisks)
+		require.Equal(t, []string{"2"}, stalled)
+		require.Equal(t, expected, slow)
+	}
+	simulateDisks(monitor, hungTicks-1, 1, 1, 1000)
+	requireSlow(nil, "2")
+
+	runWithoutAnswer := func(tickCount int) {
+		for range tickCount {
+			monitor.checkDisk(monitor.diskList[2])
+		}
+	}
+	runWithoutAnswer(unreachableTicks - 1)
+	requireSlow(nil, "2")
+	runWithoutAnswer(1)
+	requireSlow(nil)
+
+	simulateDisks(monitor, minStallTicks, 1, 1, 1000)
+	requireSlow(nil, "2")
+	monitor.diskList[2].probeResult.Store(probeFailed)
+	runWithoutAnswer(1)
+	requireSlow(nil)
+
+	simulateDisks(monitor, hungTicks, 1, 1, 1000)
+	requireSlow(monitor.diskList)
+	requireSlow([]*diskHealth{monitor.getDisk(&pb.VolumeMember{DiskId: 2, Address: "2"})}, "2")
+}
+
+func TestOtherDiskOfAStalledNodeIsTheLastChoice(t *testing.T) {
+	monitor := newSimulatedMonitor()
+	makeVolume := func(diskID uint64, address string) *openVolume {
+		disks := []*diskHealth{monitor.getDisk(&pb.VolumeMember{DiskId: diskID, Address: address})}
+		return &openVolume{volumeRecord: &volumeRecord{Volume: &pb.Volume{Code: &pb.RedundancyCode{DataCount: 1}}, disks: disks}}
+	}
+	stalled, sibling, other := makeVolume(1, "first"), makeVolume(2, "first"), makeVolume(3, "second")
+	monitor.markStalled(stalled.disks[0], errNoProgress)
+	write := &chunkWrite{client: &Client{}}
+	write.client.openVolumes.Store(&openVolumeSet{replicated: []*openVolume{stalled, sibling, other}})
+	require.Same(t, other, write.selectVolume(time.Now()))
+	write.running = []*writeAttempt{{volume: other}}
+	require.Same(t, sibling, write.selectVolume(time.Now()))
+	write.running = append(write.running, &writeAttempt{volume: stalled})
+	require.Nil(t, write.selectVolume(time.Now()))
+}

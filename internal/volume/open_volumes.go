@@ -72,7 +72,8 @@ func (c *Client) runRefresher() {
 
 func (c *Client) refreshOpenVolumes() error {
 	previous, stallCount := c.openVolumes.Load(), c.health.stallCount.Load()
-	request := &pb.GetOpenVolumes{NodeName: c.options.NodeName, LocalAddress: c.options.LocalAddress, AvoidedAddresses: c.health.listStalledAddresses()}
+	request := &pb.GetOpenVolumes{NodeName: c.options.NodeName, LocalAddress: c.options.LocalAddress}
+	request.AvoidedAddresses, request.SlowAddresses = c.health.listStalledAddresses(c.listOpenDisks())
 	known := map[uint64]*openVolume{}
 	for _, volume := range slices.Concat(previous.replicated, previous.coded) {
 		if known[volume.Id] = volume; volume.isClosed.Load() {
@@ -168,16 +169,18 @@ func (v *openVolume) getSharedCost(now time.Time) int64 {
 }
 
 // chooseVolume returns the best usable volume that is not excluded, or nil. It prefers, in order:
-// no slow disk, no recovering node, a short queue, a low getCost, and the volume whose turn it is.
+// no stalled node, no slow disk, no recovering node, a short queue, a low getCost, and the volume whose turn it is.
 func chooseVolume(volumes []*openVolume, turn int64, getCost func(*openVolume) int64, isExcluded func(*openVolume) bool) *openVolume {
 	var storage [16]*openVolume
 	best, bestRank := storage[:0], [3]int64{}
 	for _, volume := range volumes {
-		if volume.isClosed.Load() || volume.hasMember((*diskHealth).isNodeStalled) || isExcluded(volume) {
+		if volume.isClosed.Load() || volume.hasMember(func(disk *diskHealth) bool { return disk.isStalled.Load() }) || isExcluded(volume) {
 			continue
 		}
 		rank := [3]int64{0, volume.pendingBytes.Load() / rotationSize, getCost(volume)}
-		if volume.hasMember((*diskHealth).isSlow) {
+		if volume.hasMember((*diskHealth).isNodeStalled) {
+			rank[0] = 3
+		} else if volume.hasMember((*diskHealth).isSlow) {
 			rank[0] = 2
 		} else if volume.hasMember((*diskHealth).isNodeRecovering) {
 			rank[0] = 1

@@ -61,6 +61,11 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 			avoided[n] = true
 		}
 	}
+	if len(request.SlowAddresses) > 0 && !p.openOnDemand(poolReplicated, avoided) {
+		for _, address := range request.SlowAddresses {
+			delete(avoided, p.nodes[address]) // Only unreachable nodes lower the redundancy of a write.
+		}
+	}
 	if len(avoided) > 0 && (len(p.listWritableNodes(avoided)) < minCopyCount || p.isOutOfSpace(avoided)) {
 		clear(avoided) // No volume can exclude them all, so the gateway has to try them again.
 	}
@@ -90,11 +95,11 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 	return nil
 }
 
-// isOutOfSpace reports whether full disks, and not unreachable or avoided nodes, leave a new volume short of members.
+// isOutOfSpace reports whether full disks, and not draining disks or unreachable or avoided nodes, leave a new volume short of members.
 func (p *Planner) isOutOfSpace(avoided map[*node]bool) bool {
 	reachableCount, spaciousCount := 0, 0
 	for _, n := range p.nodeList {
-		if !avoided[n] && slices.ContainsFunc(n.disks, (*disk).isReachable) {
+		if !avoided[n] && slices.ContainsFunc(n.disks, func(d *disk) bool { return d.isReachable() && !d.isDraining }) {
 			reachableCount++
 			spaciousCount += convertBool(n.hasSpace())
 		}

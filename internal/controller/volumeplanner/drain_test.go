@@ -86,3 +86,16 @@ func TestDiskWithANewBootIsCompared(t *testing.T) {
 		s.requireFullRedundancy()
 	})
 }
+
+func TestWritesContinueBesideADrainedDiskAndADeadNode(t *testing.T) {
+	runSimulation(t, 4, 1, func(s *simulator) {
+		s.startPlanner()
+		s.setDrainingDisks(0, firstDiskID)
+		advanceTime(time.Minute)
+		s.stopNode(3)
+		advanceTime(time.Second)
+		volumes := s.getVolumes(1)
+		require.False(t, volumes.IsFull)
+		require.Equal(t, map[string]bool{"storage-1": true, "storage-2": true}, getAddresses(volumes.Replicated[0]))
+	})
+}

@@ -55,3 +55,26 @@ func TestSlowDiskIsAvoidedOnlyAtFullRedundancy(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeThatIsSlowForAGatewayLowersNoCopyCount(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		nodeCount               int
+		avoided, slow, expected []string
+	}{
+		"replaceable":   {4, []string{"storage-1"}, []string{"storage-1"}, []string{"storage-0", "storage-2", "storage-3"}},
+		"irreplaceable": {3, []string{"storage-1"}, []string{"storage-1"}, []string{"storage-0", "storage-1", "storage-2"}},
+		"beside an unreachable node": {
+			4, []string{"storage-1", "storage-2"}, []string{"storage-1"}, []string{"storage-0", "storage-1", "storage-3"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, scenario.nodeCount, 1, func(s *simulator) {
+				s.startPlanner()
+				volumes, err := s.requestVolumes(&pb.GetOpenVolumes{AvoidedAddresses: scenario.avoided, SlowAddresses: scenario.slow})
+				require.NoError(t, err)
+				require.Equal(t, scenario.expected, listCommonAddresses(volumes.Replicated))
+				s.requireFullRedundancy()
+			})
+		})
+	}
+}
