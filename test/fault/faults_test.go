@@ -23,6 +23,7 @@ type fault struct {
 func listProcessAndNetworkFaults() []fault {
 	return []fault{
 		{"kill", (*scenario).killNode},
+		{"restart gracefully", (*scenario).restartGracefully},
 		{"pause", (*scenario).pauseNode},
 		{"isolate", (*scenario).isolateNode},
 		{"block outbound traffic of", (*scenario).blockOutbound},

@@ -111,7 +111,7 @@ func TestListings(t *testing.T) {
 	initialStatus, err := s.cluster.GetStatus()
 	require.NoError(t, err)
 	s.startLoad()
-	faults := append(listProcessAndNetworkFaults(), fault{"restart gracefully", (*scenario).restartGracefully})
+	faults := listProcessAndNetworkFaults()
 	s.injectFaults(faults, func() *cluster.Node {
 		for range 4 {
 			require.NoError(t, s.cluster.SplitRange(listings.GetBucket(), listings.GetRandomKey(s.random)))
