@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -24,7 +26,7 @@ func createFilledFile(t *testing.T, spool *Spool) (*File, []byte) {
 
 func TestFileHasNoNameAndNoPlaintext(t *testing.T) {
 	directory := t.TempDir()
-	spool := New([]string{directory + "/missing", directory})
+	spool := New([]string{directory + "/missing", directory}, nil)
 	file, content := createFilledFile(t, spool)
 	names, err := os.ReadDir(directory)
 	require.NoError(t, err)
@@ -53,7 +55,7 @@ func TestDamagedFileIsNotRead(t *testing.T) {
 			return err
 		},
 	} {
-		file, content := createFilledFile(t, New([]string{t.TempDir()}))
+		file, content := createFilledFile(t, New([]string{t.TempDir()}, nil))
 		require.NoError(t, damage(file))
 		require.Error(t, file.ReadBytes(content), name)
 		file.Close()
@@ -61,8 +63,61 @@ func TestDamagedFileIsNotRead(t *testing.T) {
 }
 
 func TestFileThatCouldFillTheFileSystemIsRefused(t *testing.T) {
-	spool := New([]string{t.TempDir()})
+	spool := New([]string{t.TempDir()}, nil)
 	_, err := spool.CreateFile(math.MaxInt64 / 2)
 	require.ErrorContains(t, err, "bytes available")
 	require.Zero(t, spool.promisedSize.Load())
+}
+
+// hangWrites occupies every write slot of d with an operation that does not return until resume is called.
+func hangWrites(d *directory) (resume func()) {
+	resumed := make(chan struct{})
+	for range maxOperationCount {
+		go func() { _ = d.runOperation(d.writes, func() error { <-resumed; return nil }, func() {}) }()
+	}
+	synctest.Wait()
+	return func() {
+		close(resumed)
+		synctest.Wait()
+	}
+}
+
+func TestHungDirectoryIsSkippedUntilItResponds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stalls := make(chan error, maxOperationCount)
+		spool := New([]string{t.TempDir(), t.TempDir()}, func(err error) { stalls <- err })
+		file, content := createFilledFile(t, spool)
+		resume, start := hangWrites(spool.directories[0]), time.Now()
+		require.ErrorIs(t, file.AppendBytes(content[:BlockSize]), errStalled)
+		require.ErrorContains(t, <-stalls, spool.directories[0].path)
+
+		actual := make([]byte, len(content))
+		require.NoError(t, file.ReadBytes(actual))
+		require.True(t, bytes.Equal(content, actual))
+		file.Close()
+		second, _ := createFilledFile(t, spool)
+		second.Close()
+		require.Same(t, spool.directories[1], second.directory)
+		require.Equal(t, writeTimeout, time.Since(start))
+
+		resume()
+		require.ErrorIs(t, file.file.Close(), os.ErrClosed)
+		third, _ := createFilledFile(t, spool)
+		third.Close()
+		require.Same(t, spool.directories[0], third.directory)
+		require.Empty(t, stalls)
+		require.Zero(t, spool.promisedSize.Load())
+	})
+}
+
+func TestOverdueOperationKeepsItsBufferUntilItReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, resumed, released := newDirectory("hung", func(error) {}), make(chan struct{}), make(chan struct{}, 1)
+		err := d.runOperation(d.reads, func() error { <-resumed; return nil }, func() { released <- struct{}{} })
+		require.ErrorIs(t, err, errStalled)
+		synctest.Wait()
+		require.Empty(t, released)
+		close(resumed)
+		<-released
+	})
 }
