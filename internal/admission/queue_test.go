@@ -87,7 +87,8 @@ func TestTimeoutsAreOrdered(t *testing.T) {
 		"slow disks get longer than unresponsive ones":        {ChunkWriteTimeout, SlowChunkWriteTimeout},
 		"a client sees the failure of a queued call":          {QueueTimeout + max(MetadataTimeout, ChunkWriteTimeout), defaultClientTimeout},
 		"a client sees the failure of a slow write":           {OverloadQueueTimeout + overloadInterval + SlowChunkWriteTimeout, defaultClientTimeout},
-		"an idle connection outlasts a stalled request":       {max(ClientProgressTimeout, defaultClientTimeout), ClientIdleTimeout},
+		"an idle connection outlasts a stalled request":       {max(ClientHeaderTimeout, defaultClientTimeout), ClientIdleTimeout},
+		"a client sees the timeout of its upload":             {ClientUploadTimeout, defaultClientTimeout},
 	} {
 		require.Less(t, pair[0], pair[1], reason)
 	}

@@ -8,8 +8,7 @@ const (
 	// MetadataHedgeDelay is the wait for a range's answer before another replica is tried as well: a
 	// paused node resets no connection.
 	MetadataHedgeDelay = 250 * time.Millisecond
-	// DisconnectDelay is how long a request continues after its client has closed the connection. A
-	// client that closed only its sending side is still answered within it.
+	// DisconnectDelay is how long a request continues after its client has closed the connection.
 	DisconnectDelay = 250 * time.Millisecond
 	// permitEpoch is the shortest time for which a permit counts against the limit, and half of the
 	// longest. Work that waits for an unavailable range or node thus blocks no other work for long.
@@ -36,8 +35,8 @@ const (
 	ChunkReadRetryTimeout = 10 * time.Second
 	// QueueTimeout is the longest wait of any work in a queue of a gateway.
 	QueueTimeout = 20 * time.Second
-	// ClientProgressTimeout limits the wait for a request header, and for each 32 KiB of a body.
-	ClientProgressTimeout = 20 * time.Second
+	// ClientHeaderTimeout limits the wait for a whole request header.
+	ClientHeaderTimeout = 20 * time.Second
 	// MetadataTimeout is how long a request to a range is retried.
 	MetadataTimeout = 30 * time.Second
 	// ChunkReadTimeout allows for the recovery of a large member after a restart.
@@ -46,6 +45,12 @@ const (
 	ChunkWriteTimeout = 30 * time.Second
 	// SlowChunkWriteTimeout applies instead while the write waits for a node that makes progress.
 	SlowChunkWriteTimeout = 50 * time.Second
+	// ClientUploadTimeout limits the wait for the next byte of a request body. The bandwidth limit of the AWS CLI sends
+	// 256 KiB on each of 10 connections in turn, so at 100 KB/s each is silent for 26 s.
+	ClientUploadTimeout = 50 * time.Second
 	// ClientIdleTimeout exceeds that of the common clients, so that they are the ones to close a connection.
 	ClientIdleTimeout = 2 * time.Minute
+	// ClientDownloadTimeout limits the wait until a client acknowledges the next byte of a response. A slow reader opens
+	// its window in steps of up to megabytes, and a restore pauses while its disk is busy.
+	ClientDownloadTimeout = 15 * time.Minute
 )

@@ -86,6 +86,18 @@ func TestSDKSignaturesAreAccepted(t *testing.T) {
 	}
 }
 
+func TestProxyMayRemoveSignedExpect(t *testing.T) {
+	// The SDK's signer skips the header only under its canonical name.
+	request := newHTTPRequest(t, "/bucket/key")
+	request.Header["expect"] = []string{"100-continue"}
+	require.Contains(t, signRequest(t, request, "us-east-1").Header.Get("Authorization"), "expect;")
+	require.NoError(t, authenticateAt(request, testTime))
+	request.Header["expect"] = []string{""}
+	require.ErrorIs(t, authenticateAt(request, testTime), SignatureDoesNotMatch)
+	delete(request.Header, "expect")
+	require.NoError(t, authenticateAt(request, testTime))
+}
+
 func TestChangedRequestsAreRefused(t *testing.T) {
 	replaceInAuthorization := func(old, replacement string) func(*http.Request) {
 		return func(r *http.Request) {

@@ -19,8 +19,12 @@ func appendCanonicalRequest(text []byte, request *Request, signature *signatureV
 	text = appendLines(text, request.Method, path)
 	text = append(appendCanonicalQuery(text, request.Query, signature.isPresigned), '\n')
 	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
-		text = append(append(text, name...), ':')
-		text = append(appendCollapsed(text, request.Header.Join(name)), '\n')
+		value := request.Header.Join(name)
+		if value == "" && name == "expect" && !request.Header.Has(name) {
+			// A proxy that answers the expectation itself removes the header, for which HTTP defines only this value.
+			value = "100-continue"
+		}
+		text = append(appendCollapsed(append(append(text, name...), ':'), value), '\n')
 	}
 	return append(appendLines(text, "", signature.signedHeaders), signature.payloadHash...)
 }

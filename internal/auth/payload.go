@@ -123,7 +123,7 @@ func (p *Payload) convertEnd(err error) error {
 	case isEnd:
 		return io.EOF
 	case errors.Is(err, httpserver.ErrBodyTimeout):
-		return object.NewError(RequestTimeout, "The body was sent too slowly, and timed out after %d bytes.", p.readCount)
+		return object.NewError(RequestTimeout, "The body stalled after %d bytes, and timed out.", p.readCount)
 	case object.GetCode(err) != object.InternalError:
 		return err
 	}

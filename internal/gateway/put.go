@@ -32,6 +32,10 @@ func (g *Gateway) putObject(
 		if err := g.checkPrecondition(ctx, request, token); err != nil {
 			return nil, err
 		}
+	} else if request.Body.IsDeferred {
+		if _, err := g.confirmBucket(ctx, request.ObjectName); err != nil {
+			return nil, err
+		}
 	}
 	write := &partWrite{gateway: g, caller: request.Caller, name: request.ObjectName, body: request.Body}
 	write.part.Number = 1

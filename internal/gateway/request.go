@@ -39,6 +39,8 @@ type Body struct {
 	Reader io.Reader
 	// Size is the declared length, or UnknownSize.
 	Size int64
+	// IsDeferred means that the client sends nothing before the first read, so that an earlier refusal saves a large transfer.
+	IsDeferred bool
 	// ExpectedMD5 is the decoded Content-MD5, or nil.
 	ExpectedMD5 []byte
 	// ChecksumAlgorithm selects the checksum to compute and store.

@@ -23,13 +23,10 @@ type connection struct {
 	stream net.Conn
 	reader *bufio.Reader
 	cancel context.CancelFunc
-	// isIdle is true between requests. Whoever resets it owns the connection: a request, or Shutdown.
+	// isIdle is true from a response until the next request. Whoever resets it owns the connection: a request, or Shutdown.
 	isIdle atomic.Bool
 
-	// The connection may block for readBudget in reads until it has received readCredit more bytes.
-	// Time in which the handler does not read, as when it waits for memory, is not charged.
-	readBudget time.Duration
-	readCredit int
+	probe probeState
 
 	parser   headerParser
 	request  Request
@@ -38,12 +35,12 @@ type connection struct {
 }
 
 func newConnection(server *Server, accepted net.Conn) *connection {
-	socket := newSocket(accepted, server.options.Timeout)
+	socket := newSocket(accepted, server.options.Timeouts.Header)
 	c := &connection{server: server, socket: socket, stream: socket}
 	if server.options.TLS != nil {
 		c.stream = tls.Server(socket, server.options.TLS)
 	}
-	c.reader = bufio.NewReaderSize(c, readBufferSize)
+	c.reader = bufio.NewReaderSize(c.stream, readBufferSize)
 	c.request.Context, c.cancel = context.WithCancel(context.Background())
 	c.request.RemoteAddress, c.request.Body = socket.RemoteAddr().String(), &c.body
 	c.response.connection = c
@@ -62,7 +59,7 @@ func (c *connection) serveRequests() {
 			c.server.options.Logger.Error("request handler panicked", "path", c.request.Path, "panic", value, "stack", string(debug.Stack()))
 		}
 	}()
-	for timeout := c.server.options.Timeout; c.waitForRequest(timeout) && c.serveRequest(); {
+	for timeout := c.server.options.Timeouts.Header; c.waitForRequest(timeout) && c.serveRequest(); {
 		timeout = idleTimeout
 	}
 }
@@ -70,10 +67,7 @@ func (c *connection) serveRequests() {
 // waitForRequest reports whether the first byte of a request arrived before timeout and Shutdown.
 func (c *connection) waitForRequest(timeout time.Duration) bool {
 	c.isIdle.Store(true)
-	if c.server.isStopping.Load() {
-		return false
-	}
-	c.setReadBudget(timeout)
+	c.socket.limitAllReads(timeout)
 	_, err := c.reader.Peek(1)
 	if err != nil {
 		if failure, ok := errors.AsType[tls.RecordHeaderError](err); ok && failure.Conn != nil {
@@ -87,8 +81,8 @@ func (c *connection) waitForRequest(timeout time.Duration) bool {
 
 // serveRequest reports whether the connection can serve another request.
 func (c *connection) serveRequest() bool {
-	timeout := c.server.options.Timeout
-	c.setReadBudget(timeout)
+	timeouts := &c.server.options.Timeouts
+	c.socket.limitAllReads(timeouts.Header)
 	framing, err := c.parser.readHeader(c.reader, &c.request)
 	if err != nil {
 		if errors.Is(err, ErrHeaderTooLarge) || errors.Is(err, ErrMalformedRequest) {
@@ -96,15 +90,15 @@ func (c *connection) serveRequest() bool {
 		}
 		return false
 	}
-	c.setReadBudget(timeout)
+	c.socket.limitEachRead(timeouts.Upload)
 	c.body.startBody(c, framing.expectsContinue)
 	c.response.startResponse(c.request.Method == http.MethodHead, framing.closesConnection)
+	c.probe.allowProbe()
 	c.server.options.Handler(&c.response, &c.request)
 	isComplete := c.response.finishResponse()
 	if isDownload := isTimeout(c.response.err); isDownload || errors.Is(c.body.err, ErrBodyTimeout) {
-		c.server.options.Logger.Warn("ending a transfer below the minimum rate", "remote_address", c.request.RemoteAddress,
-			"method", c.request.Method, "path", c.request.Path, "is_download", isDownload,
-			"min_bytes", progressSize, "per", timeout.String())
+		c.server.options.Logger.Warn("ending a stalled transfer", "remote_address", c.request.RemoteAddress,
+			"method", c.request.Method, "path", c.request.Path, "is_download", isDownload)
 	}
 	if !isComplete {
 		return false
@@ -112,6 +106,10 @@ func (c *connection) serveRequest() bool {
 	if c.response.closesConnection {
 		c.closeGracefully()
 		return false
+	}
+	if c.body.err == nil {
+		// The client may be unauthenticated, so it must not keep a new connection out.
+		c.isIdle.Store(true)
 	}
 	return c.body.discardRest()
 }
@@ -125,39 +123,15 @@ func (c *connection) refuseRequest(err error) {
 	}
 }
 
-// closeGracefully discards input until the client closes, for at most one timeout. Closing a socket
+// closeGracefully discards input until the client closes or stalls. Closing a socket
 // with unread input resets it, and a client that is still sending would never see the response.
 func (c *connection) closeGracefully() {
 	if stream, ok := c.stream.(interface{ CloseWrite() error }); ok {
 		_ = stream.CloseWrite()
 	}
 	c.isIdle.Store(true)
-	if !c.server.isStopping.Load() {
-		_ = c.socket.SetReadDeadline(time.Now().Add(c.server.options.Timeout))
-		_, _ = io.Copy(io.Discard, c.socket)
-	}
-}
-
-func (c *connection) setReadBudget(budget time.Duration) {
-	c.readBudget, c.readCredit = budget, progressSize
-}
-
-// Read reads from the stream within the budget.
-func (c *connection) Read(destination []byte) (int, error) {
-	if c.readCredit <= 0 {
-		c.setReadBudget(c.server.options.Timeout)
-	}
-	start := time.Now()
-	if c.stream == c.socket {
-		_ = c.socket.SetReadDeadline(start.Add(c.readBudget))
-	} else {
-		// A TLS read can write, as in the handshake.
-		_ = c.socket.SetDeadline(start.Add(c.readBudget))
-	}
-	count, err := c.stream.Read(destination)
-	c.readBudget -= time.Since(start)
-	c.readCredit -= count
-	return count, err
+	c.socket.limitEachRead(c.server.options.Timeouts.Upload)
+	_, _ = io.Copy(io.Discard, struct{ io.Reader }{c.socket})
 }
 
 // writeBuffers sends head and then tail, in one system call if the socket takes them.
@@ -168,8 +142,12 @@ func (c *connection) writeBuffers(head, tail []byte) error {
 
 // writeUntil is writeBuffers that stops without an error at deadline, unless that is zero. It returns the count of bytes taken.
 func (c *connection) writeUntil(head, tail []byte, deadline time.Time) (takenCount int, err error) {
+	if len(head) > 0 && c.probe.forbidProbe() {
+		head, takenCount = head[len(probeText):], len(probeText)
+	}
 	if c.stream == c.socket {
-		return c.socket.writeUntil(head, tail, deadline)
+		count, err := c.socket.writeUntil(head, tail, deadline)
+		return takenCount + count, err
 	}
 	for {
 		if err := c.socket.flushUntil(deadline); err != nil || len(c.socket.unsent) > 0 || len(head)+len(tail) == 0 {

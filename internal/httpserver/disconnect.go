@@ -6,14 +6,11 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/rangestore/rangestore/internal/admission"
 )
 
-// disconnectWatcher reports the connections that their clients have closed, also while no goroutine
+// disconnectWatcher reports the connections that have received a FIN or a reset, also while no goroutine
 // reads them. It has one epoll instance that waits only for that event, so a request costs it nothing.
 type disconnectWatcher struct {
 	epoll *os.File
@@ -21,8 +18,8 @@ type disconnectWatcher struct {
 
 	mutex sync.Mutex
 	// Descriptors are reused at once, so events carry an ID instead.
-	lastID  int32
-	cancels map[int32]func()
+	lastID    int32
+	callbacks map[int32]func()
 }
 
 func startDisconnectWatcher() (*disconnectWatcher, error) {
@@ -32,7 +29,7 @@ func startDisconnectWatcher() (*disconnectWatcher, error) {
 	}
 	// The runtime polls a descriptor that is not blocking. Neither call can fail for an open one.
 	_ = unix.SetNonblock(descriptor, true)
-	w := &disconnectWatcher{epoll: os.NewFile(uintptr(descriptor), "epoll"), cancels: map[int32]func(){}}
+	w := &disconnectWatcher{epoll: os.NewFile(uintptr(descriptor), "epoll"), callbacks: map[int32]func(){}}
 	w.raw, _ = w.epoll.SyscallConn()
 	go func() { _ = w.raw.Read(w.handleEvents) }()
 	return w, nil
@@ -49,21 +46,21 @@ func (w *disconnectWatcher) handleEvents(descriptor uintptr) (isDone bool) {
 			return false
 		}
 		for _, event := range events[:max(count, 0)] {
-			if cancel := w.removeSocket(event.Fd); cancel != nil {
-				time.AfterFunc(admission.DisconnectDelay, cancel)
+			if callback := w.removeSocket(event.Fd); callback != nil {
+				callback()
 			}
 		}
 	}
 }
 
-// addSocket arranges for cancel to be called after the client has closed socket. If the kernel has
+// addSocket arranges for callback, which must not block, to be called once. If the kernel has
 // no room for that, the socket's requests run to their end.
-func (w *disconnectWatcher) addSocket(socket net.Conn, cancel func()) (id int32) {
+func (w *disconnectWatcher) addSocket(socket net.Conn, callback func()) (id int32) {
 	w.mutex.Lock()
-	for id = w.lastID + 1; w.cancels[id] != nil; {
+	for id = w.lastID + 1; w.callbacks[id] != nil; {
 		id++
 	}
-	w.lastID, w.cancels[id] = id, cancel
+	w.lastID, w.callbacks[id] = id, callback
 	w.mutex.Unlock()
 	useDescriptor(socket, func(descriptor uintptr) {
 		_ = w.raw.Control(func(epoll uintptr) {
@@ -74,23 +71,27 @@ func (w *disconnectWatcher) addSocket(socket net.Conn, cancel func()) (id int32)
 	return id
 }
 
-// removeSocket returns the socket's cancel function, or nil. The kernel removes a closed socket by itself.
-func (w *disconnectWatcher) removeSocket(id int32) (cancel func()) {
+// removeSocket returns the socket's callback, or nil. The kernel removes a closed socket by itself.
+func (w *disconnectWatcher) removeSocket(id int32) (callback func()) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	cancel = w.cancels[id]
-	delete(w.cancels, id)
-	return cancel
+	callback = w.callbacks[id]
+	delete(w.callbacks, id)
+	return callback
 }
 
-// isDisconnected reports whether the client has closed socket, even if its request is still unread.
-func isDisconnected(socket net.Conn) bool {
-	var readyCount int
+// pollSocket returns those of events that socket has now, and unix.POLLHUP after a reset.
+func pollSocket(socket net.Conn, events int16) int16 {
+	descriptors := []unix.PollFd{{Events: events}}
 	useDescriptor(socket, func(descriptor uintptr) {
-		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		descriptors[0].Fd = int32(descriptor)
+		_, _ = unix.Poll(descriptors, 0)
 	})
-	return readyCount > 0
+	return descriptors[0].Revents
 }
+
+// hasInputEnded reports whether the client has closed at least its sending side, even if its request is still unread.
+func hasInputEnded(socket net.Conn) bool { return pollSocket(socket, unix.POLLRDHUP) != 0 }
 
 // useDescriptor does not call use if socket is closed.
 func useDescriptor(socket net.Conn, use func(descriptor uintptr)) {

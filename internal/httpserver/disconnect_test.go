@@ -1,12 +1,18 @@
 package httpserver
 
 import (
+	"bufio"
+	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admission"
 )
 
 func TestDisconnectCancelsOnlyThatRequest(t *testing.T) {
@@ -33,19 +39,81 @@ func TestDisconnectCancelsOnlyThatRequest(t *testing.T) {
 	require.NoError(t, stayingContext.Err())
 }
 
-func TestClientThatClosesItsSendingSideIsAnswered(t *testing.T) {
-	_, connect := startServer(t, Options{})
-	client := connect()
-	client.sendText(formatPut("/", 2, "") + "ab")
-	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
-	require.Equal(t, "ab", client.readResponse(http.MethodPut).body)
+func TestHalfCloseDoesNotCancelRequests(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, sendGet func(Options) *testClient) {
+		client := sendGet(Options{Handler: func(response ResponseWriter, request *Request) {
+			time.Sleep(2 * admission.DisconnectDelay)
+			assert.NoError(t, request.Context.Err())
+			handleTestRequest(response, request)
+		}})
+		client.sendText(formatPut("/", 2, "Expect: 100-continue\r\n") + "ab")
+		socket := client.socket
+		if stream, isTLS := socket.(*tls.Conn); isTLS {
+			socket = stream.NetConn()
+		}
+		require.NoError(t, socket.(*net.TCPConn).CloseWrite())
+		require.Equal(t, http.StatusOK, client.readResponse(http.MethodGet).status)
+		require.Equal(t, http.StatusContinue, client.readResponse(http.MethodPut).status)
+		require.Equal(t, "ab", client.readResponse(http.MethodPut).body)
+		client.requireClosed()
+	})
 }
 
-func TestIntakeAlternatesBetweenOldAndNewAndSkipsClosedSockets(t *testing.T) {
+// The client has read all that the server has sent, so its kernel sends a FIN and no reset.
+func TestCloseAfterCompleteRequestCancelsIt(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, sendGet func(Options) *testClient) {
+		contexts := make(chan context.Context)
+		client := sendGet(Options{Handler: func(response ResponseWriter, request *Request) {
+			if request.Method == http.MethodPut {
+				contexts <- request.Context
+				<-t.Context().Done()
+			}
+			sendText(response, http.StatusOK, "")
+		}})
+		client.readResponse(http.MethodGet)
+		client.sendText(formatPut("/", 0, ""))
+		ctx := <-contexts
+		require.NoError(t, client.socket.Close())
+		require.Eventually(t, func() bool { return ctx.Err() != nil }, testTimeout, time.Millisecond)
+	})
+}
+
+func TestIntakeServesHalfClosedSocketButNotClosedOne(t *testing.T) {
+	paths := make(chan string, 2)
+	server, _ := startServer(t, Options{Handler: func(response ResponseWriter, request *Request) {
+		paths <- request.Path
+		handleTestRequest(response, request)
+	}})
+	disconnects, err := startDisconnectWatcher()
+	require.NoError(t, err)
+	defer disconnects.stopWatcher()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	var accepted, started []net.Conn
+	probeClient := func(path string, closeSocket func(*net.TCPConn) error) (*testClient, net.Conn) {
+		dialed, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = dialed.Close() })
+		client := &testClient{t, dialed, bufio.NewReader(dialed)}
+		client.sendText(formatPut(path, 2, "") + "ab")
+		require.NoError(t, closeSocket(dialed.(*net.TCPConn)))
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		server.probeAcceptedSocket(accepted, disconnects)
+		return client, accepted
+	}
+	_, accepted := probeClient("/closed", (*net.TCPConn).Close)
+	require.Eventually(t, func() bool { return accepted.SetDeadline(time.Time{}) != nil }, testTimeout, time.Millisecond)
+	client, _ := probeClient("/half-closed", (*net.TCPConn).CloseWrite)
+	require.Equal(t, "ab", client.readResponse(http.MethodPut).body)
+	require.Equal(t, "/half-closed", <-paths)
+}
+
+func TestIntakeAlternatesBetweenOldAndNewAndProbesClosedSockets(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	var accepted, started, probed []net.Conn
 	for index := range 5 {
 		dialed, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
@@ -55,10 +123,12 @@ func TestIntakeAlternatesBetweenOldAndNewAndSkipsClosedSockets(t *testing.T) {
 		defer socket.Close()
 		if accepted = append(accepted, socket); index == 0 {
 			require.NoError(t, dialed.Close())
-			require.Eventually(t, func() bool { return isDisconnected(socket) }, testTimeout, time.Millisecond)
+			require.Eventually(t, func() bool { return hasInputEnded(socket) }, testTimeout, time.Millisecond)
 		}
 	}
 	queue := intakeQueue{sockets: accepted, start: func(socket net.Conn) { started = append(started, socket) }}
+	queue.probe = func(socket net.Conn) { probed = append(probed, socket) }
 	queue.drainQueue()
+	require.Equal(t, accepted[:1], probed)
 	require.Equal(t, []net.Conn{accepted[1], accepted[4], accepted[2], accepted[3]}, started)
 }

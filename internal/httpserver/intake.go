@@ -13,7 +13,8 @@ import (
 type intakeQueue struct {
 	limiter   *admission.Limiter
 	maxLength int
-	start     func(net.Conn)
+	// Each socket is passed to start or, if its input has ended in the queue, to probe.
+	start, probe func(net.Conn)
 
 	mutex      sync.Mutex
 	sockets    []net.Conn
@@ -43,8 +44,8 @@ func (q *intakeQueue) drainQueue() {
 	for isNewest := false; ; isNewest = !isNewest {
 		q.limiter.WaitForIntake()
 		socket := q.takeSocket(isNewest)
-		for socket != nil && isDisconnected(socket) {
-			_ = socket.Close()
+		for socket != nil && hasInputEnded(socket) {
+			q.probe(socket)
 			socket = q.takeSocket(isNewest)
 		}
 		if socket == nil {

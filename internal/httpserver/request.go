@@ -1,13 +1,14 @@
 // Package httpserver is the HTTP/1.1 server under the S3 API. A small request costs it one read,
 // one write and one allocation; journal/http-server.md compares it with net/http. It enforces the
-// limits on header size and transfer rate.
+// limits on header size and on stalled transfers.
 //
 // Invariants:
 //
 //  1. The request path reaches the handler as it was sent: neither decoded nor normalized.
 //  2. A response that is shorter than its declared length ends the connection, so a client never
 //     takes it for a complete one.
-//  3. A client that is refused before its body was read still receives the response.
+//  3. A client that is refused before its body was read still receives the response, however slowly it sends that body.
+//  4. A client that closes only its sending side is served like any other.
 package httpserver
 
 import (
@@ -22,7 +23,7 @@ import (
 )
 
 var (
-	// ErrBodyTimeout is returned by Request.Body when the client sends too slowly.
+	// ErrBodyTimeout is returned by Request.Body when the client sends nothing for Timeouts.Upload.
 	ErrBodyTimeout = errors.New("request body timed out")
 	// ErrHeaderTooLarge means that a request exceeds MaxHeaderSize or MaxFieldCount.
 	ErrHeaderTooLarge = errors.New("request header too large")

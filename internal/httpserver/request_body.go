@@ -42,6 +42,7 @@ func (b *requestBody) Read(destination []byte) (count int, err error) {
 		if b.err = b.connection.writeBuffers([]byte(continueResponse), nil); b.err != nil {
 			return 0, b.err
 		}
+		b.connection.probe.allowProbe()
 	}
 	if b.chunks != nil {
 		if count, err = b.chunks.Read(destination); errors.Is(err, io.EOF) {

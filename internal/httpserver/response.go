@@ -37,7 +37,8 @@ type response struct {
 func (r *response) startResponse(discardsBody, closesConnection bool) {
 	r.fields, r.output, r.remainingSize, r.err = r.fields[:0], r.output[:0], -1, nil
 	r.discardsBody, r.closesConnection, r.hasUnknownLength = discardsBody, closesConnection, false
-	r.connection.socket.renewCredit()
+	// Only a successful request, which is authenticated, gets the download timeout.
+	r.connection.socket.limitWrites(r.connection.server.options.Timeouts.Header)
 }
 
 func (r *response) AddHeader(name, value string) {
@@ -53,6 +54,9 @@ func (r *response) AddHeader(name, value string) {
 
 func (r *response) WriteHeader(status int, contentLength int64) {
 	c := r.connection
+	if status < http.StatusBadRequest {
+		c.socket.limitWrites(c.server.options.Timeouts.Download)
+	}
 	if c.body.awaitsContinue && c.request.ContentLength == 0 {
 		// Some versions of botocore misread the next response if an empty upload gets no 100 Continue.
 		r.output = append(r.output, continueResponse...)

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,15 +19,21 @@ const (
 	MaxHeaderSize = 32 << 10
 	// MaxFieldCount limits the header fields, and the query parameters.
 	MaxFieldCount = 256
-	// DefaultTimeout is the default of Options.Timeout.
-	DefaultTimeout = admission.ClientProgressTimeout
 	// DefaultMaxConnectionCount bounds the memory of connections, about 30 KiB each.
 	DefaultMaxConnectionCount = 16384
-	// progressSize is the number of body bytes that must be transferred within each timeout.
-	progressSize     = 32 << 10
-	idleTimeout      = admission.ClientIdleTimeout
-	acceptRetryDelay = 50 * time.Millisecond
+	idleTimeout               = admission.ClientIdleTimeout
+	acceptRetryDelay          = 50 * time.Millisecond
+	// idleCloseInterval is the interval at which Shutdown closes idle connections. Their next requests may be in transit.
+	idleCloseInterval = 250 * time.Millisecond
 )
+
+// Timeouts limit the waits for a client. A zero field selects the default of package admission.
+type Timeouts struct {
+	// Header limits the wait for a whole request header.
+	Header time.Duration
+	// Upload and Download limit the wait for the next byte of a body. There is no minimum rate.
+	Upload, Download time.Duration
+}
 
 // Options configures a Server.
 type Options struct {
@@ -34,9 +41,8 @@ type Options struct {
 	// RefuseRequest answers a request that is not valid HTTP. err wraps ErrHeaderTooLarge or ErrMalformedRequest.
 	RefuseRequest func(response ResponseWriter, err error)
 	// TLS is nil for plain HTTP.
-	TLS *tls.Config
-	// Timeout limits the wait for a request header, and for each 32 KiB of a body in either direction.
-	Timeout time.Duration
+	TLS      *tls.Config
+	Timeouts Timeouts
 	// MaxConnectionCount is the number of connections at which a new one replaces an idle one, or is closed.
 	MaxConnectionCount int
 	// Limiter, unless it is nil, paces new connections during a backlog.
@@ -52,19 +58,24 @@ type Server struct {
 	mutex       sync.Mutex
 	listeners   []net.Listener
 	connections map[*connection]struct{}
-	// running counts the goroutines of connections.
-	running sync.WaitGroup
+	// runningCount counts the goroutines of connections, and allEnded signals that it is 0.
+	runningCount int
+	allEnded     sync.Cond
 }
 
 // New returns a server that is ready for Serve.
 func New(options Options) *Server {
-	if options.Timeout == 0 {
-		options.Timeout = DefaultTimeout
+	options.Timeouts = Timeouts{
+		Header:   cmp.Or(options.Timeouts.Header, admission.ClientHeaderTimeout),
+		Upload:   cmp.Or(options.Timeouts.Upload, admission.ClientUploadTimeout),
+		Download: cmp.Or(options.Timeouts.Download, admission.ClientDownloadTimeout),
 	}
 	if options.MaxConnectionCount == 0 {
 		options.MaxConnectionCount = DefaultMaxConnectionCount
 	}
-	return &Server{options: options, connections: map[*connection]struct{}{}}
+	s := &Server{options: options, connections: map[*connection]struct{}{}}
+	s.allEnded.L = &s.mutex
+	return s
 }
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes listener.
@@ -74,9 +85,16 @@ func (s *Server) Serve(listener net.Listener) error {
 	if err != nil {
 		return err
 	}
-	defer disconnects.stopWatcher()
+	defer func() {
+		// The requests in progress outlive Serve.
+		go func() {
+			s.waitForConnections()
+			disconnects.stopWatcher()
+		}()
+	}()
 	intake := &intakeQueue{limiter: s.options.Limiter, maxLength: s.options.MaxConnectionCount}
-	intake.start = func(socket net.Conn) { s.startConnection(socket, disconnects) }
+	intake.start = func(socket net.Conn) { s.startConnection(newConnection(s, socket), disconnects) }
+	intake.probe = func(socket net.Conn) { s.probeAcceptedSocket(socket, disconnects) }
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
@@ -97,8 +115,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
-func (s *Server) startConnection(socket net.Conn, disconnects *disconnectWatcher) {
-	c := newConnection(s, socket)
+func (s *Server) startConnection(c *connection, disconnects *disconnectWatcher) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isStopping.Load() || len(s.connections) >= s.options.MaxConnectionCount && !s.evictIdleConnection() {
@@ -106,14 +123,26 @@ func (s *Server) startConnection(socket net.Conn, disconnects *disconnectWatcher
 		return
 	}
 	s.connections[c] = struct{}{}
-	s.running.Go(func() {
-		id := disconnects.addSocket(socket, c.cancel)
+	s.runningCount++
+	go func() {
+		id := disconnects.addSocket(c.socket, c.scheduleProbe)
 		c.serveRequests()
 		disconnects.removeSocket(id)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.connections, c)
-	})
+		if s.runningCount--; s.runningCount == 0 {
+			s.allEnded.Broadcast()
+		}
+	}()
+}
+
+func (s *Server) waitForConnections() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.runningCount > 0 {
+		s.allEnded.Wait()
+	}
 }
 
 // evictIdleConnection reports whether it closed a connection. The caller holds mutex.
@@ -128,7 +157,7 @@ func (s *Server) evictIdleConnection() bool {
 	return false
 }
 
-// Shutdown stops accepting requests and waits for those in progress. When ctx ends, it closes
+// Shutdown stops accepting connections and waits for the requests in progress. When ctx ends, it closes
 // their connections and cancels their contexts.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Lock()
@@ -136,26 +165,31 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	for _, listener := range s.listeners {
 		_ = listener.Close()
 	}
-	for c := range s.connections {
-		if c.isIdle.CompareAndSwap(true, false) {
-			c.closeSocket()
-		}
-	}
 	s.mutex.Unlock()
 	stopped := make(chan struct{})
 	go func() {
-		s.running.Wait()
+		s.waitForConnections()
 		close(stopped)
 	}()
-	select {
-	case <-stopped:
-		return nil
-	case <-ctx.Done():
+	for {
+		select {
+		case <-stopped:
+			return nil
+		case <-time.After(idleCloseInterval):
+			s.closeConnections(false)
+		case <-ctx.Done():
+			s.closeConnections(true)
+			return ctx.Err()
+		}
 	}
+}
+
+func (s *Server) closeConnections(includesActive bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for c := range s.connections {
-		c.closeSocket()
+		if includesActive || c.isIdle.CompareAndSwap(true, false) {
+			c.closeSocket()
+		}
 	}
-	return ctx.Err()
 }

@@ -198,9 +198,10 @@ func TestIncompleteResponseEndsTheConnection(t *testing.T) {
 	}
 }
 
-func TestSlowClientsTimeOut(t *testing.T) {
+func TestStalledClientsTimeOut(t *testing.T) {
+	const timeout = 500 * time.Millisecond
 	writeResult := make(chan error, 1)
-	_, dial := startServer(t, Options{Timeout: 500 * time.Millisecond, Handler: func(response ResponseWriter, request *Request) {
+	_, dial := startServer(t, Options{Timeouts: Timeouts{timeout, timeout, timeout}, Handler: func(response ResponseWriter, request *Request) {
 		if request.Method != http.MethodGet {
 			handleTestRequest(response, request)
 			return
@@ -212,10 +213,10 @@ func TestSlowClientsTimeOut(t *testing.T) {
 	silentClient, headerClient, bodyClient, downloadClient := dial(), dial(), dial(), dial()
 	headerClient.sendText("PUT / HTTP/1.1\r\nHo")
 	downloadClient.sendText("GET / HTTP/1.1\r\nHost: h\r\n\r\n")
-	bodyClient.sendText(formatPut("/", 1<<20, ""))
-	// A byte now and then must not renew the timeout.
+	bodyClient.sendText(formatPut("/", 1<<20, "") + "x")
+	// A byte now and then must not renew the timeout of a header.
 	go func() {
-		for err := error(nil); err == nil; _, err = bodyClient.socket.Write([]byte("x")) {
+		for err := error(nil); err == nil; _, err = headerClient.socket.Write([]byte("x")) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}()
@@ -225,9 +226,37 @@ func TestSlowClientsTimeOut(t *testing.T) {
 	require.True(t, isTimeout(<-writeResult))
 }
 
+// The body takes longer than each timeout, at a few bytes per second.
+func TestClientThatKeepsSendingGetsItsResponse(t *testing.T) {
+	const timeout = 2 * time.Second
+	for _, test := range []struct {
+		name, path   string
+		size, status int
+	}{
+		{"accepted", "/", 100, http.StatusOK},
+		{"refused", "/refuse", 100, http.StatusForbidden},
+		{"refused and closed", "/refuse", 2 * maxDiscardSize, http.StatusForbidden},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runWithAndWithoutTLS(t, func(t *testing.T, sendGet func(Options) *testClient) {
+				client := sendGet(Options{Timeouts: Timeouts{timeout, timeout, timeout}})
+				client.readResponse("GET")
+				client.sendText(formatPut(test.path, test.size, ""))
+				const slowSize = 30
+				for range slowSize {
+					client.sendText("x")
+					time.Sleep(timeout / 20)
+				}
+				client.sendText(strings.Repeat("x", test.size-slowSize))
+				require.Equal(t, test.status, client.readResponse("PUT").status)
+			})
+		})
+	}
+}
+
 func TestHandlerDelayIsNotChargedToTheClient(t *testing.T) {
 	const timeout = time.Second
-	_, dial := startServer(t, Options{Timeout: timeout, Handler: func(response ResponseWriter, request *Request) {
+	_, dial := startServer(t, Options{Timeouts: Timeouts{timeout, timeout, timeout}, Handler: func(response ResponseWriter, request *Request) {
 		time.Sleep(timeout + timeout/5)
 		handleTestRequest(response, request)
 	}})
@@ -274,6 +303,24 @@ func TestShutdownWaitsForActiveRequestsOnly(t *testing.T) {
 	response := activeClient.readResponse("PUT")
 	require.Equal(t, "abc", response.body)
 	require.True(t, response.closesConnection)
+	require.NoError(t, <-result)
+}
+
+func TestDisconnectCancelsRequestDuringShutdown(t *testing.T) {
+	started := make(chan struct{})
+	server, dial := startServer(t, Options{Handler: func(_ ResponseWriter, request *Request) {
+		close(started)
+		<-request.Context.Done()
+	}})
+	idleClient, activeClient := dial(), dial()
+	activeClient.sendText(formatPut("/", 0, ""))
+	<-started
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	result := make(chan error)
+	go func() { result <- server.Shutdown(ctx) }()
+	idleClient.requireClosed()
+	require.NoError(t, activeClient.socket.Close())
 	require.NoError(t, <-result)
 }
 

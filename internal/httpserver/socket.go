@@ -11,31 +11,33 @@ import (
 
 const (
 	// maxRecordSize is the most plaintext in one TLS record.
-	maxRecordSize = 16 << 10
-	// maxCreditTimeouts bounds the credit. A slow receiver opens its window in steps of up to megabytes, so it seems
-	// to be stalled for minutes.
-	maxCreditTimeouts = 15
-	checksPerTimeout  = 4
+	maxRecordSize    = 16 << 10
+	checksPerTimeout = 4
 	// maxUnsentSize bounds the bytes that wait in the kernel for a client to open its window.
 	maxUnsentSize = 1 << 20
 )
 
-// socket is the TCP connection, below TLS. It enforces the minimum rate of responses by the bytes that the client has
-// acknowledged: the kernel wakes a writer only once much of the send buffer is free.
+// socket is the TCP connection, below TLS, so its timeouts see progress within a record. The progress of a response is the
+// bytes that the client has acknowledged: the kernel wakes a writer only once much of the send buffer is free.
 type socket struct {
 	*rawsocket.Conn
-	timeout time.Duration
-	// credit is how long writes may still wait. Each progressSize acknowledged bytes add one timeout.
-	credit                    time.Duration
-	writtenSize, creditedSize int64
+	// readTimeout applies to each read if renewsReadDeadline is set, and otherwise to all together.
+	readTimeout                         time.Duration
+	renewsReadDeadline, hasReadDeadline bool
+
+	// controlTimeout limits the writes that are not part of a response, such as those of the TLS handshake.
+	controlTimeout time.Duration
+	// Writes fail once stalledDuration, their wait since acknowledgedSize last grew, reaches writeTimeout.
+	writeTimeout, stalledDuration time.Duration
+	writtenSize, acknowledgedSize int64
 
 	// With defersWrites, Write keeps in unsent what the kernel does not take at once. TLS cannot continue after a timeout.
 	defersWrites bool
 	unsent       []byte
 }
 
-func newSocket(accepted net.Conn, timeout time.Duration) *socket {
-	s := &socket{Conn: rawsocket.Wrap(accepted), timeout: timeout}
+func newSocket(accepted net.Conn, controlTimeout time.Duration) *socket {
+	s := &socket{Conn: rawsocket.Wrap(accepted), controlTimeout: controlTimeout}
 	s.useDescriptor(func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // It affects only memory.
 	})
@@ -52,13 +54,33 @@ func (s *socket) setResetOnClose(isEnabled bool) {
 	})
 }
 
-// Write serves TLS.
+func (s *socket) limitAllReads(timeout time.Duration) {
+	s.readTimeout, s.renewsReadDeadline, s.hasReadDeadline = timeout, false, false
+}
+
+// limitEachRead does not count the time between reads, in which the handler may wait for memory.
+func (s *socket) limitEachRead(timeout time.Duration) {
+	s.readTimeout, s.renewsReadDeadline = timeout, true
+}
+
+func (s *socket) limitWrites(timeout time.Duration) { s.writeTimeout, s.stalledDuration = timeout, 0 }
+
+func (s *socket) Read(destination []byte) (int, error) {
+	if s.renewsReadDeadline || !s.hasReadDeadline {
+		_ = s.SetReadDeadline(time.Now().Add(s.readTimeout))
+		s.hasReadDeadline = true
+	}
+	return s.Conn.Read(destination)
+}
+
+// Write serves TLS and probes.
 func (s *socket) Write(data []byte) (count int, err error) {
 	switch {
 	case len(s.unsent) > 0:
 	case s.defersWrites:
 		count, err = s.TryWrite(data)
 	default:
+		_ = s.SetWriteDeadline(time.Now().Add(s.controlTimeout))
 		count, err = s.Conn.Write(data)
 	}
 	if s.writtenSize += int64(count); err != nil {
@@ -67,8 +89,6 @@ func (s *socket) Write(data []byte) (count int, err error) {
 	s.unsent = append(s.unsent, data[count:]...)
 	return len(data), nil
 }
-
-func (s *socket) renewCredit() { s.credit = max(s.credit, s.timeout) }
 
 // flushUntil sends unsent as writeUntil does, and leaves no write deadline.
 func (s *socket) flushUntil(deadline time.Time) error {
@@ -116,11 +136,11 @@ func (s *socket) waitUntilWritable() (size int, err error) {
 	return size, err
 }
 
-// retryUntil repeats an operation that times out until deadline has passed, and fails once the credit is used up.
+// retryUntil repeats an operation that times out until deadline has passed, and fails after writeTimeout without progress.
 func (s *socket) retryUntil(deadline time.Time, operation func() error) error {
 	for {
 		start := time.Now()
-		checkAt := start.Add(s.timeout / checksPerTimeout)
+		checkAt := start.Add(s.writeTimeout / checksPerTimeout)
 		isLast := !deadline.IsZero() && deadline.Before(checkAt)
 		if isLast {
 			checkAt = deadline
@@ -132,10 +152,11 @@ func (s *socket) retryUntil(deadline time.Time, operation func() error) error {
 		}
 		var queuedSize int
 		s.useDescriptor(func(descriptor int) { queuedSize, _ = unix.IoctlGetInt(descriptor, unix.SIOCOUTQ) })
-		acknowledgedSize := s.writtenSize - int64(queuedSize)
-		earned := s.timeout / progressSize * time.Duration(min(acknowledgedSize-s.creditedSize, maxCreditTimeouts*progressSize))
-		s.credit, s.creditedSize = min(s.credit+earned-time.Since(start), maxCreditTimeouts*s.timeout), acknowledgedSize
-		if s.credit <= 0 {
+		s.stalledDuration += time.Since(start)
+		if acknowledgedSize := s.writtenSize - int64(queuedSize); acknowledgedSize > s.acknowledgedSize {
+			s.acknowledgedSize, s.stalledDuration = acknowledgedSize, 0
+		}
+		if s.stalledDuration >= s.writeTimeout {
 			return err
 		} else if isLast {
 			return nil

@@ -43,9 +43,9 @@ func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, sendGet func(Opt
 	}
 }
 
-// The client takes 4 times the minimum rate, at which the kernel does not wake the writer for several timeouts.
+// At the rate of this client, the kernel does not wake the writer within a timeout.
 func TestSlowDownloadFinishes(t *testing.T) {
-	const timeout = 500 * time.Millisecond
+	const timeout = 2 * time.Second
 	content := make([]byte, 16<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	for name, send := range map[string]func(ResponseWriter, []byte) (int, error){
@@ -59,7 +59,7 @@ func TestSlowDownloadFinishes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithAndWithoutTLS(t, func(t *testing.T, sendGet func(Options) *testClient) {
-				client := sendGet(Options{Timeout: timeout, Handler: func(response ResponseWriter, _ *Request) {
+				client := sendGet(Options{Timeouts: Timeouts{Download: timeout}, Handler: func(response ResponseWriter, _ *Request) {
 					response.WriteHeader(http.StatusOK, int64(len(content)))
 					for remaining := content; len(remaining) > 0; {
 						count, err := send(response, remaining)
@@ -72,9 +72,9 @@ func TestSlowDownloadFinishes(t *testing.T) {
 				require.NoError(t, err)
 				defer response.Body.Close()
 				var received bytes.Buffer
-				for range 16 {
-					time.Sleep(timeout / 4)
-					_, err := io.CopyN(&received, response.Body, progressSize)
+				for range 32 {
+					time.Sleep(timeout / 16)
+					_, err := io.CopyN(&received, response.Body, 32<<10)
 					require.NoError(t, err)
 				}
 				_, err = received.ReadFrom(response.Body)
@@ -83,6 +83,22 @@ func TestSlowDownloadFinishes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlySuccessfulResponseGetsTheDownloadTimeout(t *testing.T) {
+	const headerTimeout, size = time.Second, 32 << 20
+	results := make(chan error, 2)
+	_, dial := startServer(t, Options{Timeouts: Timeouts{Header: headerTimeout}, Handler: func(response ResponseWriter, request *Request) {
+		response.WriteHeader(map[string]int{"/": http.StatusOK, "/refuse": http.StatusForbidden}[request.Path], size)
+		_, err := response.Write(make([]byte, size))
+		results <- err
+	}})
+	pausedClient := dial()
+	pausedClient.sendText(formatPut("/", 0, ""))
+	dial().sendText(formatPut("/refuse", 0, ""))
+	require.True(t, isTimeout(<-results))
+	time.Sleep(headerTimeout)
+	require.Len(t, pausedClient.readResponse("PUT").body, size)
 }
 
 type channelWriter chan string
@@ -96,13 +112,13 @@ func TestStalledDownloadIsEndedAndLogged(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, sendGet func(Options) *testClient) {
 		messages := make(channelWriter, 1)
 		logger := slog.New(slog.NewTextHandler(messages, nil))
-		sendGet(Options{Timeout: time.Second / 2, Logger: logger, Handler: func(response ResponseWriter, _ *Request) {
+		sendGet(Options{Timeouts: Timeouts{Download: time.Second / 2}, Logger: logger, Handler: func(response ResponseWriter, _ *Request) {
 			response.WriteHeader(http.StatusOK, 1<<40)
 			for data, err := make([]byte, 1<<20), error(nil); err == nil; _, err = response.WaitUntilWritable() {
 				_, _ = response.WriteWithin(data, time.Millisecond)
 			}
 		}})
-		require.Regexp(t, "below the minimum rate.*path=/object is_download=true", <-messages)
+		require.Regexp(t, "stalled transfer.*path=/object is_download=true", <-messages)
 	})
 }
 

@@ -15,9 +15,11 @@ import (
 
 const (
 	maxDocumentSize = 4 << 20
-	// At most maxLargeDocumentCount requests with a body above smallDocumentSize run at a time.
+	// At most maxLargeDocumentCount requests with a body above smallDocumentSize are parsed and executed at a time.
 	smallDocumentSize     = 64 << 10
 	maxLargeDocumentCount = 64
+	// minDeferredSize is the size from which an upload costs much more than a check of its target.
+	minDeferredSize = 1 << 20
 )
 
 // parseBody describes the request body and the digests that it must have.
@@ -66,7 +68,9 @@ func (c *call) parseObjectBody() (gateway.Body, error) {
 	if c.ContentLength == 0 && !c.Header.Has("content-length") {
 		return gateway.Body{}, object.NewError(auth.MissingContentLength, "An upload requires Content-Length or chunked transfer encoding.")
 	}
-	return c.parseBody()
+	body, err := c.parseBody()
+	body.IsDeferred = (body.Size >= minDeferredSize || body.Size == gateway.UnknownSize) && c.Header.Has("expect")
+	return body, err
 }
 
 type checksumTrailer auth.Payload
@@ -98,20 +102,46 @@ func (c *call) readVerifiedBody(body gateway.Body) ([]byte, error) {
 	if body.Size > maxDocumentSize {
 		return nil, newDocumentSizeError()
 	}
-	if body.Size > smallDocumentSize || body.Size == gateway.UnknownSize {
-		if err := c.server.largeDocumentSlots.Acquire(c.Context); err != nil {
+	var buffer bytes.Buffer
+	if body.Size <= smallDocumentSize {
+		buffer.Grow(int(max(body.Size, 0)) + bytes.MinRead)
+		if _, err := buffer.ReadFrom(io.LimitReader(body.Reader, smallDocumentSize+1)); err != nil {
 			return nil, err
 		}
-		c.holdsLargeDocumentSlot = true
+		if buffer.Len() <= smallDocumentSize {
+			return buffer.Bytes(), verifyDigests(body, buffer.Bytes())
+		}
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, max(body.Size, 0)+bytes.MinRead))
-	if _, err := buffer.ReadFrom(io.LimitReader(body.Reader, maxDocumentSize+1)); err != nil {
+	content, err := c.readLargeDocument(io.MultiReader(bytes.NewReader(buffer.Bytes()), body.Reader), body.Size)
+	if err != nil {
 		return nil, err
 	}
-	if buffer.Len() > maxDocumentSize {
-		return nil, newDocumentSizeError()
+	return content, verifyDigests(body, content)
+}
+
+// readLargeDocument receives the body like an upload, and takes a slot only when it is complete.
+func (c *call) readLargeDocument(reader io.Reader, size int64) (content []byte, err error) {
+	if size == gateway.UnknownSize {
+		size = maxDocumentSize
 	}
-	return buffer.Bytes(), verifyDigests(body, buffer.Bytes())
+	err = c.server.gateway.ReceiveDocument(c.Context, c.bucket, reader, int(size)+1, func(received []byte) error {
+		if len(received) > maxDocumentSize {
+			return newDocumentSizeError()
+		}
+		if err := c.server.largeDocumentSlots.Acquire(c.Context); err != nil {
+			return err
+		}
+		c.holdsLargeDocumentSlot, content = true, bytes.Clone(received)
+		return nil
+	})
+	return content, err
+}
+
+func (c *call) releaseDocumentSlot() {
+	if c.holdsLargeDocumentSlot {
+		c.server.largeDocumentSlots.Release(1)
+		c.holdsLargeDocumentSlot = false
+	}
 }
 
 func newDocumentSizeError() error {

@@ -50,9 +50,7 @@ func (c *call) startCall(server *Server, response httpserver.ResponseWriter, req
 }
 
 func (c *call) resetCall() {
-	if c.holdsLargeDocumentSlot {
-		c.server.largeDocumentSlots.Release(1)
-	}
+	c.releaseDocumentSlot()
 	c.document.releaseBuffer()
 	*c = call{}
 }
@@ -127,6 +125,7 @@ func (c *call) addOptionalHeader(name, value string) {
 }
 
 func (c *call) sendHeader(status int, contentLength int64) {
+	c.releaseDocumentSlot()
 	c.hasResponded = true
 	c.response.WriteHeader(status, contentLength)
 }

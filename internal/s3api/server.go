@@ -46,8 +46,7 @@ type Options struct {
 	Domains []string
 	// CertificateFile and KeyFile enable HTTPS. They are read again when they change.
 	CertificateFile, KeyFile string
-	// Timeout overrides httpserver.DefaultTimeout.
-	Timeout time.Duration
+	Timeouts                 httpserver.Timeouts
 	// AuditLogger receives lock changes and refused deletions. It defaults to Logger.
 	Logger, AuditLogger *slog.Logger
 	// Limiter is that of Gateway. It, Metrics and Admission may be nil.
@@ -69,7 +68,7 @@ type Server struct {
 	// domains is ordered by descending length, so the most specific one matches first.
 	domains             []string
 	logger, auditLogger *slog.Logger
-	// largeDocumentSlots bounds the memory of all XML bodies above smallDocumentSize.
+	// largeDocumentSlots bounds the memory of the received XML bodies above smallDocumentSize. No wait for a client holds one.
 	largeDocumentSlots *admission.Semaphore
 	calls              sync.Pool
 	lastDate           atomic.Pointer[formattedDate]
@@ -96,7 +95,7 @@ func NewServer(options Options) (*Server, error) {
 		return nil, err
 	}
 	s.router = newRouter(s.metrics)
-	httpOptions := httpserver.Options{Handler: s.serveRequest, RefuseRequest: s.refuseRequest, Timeout: options.Timeout,
+	httpOptions := httpserver.Options{Handler: s.serveRequest, RefuseRequest: s.refuseRequest, Timeouts: options.Timeouts,
 		Limiter: s.limiter, Logger: s.logger}
 	if options.CertificateFile != "" || options.KeyFile != "" {
 		certificate, err := loadCertificate(options.CertificateFile, options.KeyFile, s.logger)

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -180,7 +181,7 @@ func TestUnsupportedAndInvalidRequestsAreRefused(t *testing.T) {
 }
 
 func TestStalledBodyGetsRequestTimeout(t *testing.T) {
-	server := startServer(t, Options{Timeout: time.Second})
+	server := startServer(t, Options{Timeouts: httpserver.Timeouts{Upload: time.Second}})
 	reader, writer := io.Pipe()
 	defer writer.Close()
 	go func() { _, _ = writer.Write([]byte("<Tagging>")) }()

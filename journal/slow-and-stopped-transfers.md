@@ -1,0 +1,58 @@
+# Slow, half-closed and stopped transfers
+
+## Problem
+
+Backup clients limit their bandwidth, pause, and sit behind proxies. Release 1a5c041 ended several such requests, and let two
+slow things (XML bodies, the spool's file system) block everyone on a gateway. The constraint on every fix was that a small request
+gets no further system call, timer or allocation.
+
+## SIGTERM
+
+`Serve` returns nil when a drain begins, and the node passed that nil to its failure channel, so the process exited at once. The server's own
+`Shutdown` test passed, and the fault suite's clients retry, so nothing noticed. Two smaller faults were hidden behind it: the disconnect
+watcher stopped with `Serve`, so an abandoned request would have held the drain, and idle connections were closed with their next request in transit.
+They are now closed every 250 ms.
+
+## Timeouts instead of a minimum rate
+
+The minimum of 32 KiB per 20 s protected buffer memory, which slow transfers no longer hold. A bandwidth limit is shared by all connections
+of a client, so any minimum per connection is wrong for some client.
+
+- S3's 20 s without a byte was the first idea. By calculation it is too short: the AWS CLI lets 10 connections send 256 KiB in turn, which is a
+  pause of 26 s at 100 KB/s. We chose 50 s, just below the 60 s that clients wait for a response.
+- The read timeout moved below TLS. Above it, progress is visible only per record of 16 KiB.
+- A download's earned credit (20 s to 5 minutes) became a plain 15 minutes without an acknowledged byte.
+- What an unauthenticated client can hold stays short or evictable: a header has 20 s in all, an error response has 20 s, and a connection
+  that discards a refused body counts as idle.
+
+## Half-close
+
+A FIN can mean that the client has gone, or that it has only finished sending. Overload control needs the first to cancel the request.
+
+| Option | Verdict |
+|---|---|
+| Cancel on FIN (1a5c041) | Cuts every half-closed request that takes over 0.25 s |
+| Cancel only on a reset | A client that times out sends only a FIN, so abandoned work would stay queued |
+| Send `100 Continue`, and wait for a reset | Not allowed for HTTP/1.0, and invites a body that may be refused |
+| Send the response's first byte, always `H`, and wait for a reset | Chosen: no client can tell |
+
+The probe goes out 125 ms after the FIN, and the check follows 125 ms later, so abandoned work ends as early as before. Other requests pay two
+uncontended locks, and read the clock less often than before. Only the chosen option was built.
+
+## XML bodies
+
+A body over 64 KiB took one of 64 slots before it was read. Slots per bucket would still let a customer block itself, and many buckets block
+all. The body now takes the path of an upload's chunk, with its fair shares and its spool. It holds a slot only from its last byte until its
+response begins. Beside 64 slow completions, another one takes under 0.01 s.
+
+## A hung spool
+
+A file operation cannot be interrupted, so it runs on another goroutine, which keeps its buffer, and the upload leaves after 5 s. Reads have
+their own slots, because a frozen file system still serves them: that is how an upload gets its bytes back. Failing the readiness probe instead
+would remove every gateway that shares the fault, although each can still serve from memory or another directory. With `/var/tmp` frozen,
+30 of 30 slow uploads succeed.
+
+## 100 Continue
+
+An upload of 1 MiB or more with `Expect` costs one more read, of its upload or bucket. A rejected lock header is still reported after the body:
+that outcome is recorded under the request token, which only a command can do.
