@@ -56,14 +56,15 @@ func (d *directory) runOperation(queue operationQueue, operation func() error, c
 		cleanUp()
 		return d.newStallError()
 	}
-	result := make(chan error, 1)
+	var err error
+	done := make(chan struct{})
 	go func() {
-		err := operation()
+		err = operation()
 		<-queue.slots
-		result <- err
+		close(done)
 	}()
 	select {
-	case err := <-result:
+	case <-done:
 		if err != nil {
 			cleanUp()
 		}
@@ -74,7 +75,7 @@ func (d *directory) runOperation(queue operationQueue, operation func() error, c
 		d.reportStall(d.newStallError())
 	}
 	go func() {
-		<-result
+		<-done
 		cleanUp()
 		d.overdueCount.Add(-1)
 	}()
