@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,27 +13,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
 
-// harmlessErrors say nothing about the content of a file.
-var harmlessErrors = []syscall.Errno{
-	syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT,
-	syscall.EACCES, syscall.EPERM, syscall.EROFS, syscall.EINTR, syscall.EAGAIN,
-}
+	"github.com/rangestore/rangestore/internal/diskerror"
+)
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-func isHarmless(err error) bool {
-	code, isSystemError := errors.AsType[syscall.Errno](err)
-	return isSystemError && slices.Contains(harmlessErrors, code)
+func isCorruption(err error) bool {
+	return (errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err)) && diskerror.IsDamage(err)
 }
-
-func isCorruption(err error) bool { return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) }
 
 // classifyReadError converts a failed read into Pebble's corruption error, which Pebble reports with
 // the table. The result does not wrap err, because Pebble treats a missing file as fatal.
 func classifyReadError(path string, err error) error {
-	if err == nil || isHarmless(err) || isCorruption(err) {
+	if !diskerror.IsDamage(err) || isCorruption(err) {
 		return err
 	}
 	return fmt.Errorf("%w: read %s: %s", pebble.ErrCorruption, path, err.Error())

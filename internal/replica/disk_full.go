@@ -1,24 +1,25 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/diskerror"
 )
 
 // minOpenSpace covers the tables that replaying the WAL writes, and the next WAL.
 const minOpenSpace = 2 * memTableSize
 
-// explainFailure adds the directory and the remedy to an ENOSPC error.
+// explainFailure adds the directory and the remedy to a lack of space.
 func (e *engine) explainFailure(err error) error {
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !diskerror.IsOutOfSpace(err) {
 		return err
 	}
-	return fmt.Errorf("the file system of %s is full (%w). No acknowledged write is lost. Enlarge the file system, or delete files outside that directory, "+
-		"until at least %d MiB are free, and start the node again", e.directory, err, minOpenSpace>>20)
+	return fmt.Errorf("the file system of %s is full (%w). No acknowledged write is lost. Enlarge the file system or the quota, "+
+		"or delete files outside that directory, until at least %d MiB are free, and start the node again", e.directory, err, minOpenSpace>>20)
 }
 
 // checkOpenSpace keeps repeated starts on a full disk from leaving more files behind. It passes if the
@@ -61,6 +62,10 @@ func (e *engine) openPebble(path string) (*pebble.DB, error) {
 	}()
 	select {
 	case err := <-finished:
+		// A failed operation can surface as an unrelated error or panic, which then proves no damage.
+		if failure := e.failures.getLastFailure(); err != nil && failure != nil {
+			return nil, fmt.Errorf("%w (Pebble reported: %s)", failure, err.Error())
+		}
 		return db, classifyOpenError(err)
 	case <-e.halted:
 		return nil, e.haltCause

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
@@ -80,7 +81,7 @@ func (c *scrubber) continuePass() error {
 		c.scrubAppendedFile(s.engine.inventory.manifest.Load())
 		c.scrubAppendedFile(s.engine.inventory.wal.Load())
 		// The inventory is in memory, so rewriting it repairs any damage.
-		if err := s.engine.inventory.saveRecord(); err != nil && !isHarmless(err) {
+		if err := s.engine.inventory.saveRecord(); diskerror.IsDamage(err) {
 			return err
 		}
 	}
@@ -161,25 +162,34 @@ func (c *scrubber) scrubAppendedFile(appended *appendedFile) {
 	})
 }
 
-// scrubFile records any failure of verify as damage. The monitor ignores a file that Pebble has deleted meanwhile.
+// scrubFile records the damage that verify finds. The monitor ignores a file that Pebble has deleted meanwhile.
 func (c *scrubber) scrubFile(name string, verify func(*directFile) error) (hasResult bool) {
 	e := c.store.engine
 	file, err := e.fs.Open(e.getPath(pebbleDirectory, name))
 	if err == nil {
-		if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-			// A file system without direct I/O refuses this, and is read through the page cache.
-			_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
-		}
+		setFileFlags(file, unix.O_DIRECT)
 		err = verify(&directFile{File: file, scrubber: c})
 		_ = file.Close() // It was only read.
 	}
-	if isHarmless(err) || errors.Is(c.store.ctx.Err(), context.Canceled) {
+	switch class := diskerror.ClassifyError(err); {
+	case errors.Is(c.store.ctx.Err(), context.Canceled):
+		return false
+	case class == diskerror.Damage:
+		e.damage.addFile(name, err)
+	case class == diskerror.Refused:
+		_ = e.observeError(err)
+		return false
+	case err != nil:
 		return false
 	}
-	if err != nil {
-		e.damage.addFile(name, err)
-	}
 	return true
+}
+
+// setFileFlags ignores a refusal: a file system without direct I/O is read through the page cache.
+func setFileFlags(file vfs.File, flags int) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, flags)
+	}
 }
 
 // directFile reads a file in aligned windows, at the scrubber's rate.
@@ -208,6 +218,10 @@ func (f *directFile) loadWindow(offset int64) error {
 	f.window, f.windowOffset = nil, offset&^(volumefile.BlockSize-1)
 	// A read that ends at the end of the file has an error and all bytes. Any other error recurs in the next window.
 	count, err := f.File.ReadAt(c.buffer, f.windowOffset)
+	if count == 0 && errors.Is(err, unix.EINVAL) { // The file system has accepted O_DIRECT, but not this alignment.
+		setFileFlags(f.File, 0)
+		count, err = f.File.ReadAt(c.buffer, f.windowOffset)
+	}
 	if f.windowOffset+int64(count) <= offset {
 		return fmt.Errorf("read offset %d: %w", offset, errors.Join(io.ErrUnexpectedEOF, err))
 	}
@@ -238,7 +252,7 @@ func (e *engine) checkAppendedFileNames() {
 		if err == nil && getInode(info) != appended.inode {
 			err = errors.New("another file has replaced it")
 		}
-		if err != nil && !isHarmless(err) {
+		if diskerror.IsDamage(err) {
 			e.damage.addFile(appended.name, err)
 		}
 	}
@@ -253,7 +267,7 @@ func (e *engine) checkTableSizes() error {
 		if err == nil && !parts[0].Virtual && uint64(info.Size()) != parts[0].Size {
 			err = fmt.Errorf("the file has %d bytes, expected %d", info.Size(), parts[0].Size)
 		}
-		if err != nil && !isHarmless(err) {
+		if diskerror.IsDamage(err) {
 			e.damage.addFile(name, err)
 		}
 	}

@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volumefile"
@@ -68,12 +68,11 @@ type spaceSample struct {
 
 // isDiskError reports whether a system call has failed because of the disk or its file system.
 func isDiskError(err error) bool {
-	_, isErrno := errors.AsType[syscall.Errno](err)
-	return isErrno && volumefile.IsDamage(err)
+	return diskerror.IsSystemError(err) && diskerror.ClassifyError(err) != diskerror.Transient
 }
 
 // isDeviceError reports whether the failure of a write, or of a call on a directory, fails the disk.
-func isDeviceError(err error) bool { return isDiskError(err) && !volumefile.IsOutOfSpace(err) }
+func isDeviceError(err error) bool { return isDiskError(err) && !diskerror.IsOutOfSpace(err) }
 
 // openPolicy decides what openDisk may do with a directory.
 type openPolicy struct {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
 
@@ -95,7 +96,7 @@ func writeStateFile(fileSystem volumefile.FS, path string, state any) error {
 func readStateFile(fileSystem volumefile.FS, path string, state any) error {
 	failure := fmt.Errorf("read %q: %w", path, errStateDamaged)
 	file, err := fileSystem.OpenFile(path)
-	if volumefile.IsDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+	if diskerror.IsDamage(err) && !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(failure, err)
 	} else if err != nil {
 		return err
@@ -104,7 +105,7 @@ func readStateFile(fileSystem volumefile.FS, path string, state any) error {
 	block := volumefile.AllocateBlocks(volumefile.BlockSize)
 	for index := range int64(stateCopyCount) {
 		count, err := file.ReadDirectAt(block, index*volumefile.BlockSize)
-		if volumefile.IsDamage(err) {
+		if diskerror.IsDamage(err) {
 			failure = errors.Join(failure, err)
 			continue
 		} else if err != nil {

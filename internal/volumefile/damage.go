@@ -2,10 +2,9 @@ package volumefile
 
 import (
 	"errors"
-	"io/fs"
-	"slices"
-	"syscall"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/diskerror"
 )
 
 // pathCheckInterval limits how often reads compare the open file with its path.
@@ -16,26 +15,12 @@ var (
 	errFileUnreadable = errors.New("the file is unreadable")
 )
 
-// harmlessErrors are caused by the state of the process or the kernel, and not by the disk.
-var harmlessErrors = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN, syscall.EINTR, fs.ErrClosed}
-
-// IsDamage reports whether err, from opening or reading a file, means that its content may be lost.
-// Drivers and file systems report bad sectors with many codes, so only known causes are exempt.
-func IsDamage(err error) bool {
-	return err != nil && !slices.ContainsFunc(harmlessErrors, func(harmless error) bool { return errors.Is(err, harmless) })
-}
-
-// IsOutOfSpace reports whether a write failed because the file system or a quota is full.
-func IsOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 // isChanged reports whether another program has removed, replaced or resized the file at path. Only
 // the writer can set isWriter: to others, an append in progress looks like a file that has grown.
 func (f *memberFile) isChanged(path string, isWriter bool) bool {
 	expectedSize := f.size.Load()
 	size, err := f.file.GetSizeAt(path)
-	return IsDamage(err) || err == nil && (size < expectedSize || isWriter && size > expectedSize)
+	return diskerror.IsDamage(err) || err == nil && (size < expectedSize || isWriter && size > expectedSize)
 }
 
 // checkPath is reloadIfChanged for readers. It waits for the running batch only if the file has changed.
@@ -72,7 +57,8 @@ func (m *Member) reloadIfChanged() {
 		return
 	}
 	// The other program may have synced nothing.
-	if err := errors.Join(m.file.file.Sync(), m.store.options.FS.SyncDirectory(m.store.options.Directory)); err != nil {
+	if err := m.file.file.Sync(); err != nil {
 		_ = m.store.FailDisk(err)
 	}
+	_ = m.syncName() // The next commit repeats it.
 }

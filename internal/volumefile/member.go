@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -37,6 +37,8 @@ type Member struct {
 	commitMutex sync.Mutex
 	// changedIDs is non-nil during a rewrite, which must then catch up with these chunks.
 	changedIDs map[ChunkID]struct{}
+	// isNameUnsynced, guarded by commitMutex, means that a crash could bring back an earlier file.
+	isNameUnsynced bool
 	// changedBytes is the size of the shards written since the rewrite began.
 	changedBytes atomic.Int64
 	// fileMutex is held shared during reads, and exclusively, in addition to commitMutex, to replace
@@ -220,10 +222,12 @@ func (m *Member) recoverPath(useFooter bool) (loaded *memberFile, lostDigest uin
 		if err != nil {
 			err = errors.Join(err, file.Close())
 		}
-	} else if IsDamage(err) && !errors.Is(err, syscall.EROFS) {
+	} else if diskerror.IsDamage(err) {
 		err = fmt.Errorf("%w: %w", errFileUnreadable, err)
 	}
 	switch {
+	case diskerror.ClassifyError(err) == diskerror.Refused:
+		err = errors.Join(m.store.FailDisk(err), err)
 	case errors.Is(err, fs.ErrNotExist):
 		err = object.NewError(object.NoSuchMember, "file %q is missing", m.path)
 	case errors.Is(err, errFileUnreadable):
@@ -232,6 +236,13 @@ func (m *Member) recoverPath(useFooter bool) (loaded *memberFile, lostDigest uin
 		err = fmt.Errorf("load member %q: %w", m.path, err)
 	}
 	return loaded, lostDigest, err
+}
+
+// syncName makes the directory entry of the file durable. It needs commitMutex.
+func (m *Member) syncName() error {
+	err := m.store.syncDirectory()
+	m.isNameUnsynced = err != nil
+	return err
 }
 
 // replaceFile closes the current file, if any, and installs next, which may be nil.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/rangestore/rangestore/internal/diskerror"
 )
 
 const (
@@ -75,7 +77,7 @@ func (r *sequentialReader) readBlocks(destination []byte, offset int64) bool {
 	if err == nil && count < len(destination) && offset+int64(count) < r.size {
 		err = io.ErrUnexpectedEOF
 	}
-	if IsDamage(err) {
+	if diskerror.IsDamage(err) {
 		r.readErr = err
 		clear(destination)
 		return false
@@ -164,7 +166,7 @@ func (r *sequentialReader) findLastTrailer(size int64) (trailer, int64) {
 func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, lostDigest uint64, err error) {
 	f = newMemberFile(file, seed)
 	size, _, err := file.GetSize()
-	if IsDamage(err) {
+	if diskerror.IsDamage(err) {
 		return nil, 0, fmt.Errorf("%w: %w", errFileUnreadable, err)
 	} else if err != nil {
 		return nil, 0, err

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/slownode/syncmeter"
 )
@@ -135,10 +136,20 @@ func (s *Store) createFile(path string, seed checksumSeed) (*memberFile, error) 
 }
 
 func (s *Store) convertWriteError(err error) error {
-	if IsOutOfSpace(err) {
+	if diskerror.IsOutOfSpace(err) {
 		return object.NewError(object.StorageFull, "%v", err)
 	}
 	return err
+}
+
+// syncDirectory fails the disk after an error, unless a transient cause has kept the sync from starting.
+func (s *Store) syncDirectory() error {
+	err := s.options.FS.SyncDirectory(s.options.Directory)
+	pathError, hasPath := errors.AsType[*fs.PathError](err)
+	if err == nil || diskerror.ClassifyError(err) == diskerror.Transient && (!hasPath || pathError.Op != "sync") {
+		return err
+	}
+	return s.FailDisk(err)
 }
 
 // CreateMember durably creates an empty member, or returns the existing one if it has the same
@@ -171,8 +182,8 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 	if err != nil {
 		return nil, err
 	}
-	if err := s.options.FS.SyncDirectory(s.options.Directory); err != nil {
-		return nil, errors.Join(s.FailDisk(err), created.file.Close())
+	if err := s.syncDirectory(); err != nil {
+		return nil, errors.Join(err, created.file.Close(), s.options.FS.RemoveFile(member.path))
 	}
 	member.commitMutex.Lock()
 	defer member.commitMutex.Unlock()
@@ -227,11 +238,14 @@ func (s *Store) RemoveMember(volumeID uint64) error {
 	member.maintenanceMutex.Lock()
 	defer member.maintenanceMutex.Unlock()
 	_ = s.options.FS.RemoveFile(member.path + unreadableSuffix) // It rarely exists, and nothing reads it.
-	if err = s.options.FS.RemoveFile(member.path); err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = s.options.FS.SyncDirectory(s.options.Directory)
-	}
-	if err != nil {
+	if err := s.options.FS.RemoveFile(member.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if class := diskerror.ClassifyError(err); class == diskerror.Transient || class == diskerror.OutOfSpace {
+			return s.convertWriteError(err)
+		}
 		return s.FailDisk(err)
+	}
+	if err := s.syncDirectory(); err != nil {
+		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
