@@ -23,7 +23,11 @@ import (
 	"github.com/rangestore/rangestore/test/fault/workload"
 )
 
-const parityCount = 3
+const (
+	parityCount    = 3
+	shardsPerChunk = 4 + parityCount
+	patternSize    = 24
+)
 
 // At 4+3, three storage nodes lose their disks at once, repeatedly, and bits flip on three others.
 func TestErasureCoding(t *testing.T) {
@@ -65,7 +69,7 @@ func (s *scenario) readWithoutCache(objects *workload.Objects) {
 // a repair. Objects with more shards than their chunks need are left out: the shards of an abandoned attempt, and
 // the deleted ones of a retry, are not repaired. The two chunks of one object differ in size, and two attempts of one chunk do not.
 func (s *scenario) sampleCodedShards() (patterns [][]byte) {
-	const sampleCount, patternSize, minShardSize, shardsPerChunk = 40, 24, 32 << 10, 4 + parityCount
+	const sampleCount, minShardSize = 40, 32 << 10
 	keyPattern, samplesByKey := regexp.MustCompile(`object-\d+`), map[string][][]byte{}
 	shardSizesByKey := map[string][]int{}
 	for _, node := range s.cluster.ListNodes(cluster.Storage) {
@@ -107,6 +111,15 @@ func (s *scenario) corruptObjects(objects *workload.Objects, nodes []*cluster.No
 	s.logEvent("flipped bits in %d known byte sequences on %v", len(corrupted), nodes)
 	start := time.Now()
 	s.readWithoutCache(objects)
+	s.waitForRepair(corrupted)
+	s.logEvent("known byte sequences were repaired after %v", time.Since(start).Round(time.Millisecond))
+	// Only the scrubber finds the flips that no read touched.
+	time.Sleep(selectSize(0, 4*scrubInterval))
+	require.NoError(s, s.cluster.WaitUntilHealthy())
+}
+
+// waitForRepair waits until each of the corrupted byte sequences is on a disk again.
+func (s *scenario) waitForRepair(corrupted [][]byte) {
 	require.NoError(s, s.cluster.WaitUntil(func() error {
 		for _, node := range s.cluster.ListNodes(cluster.Storage) {
 			repaired, err := node.FindPatterns(corrupted)
@@ -120,10 +133,74 @@ func (s *scenario) corruptObjects(objects *workload.Objects, nodes []*cluster.No
 		}
 		return nil
 	}))
-	s.logEvent("known byte sequences were repaired after %v", time.Since(start).Round(time.Millisecond))
-	// Only the scrubber finds the flips that no read touched.
-	time.Sleep(selectSize(0, 4*scrubInterval))
-	require.NoError(s, s.cluster.WaitUntilHealthy())
+}
+
+// listShardPatterns returns one byte sequence of each stored shard of key. Deallocated shards read as zeros, and are left out.
+func (s *scenario) listShardPatterns(key string) (patterns [][]byte) {
+	for _, node := range s.cluster.ListNodes(cluster.Storage) {
+		require.NoError(s, node.VisitShards(func(descriptor, payload []byte) {
+			if bytes.Contains(descriptor, []byte(key)) {
+				if pattern := payload[len(payload)/2:][:patternSize]; !bytes.Equal(pattern, make([]byte, patternSize)) {
+					patterns = append(patterns, bytes.Clone(pattern))
+				}
+			}
+		}))
+	}
+	return patterns
+}
+
+func (s *scenario) corruptPatterns(nodes []*cluster.Node, patterns [][]byte) (corrupted [][]byte) {
+	for _, node := range nodes {
+		found, err := node.CorruptPatterns(patterns)
+		require.NoError(s, err)
+		corrupted = append(corrupted, found...)
+	}
+	return corrupted
+}
+
+// A retried PUT stores a second, differently encrypted copy, which is deleted. Damage to that copy must not keep the
+// live one from being repaired.
+func TestLiveCopyOfRetriedPutIsRepaired(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, cluster.Options{MetadataCount: 3, StorageCount: 8, GatewayCount: 1,
+		InitFlags: []string{"--erasure-code=4+3", "--scrub-interval=" + scrubInterval.String()}})
+	objects := workload.NewObjects(s.getWorkloadConfig(), false)
+	s.setUpWorkloads(objects)
+	s.startWorkloads()
+	var write *history.Operation
+	var livePatterns [][]byte
+	require.NoError(t, s.cluster.WaitUntil(func() error {
+		write = objects.WriteObject(512 << 10)
+		require.True(t, write.Response.IsSuccess(), "%v", write)
+		if livePatterns = s.listShardPatterns(write.Request.Key); len(livePatterns) != shardsPerChunk {
+			return fmt.Errorf("%s has %d shards, expected the %d of one attempt", write.Request.Key, len(livePatterns), shardsPerChunk)
+		}
+		return nil
+	}))
+
+	nodes := s.selectNodes(cluster.Storage, parityCount)
+	require.NoError(t, s.cluster.WaitUntil(func() error {
+		if response := objects.GetClient().ResendWrite(0, write); !response.IsSuccess() {
+			return fmt.Errorf("the retry returned %+v", response)
+		}
+		duplicatePatterns := slices.DeleteFunc(s.listShardPatterns(write.Request.Key), func(pattern []byte) bool {
+			return slices.ContainsFunc(livePatterns, func(live []byte) bool { return bytes.Equal(live, pattern) })
+		})
+		if len(s.corruptPatterns(nodes, duplicatePatterns)) == 0 {
+			return fmt.Errorf("no shard of a second copy is on %v", nodes)
+		}
+		return nil
+	}))
+	corrupted := s.corruptPatterns(nodes, livePatterns)
+	require.GreaterOrEqual(t, len(corrupted), parityCount-1, "corrupted shards of the live copy")
+	s.readWithoutCache(objects)
+	s.waitForRepair(corrupted)
+	require.NoError(t, s.cluster.WaitUntilHealthy())
+
+	// Reading without other nodes needs the repaired shards.
+	s.eraseDisks(func() { s.readWithoutCache(objects) }, s.selectNodes(cluster.Storage, parityCount, nodes...)...)
+	require.NoError(t, s.cluster.WaitUntilHealthy())
+	s.verifyAfterRestart()
 }
 
 // A gateway receives far more 8 MiB bodies at once than it can buffer, first

@@ -172,6 +172,15 @@ func (c *Client) SendOnce(ctx context.Context, affinity int, request history.Req
 	return operation
 }
 
+// ResendWrite repeats a recorded PutObject with its token, as after a lost response, and adds the attempt to operation.
+func (c *Client) ResendWrite(affinity int, operation *history.Operation) history.Response {
+	call := newCall(&history.Operation{Request: operation.Request}, affinity)
+	call.token, call.body = operation.Token, operation.Request.Content.Generate()
+	attempt := c.sendAttempt(c.ctx, c.selectEndpoint(affinity), call, c.options.AttemptTimeout)
+	operation.OtherAttempts = append(operation.OtherAttempts, attempt)
+	return attempt.Response
+}
+
 func newCall(operation *history.Operation, affinity int) *call {
 	if operation.Request.Kind.HasToken() {
 		operation.Token = rand.Text()

@@ -50,12 +50,22 @@ func (o *Objects) writeObject(w *worker, hasTwoChunks bool) {
 	if hasTwoChunks {
 		content.Size += maxChunkSize
 	}
-	write := o.client.Send(w.index, history.Request{Kind: history.PutObject, Bucket: o.bucket, Key: fmt.Sprintf("object-%d", content.ID), Content: content})
+	o.writeContent(w.index, content)
+}
+
+// WriteObject writes one object of the given size, with the affinity 0.
+func (o *Objects) WriteObject(size int) *history.Operation {
+	return o.writeContent(0, o.newContent(size))
+}
+
+func (o *Objects) writeContent(affinity int, content history.Content) *history.Operation {
+	write := o.client.Send(affinity, history.Request{Kind: history.PutObject, Bucket: o.bucket, Key: fmt.Sprintf("object-%d", content.ID), Content: content})
 	if write.Response.IsSuccess() {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
 		o.writes = append(o.writes, write)
 	}
+	return write
 }
 
 // Run implements Workload.
