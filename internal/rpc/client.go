@@ -27,6 +27,8 @@ type ClientOptions struct {
 	AddressMap map[string]string
 	// Meter, if set, keeps the starvation of this process from counting as a peer's silence.
 	Meter *starvation.Meter
+	// Dial, if set, replaces TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// ChooseFault, if set, is asked before each request to another node. It is for tests.
 	ChooseFault func(address string, method MethodID) Fault
 }
@@ -48,6 +50,11 @@ type peer struct {
 
 // NewClient returns a client without connections.
 func NewClient(options ClientOptions) *Client {
+	if options.Dial == nil {
+		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
 	client := &Client{options: options}
 	client.local.server = options.LocalServer
 	client.ctx, client.cancel = context.WithCancel(context.Background())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -80,7 +79,7 @@ func (c *clientConnection) runConnection() {
 }
 
 func (c *clientConnection) exchangeFrames(ctx context.Context) error {
-	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", cmp.Or(c.client.options.AddressMap[c.address], c.address))
+	dialed, err := c.client.options.Dial(ctx, cmp.Or(c.client.options.AddressMap[c.address], c.address))
 	if err != nil {
 		return err
 	}

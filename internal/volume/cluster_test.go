@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/rpc/rpctest"
 	"github.com/rangestore/rangestore/internal/storage"
 	"github.com/rangestore/rangestore/internal/storage/storagetest"
 	"github.com/rangestore/rangestore/internal/volume"
@@ -24,7 +27,9 @@ import (
 
 // testCluster has real storage nodes, and stands in for the controller and the volume ranges.
 type testCluster struct {
-	t           testing.TB
+	t testing.TB
+	// network is nil in benchmarks, which use loopback.
+	network     *rpctest.MemoryNetwork
 	nodes       []*storagetest.Node
 	fileSystems []*volumefile.MemoryFS
 	// requestCounts counts by method the requests of the clients from newClient.
@@ -38,13 +43,25 @@ type testCluster struct {
 	chooseFault      func(address string, method rpc.MethodID) rpc.Fault
 }
 
+// runInSimulatedTime runs test with a cluster whose timeouts and hedge delays do not depend on the speed of the machine.
+func runInSimulatedTime(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(2 * time.Hour) }) // Closed connections and delayed requests end after timers.
+		test(t, startCluster(t, nodeCount))
+	})
+}
+
 func startCluster(t testing.TB, nodeCount int) *testCluster {
-	c := &testCluster{t: t, records: map[uint64]*pb.Volume{}}
+	c := &testCluster{t: t, network: &rpctest.MemoryNetwork{}, records: map[uint64]*pb.Volume{}}
 	for index := range nodeCount {
 		c.fileSystems = append(c.fileSystems, volumefile.NewMemoryFS())
-		c.nodes = append(c.nodes, storagetest.Start(t, storage.Options{FS: c.fileSystems[index]}))
+		c.nodes = append(c.nodes, c.startNode(storage.Options{FS: c.fileSystems[index]}))
 	}
 	return c
+}
+
+func (c *testCluster) startNode(options storage.Options) *storagetest.Node {
+	return storagetest.StartAtEndpoint(c.t, c.network.StartEndpoint(c.t, options.Address), options)
 }
 
 func (c *testCluster) updateUnderMutex(change func()) {
@@ -94,7 +111,7 @@ func (c *testCluster) GetVolume(_ context.Context, volumeID uint64) (*pb.Volume,
 
 // newClient returns a client that prefers the members on node 0, but reaches every node by network.
 func (c *testCluster) newClient(cacheSize int64) *volume.Client {
-	transport := rpc.NewClient(rpc.ClientOptions{Credentials: c.nodes[0].Credentials, ChooseFault: func(address string, method rpc.MethodID) (fault rpc.Fault) {
+	options := rpc.ClientOptions{Credentials: c.nodes[0].Credentials, ChooseFault: func(address string, method rpc.MethodID) (fault rpc.Fault) {
 		c.requestCounts[method].Add(1)
 		c.updateUnderMutex(func() {
 			if c.chooseFault != nil {
@@ -102,7 +119,11 @@ func (c *testCluster) newClient(cacheSize int64) *volume.Client {
 			}
 		})
 		return fault
-	}})
+	}}
+	if c.network != nil {
+		options.Dial = c.network.DialAddress
+	}
+	transport := rpc.NewClient(options)
 	client := volume.NewClient(volume.Options{
 		Client: transport, Metadata: c, LocalAddress: c.nodes[0].Address, CacheSize: cacheSize, Logger: slog.New(slog.DiscardHandler),
 	})

@@ -20,39 +20,41 @@ func (c *testCluster) makeExclusions(nodeIndexes ...int) *slownode.Set {
 
 func TestExcludedNodeIsTheLastChoiceForWrites(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 4)
-	cluster.openVolume(1, 0, 1, 2)
-	remote := cluster.openVolume(1, 1, 2, 3)
-	client := cluster.newClient(0)
-	client.SimulateLoad(true)
-	client.SetExclusions(cluster.makeExclusions(0))
-	require.Equal(t, remote.Id, writeChunk(t, client, 100).address.VolumeID)
-	client.SetExclusions(cluster.makeExclusions(1))
-	requireReadable(t, client, writeChunk(t, client, 100))
+	runInSimulatedTime(t, 4, func(t *testing.T, cluster *testCluster) {
+		cluster.openVolume(1, 0, 1, 2)
+		remote := cluster.openVolume(1, 1, 2, 3)
+		client := cluster.newClient(0)
+		client.SimulateLoad(true)
+		client.SetExclusions(cluster.makeExclusions(0))
+		require.Equal(t, remote.Id, writeChunk(t, client, 100).address.VolumeID)
+		client.SetExclusions(cluster.makeExclusions(1))
+		requireReadable(t, client, writeChunk(t, client, 100))
+	})
 }
 
 func TestExcludedNodeIsTheLastChoiceForReads(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 6)
-	cluster.openVolume(4, 0, 1, 2, 3, 4, 5)
-	cluster.openVolume(1, 2, 1, 0)
-	client := cluster.newClient(0)
-	chunks := []testChunk{writeChunk(t, client, 400_000), writeChunk(t, client, 100)}
-	var addresses []string
-	cluster.updateUnderMutex(func() {
-		cluster.chooseFault = func(address string, method rpc.MethodID) rpc.Fault {
-			if method == rpc.ReadShard.ID {
-				addresses = append(addresses, address)
+	runInSimulatedTime(t, 6, func(t *testing.T, cluster *testCluster) {
+		cluster.openVolume(4, 0, 1, 2, 3, 4, 5)
+		cluster.openVolume(1, 2, 1, 0)
+		client := cluster.newClient(0)
+		chunks := []testChunk{writeChunk(t, client, 400_000), writeChunk(t, client, 100)}
+		var addresses []string
+		cluster.updateUnderMutex(func() {
+			cluster.chooseFault = func(address string, method rpc.MethodID) rpc.Fault {
+				if method == rpc.ReadShard.ID {
+					addresses = append(addresses, address)
+				}
+				return rpc.Fault{}
 			}
-			return rpc.Fault{}
+		})
+		for _, chunk := range chunks {
+			cluster.updateUnderMutex(func() { addresses = nil })
+			client.SetExclusions(cluster.makeExclusions(0))
+			require.NoError(t, readRange(t, client, chunk, 0, 100))
+			cluster.updateUnderMutex(func() { require.NotEqual(t, cluster.nodes[0].Address, addresses[0]) })
+			client.SetExclusions(cluster.makeExclusions(0, 1, 2))
+			requireReadable(t, client, chunk)
 		}
 	})
-	for _, chunk := range chunks {
-		cluster.updateUnderMutex(func() { addresses = nil })
-		client.SetExclusions(cluster.makeExclusions(0))
-		require.NoError(t, readRange(t, client, chunk, 0, 100))
-		cluster.updateUnderMutex(func() { require.NotEqual(t, cluster.nodes[0].Address, addresses[0]) })
-		client.SetExclusions(cluster.makeExclusions(0, 1, 2))
-		requireReadable(t, client, chunk)
-	}
 }

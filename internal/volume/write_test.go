@@ -13,7 +13,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/rpc"
-	"github.com/rangestore/rangestore/internal/storage/storagetest"
 	"github.com/rangestore/rangestore/internal/volume"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
@@ -32,38 +31,40 @@ func stallSyncs(t *testing.T, fileSystem *volumefile.MemoryFS) context.CancelFun
 
 func TestChunkSizeSelectsTheCode(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 7)
-	replicated := cluster.openVolume(1, 0, 1, 2)
-	require.Equal(t, replicated.Id, writeChunk(t, cluster.newClient(0), 1<<20).address.VolumeID, "no coded volume is offered")
-	coded := cluster.openVolume(4, 0, 1, 2, 3, 4, 5, 6)
-	client := cluster.newClient(0)
-	for size, expected := range map[int]uint64{0: replicated.Id, 1: replicated.Id, 128<<10 - 1: replicated.Id, 128 << 10: coded.Id, 1<<20 + 1: coded.Id, object.MaxStoredChunkSize: coded.Id} {
-		chunk := writeChunk(t, client, size)
-		require.Equal(t, expected, chunk.address.VolumeID)
-		requireReadable(t, client, chunk)
-	}
-	_, err := tryWriteChunk(t.Context(), client, object.MaxStoredChunkSize+1)
-	require.ErrorIs(t, err, object.InvalidArgument)
+	runInSimulatedTime(t, 7, func(t *testing.T, cluster *testCluster) {
+		replicated := cluster.openVolume(1, 0, 1, 2)
+		require.Equal(t, replicated.Id, writeChunk(t, cluster.newClient(0), 1<<20).address.VolumeID, "no coded volume is offered")
+		coded := cluster.openVolume(4, 0, 1, 2, 3, 4, 5, 6)
+		client := cluster.newClient(0)
+		for size, expected := range map[int]uint64{0: replicated.Id, 1: replicated.Id, 128<<10 - 1: replicated.Id, 128 << 10: coded.Id, 1<<20 + 1: coded.Id, object.MaxStoredChunkSize: coded.Id} {
+			chunk := writeChunk(t, client, size)
+			require.Equal(t, expected, chunk.address.VolumeID)
+			requireReadable(t, client, chunk)
+		}
+		_, err := tryWriteChunk(t.Context(), client, object.MaxStoredChunkSize+1)
+		require.ErrorIs(t, err, object.InvalidArgument)
+	})
 }
 
 func TestAcknowledgedChunkSurvivesPowerLossOnEveryMember(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3)
-	record := cluster.openVolume(1, 0, 1, 2)
-	resume := stallSyncs(t, cluster.fileSystems[2])
-	time.AfterFunc(100*time.Millisecond, resume)
-	chunk := writeChunk(t, cluster.newClient(0), 4096)
-	var images []*volumefile.MemoryFS
-	for _, fileSystem := range slices.Backward(cluster.fileSystems) {
-		images = slices.Insert(images, 0, fileSystem.CloneAfterCrash(nil))
-	}
-	for slot, node := range cluster.nodes {
-		node.Stop(t)
-		node.Options.FS = images[slot]
-		cluster.nodes[slot] = storagetest.Start(t, node.Options)
-		require.Equal(t, 1, cluster.countShards(record, slot))
-	}
-	requireReadable(t, cluster.newClient(0), chunk)
+	runInSimulatedTime(t, 3, func(t *testing.T, cluster *testCluster) {
+		record := cluster.openVolume(1, 0, 1, 2)
+		resume := stallSyncs(t, cluster.fileSystems[2])
+		time.AfterFunc(100*time.Millisecond, resume)
+		chunk := writeChunk(t, cluster.newClient(0), 4096)
+		var images []*volumefile.MemoryFS
+		for _, fileSystem := range slices.Backward(cluster.fileSystems) {
+			images = slices.Insert(images, 0, fileSystem.CloneAfterCrash(nil))
+		}
+		for slot, node := range cluster.nodes {
+			node.Stop(t)
+			node.Options.FS = images[slot]
+			cluster.nodes[slot] = cluster.startNode(node.Options)
+			require.Equal(t, 1, cluster.countShards(record, slot))
+		}
+		requireReadable(t, cluster.newClient(0), chunk)
+	})
 }
 
 // Node 0 is local, so the volume with it is used until it fails. No failure needs the controller.
@@ -85,151 +86,160 @@ func TestWriteMovesToAnotherVolume(t *testing.T) {
 		},
 		"restarted node": func(t *testing.T, c *testCluster) {
 			c.nodes[0].Stop(t)
-			storagetest.Start(t, c.nodes[0].Options)
+			c.startNode(c.nodes[0].Options)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, 4)
-			other, local := cluster.openVolume(1, 1, 2, 3), cluster.openVolume(1, 0, 1, 2)
-			client := cluster.newClient(0)
-			earlier := writeChunk(t, client, 4096)
-			require.Equal(t, local.Id, earlier.address.VolumeID)
-			cluster.updateUnderMutex(func() { cluster.isControllerDown = true; injectFault(t, cluster) })
-			for range 20 {
-				require.Equal(t, other.Id, writeChunk(t, client, 4096).address.VolumeID)
-			}
-			info, err := rpc.GetMember.Call(t.Context(), cluster.nodes[1].Client, cluster.nodes[1].Address, cluster.getMemberID(local, 1))
-			require.NoError(t, err)
-			require.LessOrEqual(t, info.ShardCount, uint64(2), "only the first write tries the failed volume")
-			requireReadable(t, client, earlier)
+			runInSimulatedTime(t, 4, func(t *testing.T, cluster *testCluster) {
+				other, local := cluster.openVolume(1, 1, 2, 3), cluster.openVolume(1, 0, 1, 2)
+				client := cluster.newClient(0)
+				earlier := writeChunk(t, client, 4096)
+				require.Equal(t, local.Id, earlier.address.VolumeID)
+				cluster.updateUnderMutex(func() { cluster.isControllerDown = true; injectFault(t, cluster) })
+				for range 20 {
+					require.Equal(t, other.Id, writeChunk(t, client, 4096).address.VolumeID)
+				}
+				info, err := rpc.GetMember.Call(t.Context(), cluster.nodes[1].Client, cluster.nodes[1].Address, cluster.getMemberID(local, 1))
+				require.NoError(t, err)
+				require.LessOrEqual(t, info.ShardCount, uint64(2), "only the first write tries the failed volume")
+				requireReadable(t, client, earlier)
+			})
 		})
 	}
 }
 
 func TestNodeIsUsedAgainAfterItRecovers(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 4)
-	other, local := cluster.openVolume(1, 1, 2, 3), cluster.openVolume(1, 0, 1, 2)
-	client := cluster.newClient(0)
-	resume := stallSyncs(t, cluster.fileSystems[0])
-	require.Equal(t, other.Id, writeChunk(t, client, 10).address.VolumeID)
-	resume()
-	require.Eventually(t, func() bool {
-		chunk, err := tryWriteChunk(t.Context(), client, 10)
-		return assert.NoError(t, err) && chunk.address.VolumeID == local.Id
-	}, time.Minute, 50*time.Millisecond)
+	runInSimulatedTime(t, 4, func(t *testing.T, cluster *testCluster) {
+		other, local := cluster.openVolume(1, 1, 2, 3), cluster.openVolume(1, 0, 1, 2)
+		client := cluster.newClient(0)
+		resume := stallSyncs(t, cluster.fileSystems[0])
+		require.Equal(t, other.Id, writeChunk(t, client, 10).address.VolumeID)
+		resume()
+		require.Eventually(t, func() bool {
+			chunk, err := tryWriteChunk(t.Context(), client, 10)
+			return assert.NoError(t, err) && chunk.address.VolumeID == local.Id
+		}, time.Minute, 50*time.Millisecond)
+	})
 }
 
 // The write waits far longer than the stall timeout, but its node answers probes.
 func TestBusyNodeCausesNoHedging(t *testing.T) {
-	cluster := startCluster(t, 4)
-	cluster.openVolume(1, 1, 2, 3)
-	local := cluster.openVolume(1, 0, 1, 2)
-	cluster.chooseFault = func(address string, method rpc.MethodID) (fault rpc.Fault) {
-		if address == cluster.nodes[0].Address && method == rpc.WriteShard.ID {
-			fault.Delay = 2 * time.Second
+	runInSimulatedTime(t, 4, func(t *testing.T, cluster *testCluster) {
+		cluster.openVolume(1, 1, 2, 3)
+		local := cluster.openVolume(1, 0, 1, 2)
+		cluster.chooseFault = func(address string, method rpc.MethodID) (fault rpc.Fault) {
+			if address == cluster.nodes[0].Address && method == rpc.WriteShard.ID {
+				fault.Delay = 2 * time.Second
+			}
+			return fault
 		}
-		return fault
-	}
-	require.Equal(t, local.Id, writeChunk(t, cluster.newClient(0), 10).address.VolumeID)
-	require.EqualValues(t, 3, cluster.requestCounts[rpc.WriteShard.ID].Load())
+		require.Equal(t, local.Id, writeChunk(t, cluster.newClient(0), 10).address.VolumeID)
+		require.EqualValues(t, 3, cluster.requestCounts[rpc.WriteShard.ID].Load())
+	})
 }
 
 func TestStallOfEveryDiskCausesBoundedHedging(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 4)
-	for first := range 4 {
-		cluster.openVolume(1, first, (first+1)%4, (first+2)%4)
-	}
-	for _, fileSystem := range cluster.fileSystems {
-		time.AfterFunc(2500*time.Millisecond, stallSyncs(t, fileSystem))
-	}
-	client := cluster.newClient(0)
-	var writers sync.WaitGroup
-	for range 50 {
-		writers.Go(func() {
-			_, err := tryWriteChunk(t.Context(), client, 10)
-			assert.NoError(t, err)
-		})
-	}
-	writers.Wait()
-	require.LessOrEqual(t, cluster.requestCounts[rpc.WriteShard.ID].Load(), int64(3*3*50))
+	runInSimulatedTime(t, 4, func(t *testing.T, cluster *testCluster) {
+		for first := range 4 {
+			cluster.openVolume(1, first, (first+1)%4, (first+2)%4)
+		}
+		for _, fileSystem := range cluster.fileSystems {
+			time.AfterFunc(2500*time.Millisecond, stallSyncs(t, fileSystem))
+		}
+		client := cluster.newClient(0)
+		var writers sync.WaitGroup
+		for range 50 {
+			writers.Go(func() {
+				_, err := tryWriteChunk(t.Context(), client, 10)
+				assert.NoError(t, err)
+			})
+		}
+		writers.Wait()
+		require.LessOrEqual(t, cluster.requestCounts[rpc.WriteShard.ID].Load(), int64(3*3*50))
+	})
 }
 
 func TestSealedVolumeIsReportedAndReplaced(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3)
-	sealed := cluster.openVolume(1, 0, 1, 2)
-	_, err := rpc.SealMember.Call(t.Context(), cluster.nodes[1].Client, cluster.nodes[1].Address, cluster.getMemberID(sealed, 1))
-	require.NoError(t, err)
-	client, written := cluster.newClient(0), make(chan testChunk)
-	go func() {
-		chunk, err := tryWriteChunk(t.Context(), client, 10)
-		assert.NoError(t, err)
-		written <- chunk
-	}()
-	require.Eventually(t, func() (isReported bool) {
-		cluster.updateUnderMutex(func() { isReported = slices.Contains(cluster.closedIDs, sealed.Id) })
-		return isReported
-	}, time.Minute, 10*time.Millisecond)
-	cluster.openVolume(1, 0, -1, -1) // One copy is never enough.
-	twoCopies := cluster.openVolume(1, -1, 1, 2)
-	chunk := <-written
-	require.Equal(t, twoCopies.Id, chunk.address.VolumeID)
-	requireReadable(t, client, chunk)
+	runInSimulatedTime(t, 3, func(t *testing.T, cluster *testCluster) {
+		sealed := cluster.openVolume(1, 0, 1, 2)
+		_, err := rpc.SealMember.Call(t.Context(), cluster.nodes[1].Client, cluster.nodes[1].Address, cluster.getMemberID(sealed, 1))
+		require.NoError(t, err)
+		client, written := cluster.newClient(0), make(chan testChunk)
+		go func() {
+			chunk, err := tryWriteChunk(t.Context(), client, 10)
+			assert.NoError(t, err)
+			written <- chunk
+		}()
+		require.Eventually(t, func() (isReported bool) {
+			cluster.updateUnderMutex(func() { isReported = slices.Contains(cluster.closedIDs, sealed.Id) })
+			return isReported
+		}, time.Minute, 10*time.Millisecond)
+		cluster.openVolume(1, 0, -1, -1) // One copy is never enough.
+		twoCopies := cluster.openVolume(1, -1, 1, 2)
+		chunk := <-written
+		require.Equal(t, twoCopies.Id, chunk.address.VolumeID)
+		requireReadable(t, client, chunk)
+	})
 }
 
 func TestLargeChunkIsReplicatedWhileNoCodedVolumeWorks(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 4)
-	replicated := cluster.openVolume(1, 0, 1, 2)
-	cluster.openVolume(2, 0, 1, 2, 3)
-	cluster.nodes[3].Stop(t)
-	require.Equal(t, replicated.Id, writeChunk(t, cluster.newClient(0), 1<<20).address.VolumeID)
+	runInSimulatedTime(t, 4, func(t *testing.T, cluster *testCluster) {
+		replicated := cluster.openVolume(1, 0, 1, 2)
+		cluster.openVolume(2, 0, 1, 2, 3)
+		cluster.nodes[3].Stop(t)
+		require.Equal(t, replicated.Id, writeChunk(t, cluster.newClient(0), 1<<20).address.VolumeID)
+	})
 }
 
 func TestWriteWithoutVolumesFails(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 1)
-	client := cluster.newClient(0)
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	_, err := tryWriteChunk(ctx, client, 10)
-	require.ErrorIs(t, err, context.DeadlineExceeded)
-	cluster.updateUnderMutex(func() { cluster.offered.IsFull = true })
-	_, err = tryWriteChunk(t.Context(), client, 10)
-	require.ErrorIs(t, err, object.StorageFull)
+	runInSimulatedTime(t, 1, func(t *testing.T, cluster *testCluster) {
+		client := cluster.newClient(0)
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		_, err := tryWriteChunk(ctx, client, 10)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		cluster.updateUnderMutex(func() { cluster.offered.IsFull = true })
+		_, err = tryWriteChunk(t.Context(), client, 10)
+		require.ErrorIs(t, err, object.StorageFull)
+	})
 }
 
 func TestSmallChunksRotateOverLocalVolumesInRuns(t *testing.T) {
-	cluster := startCluster(t, 4)
-	cluster.openVolume(1, 0, 1, 2)
-	cluster.openVolume(1, 0, 2, 3)
-	client := cluster.newClient(0)
-	var volumeIDs []uint64
-	for range 100 {
-		volumeIDs = append(volumeIDs, writeChunk(t, client, 100<<10).address.VolumeID)
-	}
-	require.Equal(t, []uint64{1, 2, 1}, slices.Compact(volumeIDs))
+	runInSimulatedTime(t, 4, func(t *testing.T, cluster *testCluster) {
+		cluster.openVolume(1, 0, 1, 2)
+		cluster.openVolume(1, 0, 2, 3)
+		client := cluster.newClient(0)
+		var volumeIDs []uint64
+		for range 100 {
+			volumeIDs = append(volumeIDs, writeChunk(t, client, 100<<10).address.VolumeID)
+		}
+		require.Equal(t, []uint64{1, 2, 1}, slices.Compact(volumeIDs))
+	})
 }
 
 func TestLightlyLoadedClientsShareOneVolumeThatChanges(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 4)
-	cluster.openVolume(1, 0, 1, 2)
-	cluster.openVolume(1, 1, 2, 3)
-	first, second := cluster.newClient(0), cluster.newClient(0)
-	first.SimulateLoad(false)
-	second.SimulateLoad(false)
-	writeChunk(t, first, 10)
-	writeChunk(t, second, 10)
-	for sharedIDs := map[uint64]bool{}; len(sharedIDs) < 2; time.Sleep(10 * time.Millisecond) {
-		period := time.Now().Truncate(volume.SharingPeriod)
-		firstID, secondID := writeChunk(t, first, 10).address.VolumeID, writeChunk(t, second, 10).address.VolumeID
-		if time.Since(period) < volume.SharingPeriod {
-			require.Equal(t, firstID, secondID)
-			sharedIDs[firstID] = true
+	runInSimulatedTime(t, 4, func(t *testing.T, cluster *testCluster) {
+		cluster.openVolume(1, 0, 1, 2)
+		cluster.openVolume(1, 1, 2, 3)
+		first, second := cluster.newClient(0), cluster.newClient(0)
+		first.SimulateLoad(false)
+		second.SimulateLoad(false)
+		writeChunk(t, first, 10)
+		writeChunk(t, second, 10)
+		for sharedIDs := map[uint64]bool{}; len(sharedIDs) < 2; time.Sleep(10 * time.Millisecond) {
+			period := time.Now().Truncate(volume.SharingPeriod)
+			firstID, secondID := writeChunk(t, first, 10).address.VolumeID, writeChunk(t, second, 10).address.VolumeID
+			if time.Since(period) < volume.SharingPeriod {
+				require.Equal(t, firstID, secondID)
+				sharedIDs[firstID] = true
+			}
 		}
-	}
+	})
 }

@@ -1,4 +1,4 @@
-// Package rpctest starts RPC endpoints on loopback for tests.
+// Package rpctest starts RPC endpoints on loopback or in memory for tests.
 package rpctest
 
 import (
@@ -31,12 +31,23 @@ func Start(t testing.TB, address string, chooseFault func(address string, method
 	}
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
+	return startEndpoint(t, listener, rpc.ClientOptions{ChooseFault: chooseFault})
+}
+
+// StartEndpoint is Start on this network.
+func (n *MemoryNetwork) StartEndpoint(t testing.TB, address string) *Endpoint {
+	t.Helper()
+	return startEndpoint(t, n.listenAt(address), rpc.ClientOptions{Dial: n.DialAddress})
+}
+
+func startEndpoint(t testing.TB, listener net.Listener, options rpc.ClientOptions) *Endpoint {
+	t.Helper()
 	credentials, err := rpc.NewCredentials([]byte(Secret))
 	require.NoError(t, err)
 	server := rpc.NewServer(listener.Addr().String(), credentials, slog.New(slog.DiscardHandler))
 	server.Start(listener)
-	endpoint := &Endpoint{Address: server.GetAddress(), Credentials: credentials, Server: server,
-		Client: rpc.NewClient(rpc.ClientOptions{Credentials: credentials, LocalServer: server, ChooseFault: chooseFault})}
+	options.Credentials, options.LocalServer = credentials, server
+	endpoint := &Endpoint{Address: server.GetAddress(), Credentials: credentials, Server: server, Client: rpc.NewClient(options)}
 	t.Cleanup(endpoint.Close)
 	return endpoint
 }

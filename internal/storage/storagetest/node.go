@@ -26,7 +26,12 @@ type Node struct {
 // port if that is empty. Directories defaults to "/disk", which suits an in-memory options.FS.
 func Start(t testing.TB, options storage.Options) *Node {
 	t.Helper()
-	endpoint := rpctest.Start(t, options.Address, nil)
+	return StartAtEndpoint(t, rpctest.Start(t, options.Address, nil), options)
+}
+
+// StartAtEndpoint is Start with an endpoint that the node takes over.
+func StartAtEndpoint(t testing.TB, endpoint *rpctest.Endpoint, options storage.Options) *Node {
+	t.Helper()
 	options.Address, options.Server, options.BootID = endpoint.Address, endpoint.Server, object.NewRandomID()
 	options.Clock, options.Logger = &clock.Local{}, slog.New(slog.DiscardHandler)
 	if options.Directories == nil {
