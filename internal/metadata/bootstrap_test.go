@@ -27,8 +27,20 @@ func startService(t *testing.T, endpoint *rpctest.Endpoint) *replica.Store {
 		endpoint.Close()
 		require.NoError(t, store.Close())
 	})
+	startResumer(t, store)
 	RegisterService(Options{Server: endpoint.Server, Credentials: endpoint.Credentials, Store: store, AuditLogger: slog.New(slog.DiscardHandler)})
 	return store
+}
+
+// startResumer resumes the ranges of store as if no witness had an objection, until the test ends.
+func startResumer(t *testing.T, store *replica.Store) {
+	go func() {
+		for clock.WaitForDuration(t.Context(), 10*time.Millisecond) == nil {
+			for _, history := range store.ListHistories() {
+				store.ResumeRange(&history, nil, nil)
+			}
+		}
+	}()
 }
 
 type testNodes struct {

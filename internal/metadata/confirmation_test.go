@@ -87,6 +87,7 @@ func startDamagedRange(t *testing.T) *damagedRange {
 			}})
 		require.NoError(t, err)
 		t.Cleanup(n.stopNode)
+		startResumer(t, n.store)
 		RegisterService(Options{Server: n.endpoint.Server, Client: n.endpoint.Client, Credentials: n.endpoint.Credentials, Store: n.store,
 			Logger: slog.New(slog.NewTextHandler(n, nil)), HandleControl: func(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error) {
 				return &pb.ControlResponse{}, nil

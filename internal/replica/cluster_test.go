@@ -56,7 +56,8 @@ type testNode struct {
 	// failures, if set, receives the errors that would fail the test.
 	failures chan error
 	// store keeps its last value while the node is down.
-	store atomic.Pointer[Store]
+	store           atomic.Pointer[Store]
+	isResumePending atomic.Bool
 }
 
 // newTestCluster starts nodeCount empty stores. newFS returns nil for the real disk.
@@ -122,7 +123,8 @@ func (n *testNode) startStore() {
 		return rpc.Fault{}
 	}})
 	s, err := Open(Options{
-		Directory: n.directory, FS: n.fs, Address: n.address, Server: n.server, Client: n.client, Clock: &clock.Local{},
+		OnHistoryChange: n.resumeRanges,
+		Directory:       n.directory, FS: n.fs, Address: n.address, Server: n.server, Client: n.client, Clock: &clock.Local{},
 		NewMachine: newAppendMachine, Logger: newTestLogger(n.address), OnFatal: func(err error) {
 			if n.failures == nil {
 				t.Errorf("store %d failed: %v", n.index, err)
@@ -133,12 +135,27 @@ func (n *testNode) startStore() {
 	})
 	require.NoError(t, err)
 	n.store.Store(s)
+	n.resumeRanges()
 	file, err := n.listener.File()
 	require.NoError(t, err)
 	defer file.Close()
 	listener, err := net.FileListener(file)
 	require.NoError(t, err)
 	n.server.Start(listener)
+}
+
+// resumeRanges acts as if no witness had an objection.
+func (n *testNode) resumeRanges() {
+	if s := n.getStore(); s != nil && !n.isResumePending.Swap(true) {
+		time.AfterFunc(time.Millisecond, func() {
+			n.isResumePending.Store(false)
+			for _, history := range n.getStore().ListHistories() {
+				if history.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES {
+					n.getStore().ResumeRange(&history, nil, nil)
+				}
+			}
+		})
+	}
 }
 
 func (n *testNode) stopStore() {

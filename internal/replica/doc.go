@@ -17,7 +17,7 @@
 //     or snapshot. Until then the store persists only a term floor for it, and never votes.
 //  7. Timers affect only liveness. They count the store's ticks, which stop while the process is paused and
 //     slow down while it is starved. No Raft message waits for another range's apply; see apply_permits.go.
-//  8. With Options.OnHistoryChange, a leader serves only if it is known not to have been rolled back; see history.go.
+//  8. A leader serves only if it is known not to have been rolled back; see history.go.
 //  9. No crash looks like damage, and no damage but a lost WAL tail goes unnoticed at open; see gap_check.go.
 //  10. A damaged replica keeps its log and vote, and serves no record. A store discards readable records only
 //     while another voter can restore them; see damage.go and repair.go.

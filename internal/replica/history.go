@@ -120,10 +120,7 @@ func (r *replica) hasForgotten(mark *pb.Mark) bool {
 
 // isServing reports whether a leader may accept reads, commands, splits and membership changes.
 func (r *replica) isServing() bool {
-	if r.applied.IsDamaged {
-		return false
-	}
-	return r.store.options.OnHistoryChange == nil || r.leadership.continuity.isProven && r.applied.History.GetForgottenMark() == nil
+	return !r.applied.IsDamaged && r.leadership.continuity.isProven && r.applied.History.GetForgottenMark() == nil
 }
 
 func (r *replica) getHistoryStatus() historyStatus {
@@ -167,9 +164,6 @@ func (r *replica) listAcknowledgedBoots() (bootIDs []uint64) {
 
 // checkContinuity decides whether the leader serves, and keeps the recorded boots current. It reports whether it stepped Raft.
 func (r *replica) checkContinuity() bool {
-	if r.store.options.OnHistoryChange == nil {
-		return false
-	}
 	if !r.leadership.continuity.isProven && r.applied.Term == r.log.term {
 		r.proveContinuity()
 	}

@@ -33,6 +33,8 @@ type modelRun struct {
 	keys       []keys.RangeKey
 	// images has the disk images of each node.
 	images [][]*vfs.MemFS
+	// tierImages has images of all nodes, each set from one instant.
+	tierImages []map[int]*vfs.MemFS
 	// victims are the nodes that may be damaged now: a minority of every configuration.
 	victims []int
 	// hasFixedVictim selects node 0 as the only victim, which allows configurations of 3 voters.
@@ -46,7 +48,7 @@ type modelRun struct {
 
 // modelCoverage counts what the schedules reached.
 type modelCoverage struct {
-	writes, snapshots, splits, membershipChanges, jointRestores, victimChanges, erasures atomic.Int64
+	writes, snapshots, splits, membershipChanges, jointRestores, victimChanges, erasures, refusedRollbacks atomic.Int64
 }
 
 func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) any {
@@ -66,10 +68,11 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 	return m.runScript(func() {
 		m.bootstrapRanges(voterCount, 1)
 		m.takeImages()
+		m.takeTierImage()
 		events := []func(*simulatedNode, keys.RangeKey){
 			m.writeKey, m.writeKey, m.readKey, m.startRandomCampaign, m.startRandomCampaign, m.restoreImages, m.crashNodes, m.advanceTicks,
 			m.dropOrDuplicateBatches, m.splitRange, m.changeVoters, m.transferLeadership, (*simulatedNode).forceTruncation,
-			m.changeVictim, m.eraseVictim, m.writeAndRestore,
+			m.changeVictim, m.eraseVictim, m.writeAndRestore, m.disconnectWitnesses,
 		}
 		for index := range events {
 			for range []int{0, 1, 1, 3}[m.random.IntN(4)] + 1 - min(1, index/6) {
@@ -80,6 +83,7 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 			m.runPhase(events[m.weights[m.random.IntN(len(m.weights))]])
 		}
 		m.checkLiveness(m.keys...)
+		m.rollBackMajority()
 		m.recordCoverage()
 	})
 }
@@ -110,6 +114,9 @@ func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
 	m.deliverSome(limit, m.random.IntN(2) == 0, m.connected...)
 	if m.random.IntN(4) == 0 {
 		m.takeImages()
+	}
+	if m.random.IntN(16) == 0 {
+		m.takeTierImage()
 	}
 }
 
@@ -286,6 +293,7 @@ func runSchedules(count uint64, defect recoveryDefect, shouldStop func(failure a
 
 // Seeded schedules of writes, reads, elections, splits, membership changes, snapshots, crashes and a minority
 // of restored or erased disks, at 3 and 5 replicas. Each must be safe throughout, and converge once the network heals.
+// Each ends with the rollback of a majority.
 func TestModelCheck(t *testing.T) {
 	var coverage modelCoverage
 	for seed, failure := range runSchedules(*scheduleCount, defectNone, func(any) bool { return true }, &coverage) {
@@ -293,10 +301,10 @@ func TestModelCheck(t *testing.T) {
 	}
 	t.Logf("%d schedules: %d writes, %d snapshots, %d splits, %d added replicas",
 		*scheduleCount, coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load())
-	t.Logf("%d restores of two disks at once, %d victim changes, %d erased disks",
-		coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load())
+	t.Logf("%d restores of two disks at once, %d victim changes, %d erased disks, %d refused rollbacks",
+		coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load(), coverage.refusedRollbacks.Load())
 	if *scheduleCount >= defaultScheduleCount {
-		require.Positive(t, min(coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load()))
+		require.Positive(t, min(coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load(), coverage.refusedRollbacks.Load()))
 		require.Positive(t, min(coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load()))
 	}
 }

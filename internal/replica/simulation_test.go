@@ -24,6 +24,7 @@ type simulation struct {
 	random *rand.Rand
 	nodes  []*simulatedNode
 	defect recoveryDefect
+	witnessTier
 
 	inFlight []simulatedBatch
 	// connected are the nodes that exchange batches and snapshots now. Other batches stay delayed.
@@ -58,6 +59,8 @@ const (
 	defectMutualVouching
 	// defectNoBootComparison hides the restarts of a store from the recipients of its reports.
 	defectNoBootComparison
+	// defectNoWitnessComparison resumes restarted ranges whatever the witnesses answer.
+	defectNoWitnessComparison
 )
 
 type violation string
@@ -85,6 +88,8 @@ type simulatedNode struct {
 	// areReadersBusy leaves confirmed reads queued.
 	areReadersBusy bool
 	changes        []simulatedChange
+	// hasHistoryChanged is set until consultWitnesses has run.
+	hasHistoryChanged bool
 }
 
 type simulatedChange struct {
@@ -111,6 +116,7 @@ func newSimulation(seed uint64, nodeCount int) *simulation {
 		random: rand.New(rand.NewPCG(seed, 0)), commands: map[listElement]string{}, acknowledged: map[string]uint64{},
 		leaderBoots: map[rangeEvent]uint64{}, entryTerms: map[rangeEvent]uint64{},
 	}
+	s.witnessTier = newWitnessTier(seed)
 	for index := range nodeCount {
 		node := &simulatedNode{simulation: s, index: index, fs: vfs.NewCrashableMem()}
 		s.nodes = append(s.nodes, node)
@@ -173,13 +179,15 @@ func (n *simulatedNode) openStore() {
 	newMachine := func(span keys.Span, state []byte) (statemachine.Machine, error) {
 		machine, err := newAppendMachine(span, state)
 		machine.(*appendMachine).onApply = func(key keys.RangeKey, length uint64, command []byte) {
-			checkSameValue(s.commands, listElement{string(key), length}, string(command), "replicas applied different commands")
+			if !s.isRolledBack {
+				checkSameValue(s.commands, listElement{string(key), length}, string(command), "replicas applied different commands")
+			}
 		}
 		return machine, err
 	}
 	store, err := openStore(Options{
 		Directory: "/store", FS: n.fs, Address: address, Clock: &clock.Local{}, NewMachine: newMachine, Logger: newTestLogger(address),
-		OnFatal: func(err error) { panic(err) },
+		OnFatal: func(err error) { panic(err) }, OnHistoryChange: func() { n.hasHistoryChanged = true },
 	}, n, func() uint64 { return 1 + s.random.Uint64N(1<<62) })
 	requireNoError(err)
 	n.Store, n.changes = store, nil
@@ -273,6 +281,7 @@ func (n *simulatedNode) runUntilIdle() {
 		})
 		hasWorked = n.scheduler.drainItems()+n.measurementQueue.drainItems() > 0
 		n.checkReplicas()
+		hasWorked = n.consultWitnesses() || hasWorked
 		hasWorked = !n.areReadersBusy && n.readQueue.drainItems() > 0 || hasWorked
 		hasWorked = n.systemReadQueue.drainItems() > 0 || hasWorked
 		n.transport.flushOutboxes()
@@ -283,6 +292,9 @@ func (n *simulatedNode) runUntilIdle() {
 
 func (n *simulatedNode) checkReplicas() {
 	s := n.simulation
+	if s.isRolledBack {
+		return
+	}
 	for _, entry := range n.registry.listRoutes() {
 		r := entry.replica
 		checkSameValue(s.entryTerms, rangeEvent{r.rangeID, r.applied.Index}, r.applied.Term, "replicas applied different entries")
@@ -346,6 +358,7 @@ func (s *simulation) runTicks(count int, indexes ...int) {
 	for range count {
 		for _, index := range indexes {
 			s.nodes[index].runTick()
+			s.nodes[index].hasHistoryChanged = true
 			requireNoError(s.nodes[index].monitor.runStep())
 		}
 		s.deliverAll(indexes...)
@@ -361,6 +374,7 @@ func (s *simulation) runUntil(isDone func() bool) {
 		if len(s.inFlight) == 0 {
 			for _, node := range s.nodes {
 				node.runTick()
+				node.hasHistoryChanged = true
 			}
 		}
 	}
@@ -483,6 +497,7 @@ func (s *simulation) checkLiveness(checkedKeys ...keys.RangeKey) {
 		node.sampleLSM()
 	}
 	s.onSnapshotRequest, s.isRequestLost, s.isMessageLost = nil, nil, nil
+	s.reconnectWitnesses()
 	err := errors.New("no write succeeded")
 	for range descriptorQueryTicks {
 		s.runTicks(heartbeatTicks, s.listAll()...)

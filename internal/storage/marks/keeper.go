@@ -60,7 +60,7 @@ type Keeper struct {
 	changed chan struct{}
 
 	mutex sync.Mutex
-	table table
+	table witness.Table
 	// unwritten holds the marks that are not in the file, by start key and end key.
 	unwritten map[[2]string]*pb.Mark
 
@@ -94,15 +94,13 @@ func (k *Keeper) submitClaims(ctx context.Context, request *pb.WitnessRequest) (
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	for _, claim := range request.Claims {
-		if conflict := k.table.findConflict(claim); conflict != nil {
-			response.Conflicts = append(response.Conflicts, conflict)
-		} else if mark := witness.MakeMark(claim); !request.IsReadOnly && mark.Progress > 0 && k.table.mergeMark(mark) {
-			k.unwritten[[2]string{string(mark.StartKey), string(mark.EndKey)}] = mark
-			select {
-			case k.changed <- struct{}{}:
-			default:
-			}
+	var raised []*pb.Mark
+	response.Conflicts, raised = k.table.SubmitClaims(request)
+	for _, mark := range raised {
+		k.unwritten[[2]string{string(mark.StartKey), string(mark.EndKey)}] = mark
+		select {
+		case k.changed <- struct{}{}:
+		default:
 		}
 	}
 	return response, nil
@@ -169,7 +167,7 @@ func (k *Keeper) loadMarks(ctx context.Context) {
 			defer k.mutex.Unlock()
 			for _, frame := range slices.DeleteFunc(frames, func(frame *pb.WitnessFrame) bool { return frame.ClusterId != clusterID }) {
 				for _, mark := range frame.Marks {
-					k.table.mergeMark(mark)
+					k.table.MergeMark(mark)
 				}
 			}
 			finished <- struct{}{}
@@ -192,7 +190,7 @@ func (k *Keeper) writeMarks(shouldSync bool) {
 	k.mutex.Lock()
 	marks := slices.Collect(maps.Values(k.unwritten))
 	if clear(k.unwritten); needsRewrite && (len(marks) > 0 || k.isFailing) {
-		marks = k.table.entries.Values()
+		marks = k.table.ListMarks()
 	}
 	k.mutex.Unlock()
 
