@@ -61,4 +61,4 @@ and 502 MB/s without, at the same CPU time. These runs are too noisy to rule out
 
 Members of the first release have no header table, and list at one seek per large shard until they are moved or rewritten. An open member
 of small shards has no checkpoint, so a crash costs a sequential scan of up to 8 GiB. A node that starts with none of its disks mounted
-has no record of its mount points, and formats the directories.
+had no record of its mount points, and formatted the directories; see [unmounted-and-slow-disks.md](unmounted-and-slow-disks.md).

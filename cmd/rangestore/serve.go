@@ -9,9 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/mountpoint"
 	"github.com/rangestore/rangestore/internal/node"
 )
 
@@ -41,6 +43,15 @@ type memberFlags struct {
 	Listen        string `required:"" placeholder:"HOST:PORT" help:"Address for internal traffic."`
 	Advertise     string `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one (default --listen). It is fixed for the life of the node's disks."`
 	FailureDomain string `help:"Rack or zone. Copies are spread over failure domains."`
+	StateDir      string `type:"path" placeholder:"DIR" help:"Directory outside the data disks that records their mount points (default ~/.local/state/rangestore)."`
+}
+
+// getMountGuard has a second default for a user without a writable home directory.
+func (f memberFlags) getMountGuard() mountpoint.Guard {
+	if f.StateDir != "" {
+		return mountpoint.Guard{StateDirectories: []string{f.StateDir}}
+	}
+	return mountpoint.Guard{StateDirectories: []string{kong.ExpandPath("~/.local/state/rangestore"), fmt.Sprint("/var/tmp/rangestore-", os.Getuid())}}
 }
 
 type gatewayFlags struct {
@@ -142,7 +153,7 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	}
 	options := node.Options{Name: f.Name, FailureDomain: member.FailureDomain, Version: getVersion(), ListenAddress: member.Listen,
 		AdvertisedAddress: member.Advertise, AdminAddress: f.AdminListen, JoinAddresses: f.Join, AddressMap: f.AddressMap, Secret: secret,
-		StopDelay: f.StopDelay, Clock: localClock, Logger: logger}
+		StopDelay: f.StopDelay, MountGuard: member.getMountGuard(), Clock: localClock, Logger: logger}
 	for {
 		startedAt := time.Now()
 		running, err := start(options)

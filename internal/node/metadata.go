@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,9 @@ func StartMetadata(options Options, metadataOptions MetadataOptions) (*Node, err
 }
 
 func (n *Node) startMetadata(options MetadataOptions) error {
+	if err := n.options.MountGuard.AdmitDirectory(options.Directory); err != nil {
+		return fmt.Errorf("open data directory %q: %w", options.Directory, err)
+	}
 	logger := n.options.Logger
 	// The store reports leadership changes from the moment that it opens.
 	var startedController atomic.Pointer[controller.Controller]

@@ -25,6 +25,7 @@ import (
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/mountpoint"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -46,6 +47,8 @@ type Options struct {
 	Secret        []byte
 	Clock         clock.Clock
 	Logger        *slog.Logger
+	// MountGuard refuses the data directories whose disk is not mounted.
+	MountGuard mountpoint.Guard
 	// StopDelay gives load balancers time to see the failed readiness probe.
 	StopDelay time.Duration
 	// Listen replaces net.Listen for TCP, and ChooseFault injects faults into outgoing requests. Both are for tests.

@@ -30,7 +30,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		func(report *pb.NodeReport) { report.Disks = service.ListDisks() },
 		func(id uint64) error { return service.SetClusterID(id) })
 	service, err := storage.Open(storage.Options{Directories: options.Directories, FS: options.FS, Address: n.address, Server: n.server,
-		BootID: n.bootID, Clock: n.options.Clock, GetSettings: n.member.GetSettings, Logger: n.options.Logger,
+		MountGuard: n.options.MountGuard, BootID: n.bootID, Clock: n.options.Clock, GetSettings: n.member.GetSettings, Logger: n.options.Logger,
 
 		IsDiskSlow: n.slowNodes.HasSlowDisk, Meter: n.meter, Admission: n.admission,
 		CheckClusterKey: func(wrapped []byte) error {

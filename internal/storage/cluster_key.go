@@ -1,9 +1,14 @@
 package storage
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
+
+	"github.com/rangestore/rangestore/internal/object"
 )
 
 // clusterKeyState is the cluster key, wrapped by the cluster secret. Every disk keeps it, so that it outlives the metadata tier.
@@ -57,11 +62,36 @@ func (d *disk) runStateWriter(ctx context.Context) {
 // saveNodeState rewrites the files that every disk of the node has, if they are missing, damaged or outdated.
 func (d *disk) saveNodeState() {
 	if state := d.clusterKey.Load(); state != nil {
-		d.saveStateFile(clusterKeyFileName, state)
+		if err := d.preserveOtherClusterKey(state); err != nil {
+			d.options.Logger.Warn("preserving the stored cluster key failed", "directory", d.directory, "error", err)
+		} else {
+			d.saveStateFile(clusterKeyFileName, state)
+		}
 	}
 	if state := d.mounts.Load(); state != nil {
 		d.saveStateFile(mountsFileName, state)
 	}
+}
+
+// preserveOtherClusterKey renames a file that may hold another key than current: it may be the last key to the
+// disk's former members.
+func (d *disk) preserveOtherClusterKey(current *clusterKeyState) error {
+	if err := d.store.GetFailure(); err != nil {
+		return err
+	}
+	path, stored := filepath.Join(d.directory, clusterKeyFileName), clusterKeyState{}
+	switch err := readStateFile(d.options.FS, path, &stored); {
+	case errors.Is(err, fs.ErrNotExist) || err == nil && bytes.Equal(stored.WrappedKey, current.WrappedKey):
+		return nil
+	case err != nil && !isStateLost(err):
+		return err
+	}
+	formerPath := fmt.Sprintf("%s.former-%016x", path, object.NewRandomID())
+	if err := d.options.FS.RenameFile(path, formerPath); err != nil {
+		return err
+	}
+	d.options.Logger.Warn("set aside a cluster key that is damaged or not that of the cluster", "path", formerPath)
+	return d.options.FS.SyncDirectory(d.directory)
 }
 
 func (d *disk) saveStateFile(name string, state any) {

@@ -85,6 +85,9 @@ type openPolicy struct {
 
 func (s *Service) openDisk(directory string, policy openPolicy) (_ *disk, err error) {
 	options := s.options
+	if err := options.MountGuard.AdmitDirectory(directory); err != nil {
+		return nil, err
+	}
 	d := &disk{options: options, directory: directory, bootID: policy.bootID, scheduler: newScheduler(options.Admission),
 		stateChanged: make(chan struct{}, 1)}
 	lock, err := options.FS.LockDirectory(directory)

@@ -1,18 +1,18 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
+
+	"github.com/rangestore/rangestore/internal/mountpoint"
 )
 
 const mountsFileName = "mounts"
 
-var errNotMounted = errors.New("its file system is not mounted")
-
 // mountDistances holds FS.GetMountDistance for each data directory, as of the last time that it held a disk.
-// Every disk stores that of all directories, because an unmounted one cannot. The key is getMountKey.
+// Every disk stores that of all directories, because an unmounted one cannot, and a container may lose the records
+// of Options.MountGuard. The key is getMountKey.
 type mountDistances map[uint32]int
 
 // getMountKey is short, so that hundreds of directories fit into a state file.
@@ -29,7 +29,7 @@ func (s *Service) checkMount(slot *diskSlot) error {
 	distance, err := s.options.FS.GetMountDistance(slot.directory)
 	if err == nil && distance > *expected {
 		err = fmt.Errorf("%w: the directory is %d levels below a mount point, expected at most %d; mount a disk there, or "+
-			"configure another path", errNotMounted, distance, *expected)
+			"configure another path", mountpoint.ErrNotMounted, distance, *expected)
 	}
 	return err
 }

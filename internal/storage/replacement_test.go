@@ -297,3 +297,26 @@ func TestMetricsDescribeTheDisk(t *testing.T) {
 		require.Greater(t, metrics[name], 50_000.0, name)
 	}
 }
+
+func TestOtherClusterKeyIsNeverOverwritten(t *testing.T) {
+	node, _ := startWithTwoDisks(t, nil)
+	path := filepath.Join(node.Options.Directories[0], "cluster-key")
+	waitForFile(t, node.Options.Directories[0], "cluster-key")
+	original, err := os.ReadFile(path)
+	require.NoError(t, err)
+	node.Stop(t)
+	node = storagetest.Start(t, node.Options)
+	node.Service.SetClusterKey([]byte("other"))
+	waitUntil(t, func() bool {
+		current, err := os.ReadFile(path)
+		return err == nil && string(current) != string(original)
+	})
+	node.Service.SetClusterKey([]byte("other"))
+	node.Stop(t)
+	formerPaths, err := filepath.Glob(path + ".former-*")
+	require.NoError(t, err)
+	require.Len(t, formerPaths, 1)
+	preserved, err := os.ReadFile(formerPaths[0])
+	require.NoError(t, err)
+	require.Equal(t, original, preserved)
+}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/mountpoint"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -33,6 +34,7 @@ import (
 type Options struct {
 	// Directories has one entry per disk.
 	Directories []string
+	MountGuard  mountpoint.Guard
 	// FS is nil for the operating system's file system.
 	FS      volumefile.FS
 	Address string

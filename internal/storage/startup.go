@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/mountpoint"
 )
 
 // defaultOpenTimeout leaves a hard disk time to spin up.
@@ -35,7 +37,7 @@ func (s *Service) openDisks() (err error) {
 				slot.setDisk(result.disk)
 			case errors.Is(result.err, errUnformatted):
 				unformatted = append(unformatted, slot)
-			case isDiskError(result.err) || errors.Is(result.err, errOpenTimeout) || errors.Is(result.err, errNotMounted):
+			case isDiskError(result.err) || errors.Is(result.err, errOpenTimeout) || errors.Is(result.err, mountpoint.ErrNotMounted):
 				s.options.Logger.Error("a disk has failed", "directory", slot.directory, "error", result.err)
 				lastCause = cause
 			default:

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rangestore/rangestore/internal/mountpoint"
 )
 
 // BlockSize is the alignment of every write and direct read: in the file, in memory and in length.
@@ -32,7 +34,7 @@ type FS interface {
 	RemoveFile(path string) error
 	// GetSpace excludes from both values the blocks that are reserved for other users.
 	GetSpace(path string) (capacity, available int64, err error)
-	// GetMountDistance returns how many levels path, which need not exist, is below the root of its file system.
+	// GetMountDistance returns how many levels path, which need not exist, is below its mount point.
 	GetMountDistance(path string) (int, error)
 }
 
@@ -143,24 +145,9 @@ func (OSFS) GetSpace(path string) (capacity, available int64, err error) {
 }
 
 // GetMountDistance implements FS.
-func (o OSFS) GetMountDistance(path string) (int, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return 0, err
-	}
-	resolved, err := filepath.EvalSymlinks(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		distance, err := o.GetMountDistance(filepath.Dir(path))
-		return distance + 1, err
-	}
-	for distance := 0; err == nil; distance, resolved = distance+1, filepath.Dir(resolved) {
-		var own, parent unix.Stat_t
-		err = errors.Join(unix.Stat(resolved, &own), unix.Stat(filepath.Dir(resolved), &parent))
-		if err == nil && (own.Dev != parent.Dev || own.Ino == parent.Ino) {
-			return distance, nil
-		}
-	}
-	return 0, err
+func (OSFS) GetMountDistance(path string) (int, error) {
+	position, err := mountpoint.GetPosition(path)
+	return position.Distance, err
 }
 
 // osFile has one descriptor for cached reads and one for direct I/O.

@@ -82,6 +82,10 @@ func StartShared(options Options) (_ *Cluster, err error) {
 	if cluster.Executable, err = BuildExecutable(); err != nil {
 		return nil, fmt.Errorf("build rangestore: %w", err)
 	}
+	// The nodes inherit it, and so write nothing to the home directory.
+	if err := os.Setenv("RANGESTORE_STATE_DIR", filepath.Join(os.TempDir(), fmt.Sprint("rangestore-test-state-", os.Getuid()))); err != nil {
+		return nil, err
+	}
 	basePort, releasePorts, err := ReservePorts()
 	if err != nil {
 		return nil, err
