@@ -178,11 +178,12 @@ func chooseVolume(volumes []*openVolume, turn int64, getCost func(*openVolume) i
 			continue
 		}
 		rank := [3]int64{0, volume.pendingBytes.Load() / rotationSize, getCost(volume)}
-		if volume.hasMember((*diskHealth).isNodeStalled) {
+		switch {
+		case volume.hasMember((*diskHealth).isNodeStalled):
 			rank[0] = 3
-		} else if volume.hasMember((*diskHealth).isSlow) {
+		case volume.hasMember((*diskHealth).isSlow):
 			rank[0] = 2
-		} else if volume.hasMember((*diskHealth).isNodeRecovering) {
+		case volume.hasMember((*diskHealth).isNodeRecovering):
 			rank[0] = 1
 		}
 		if order := slices.Compare(rank[:], bestRank[:]); order < 0 || len(best) == 0 {

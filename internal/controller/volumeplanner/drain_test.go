@@ -12,8 +12,8 @@ import (
 // The first disk of the first node has this ID, and holds that node's sealed members.
 const firstDiskID = 1
 
-func (s *simulator) setDrainingDisks(index int, ids ...uint64) {
-	s.changeNode(index, func(n *simulatedNode) { n.drainingDiskIDs = ids })
+func (s *simulator) setDrainingDisks(ids ...uint64) {
+	s.changeNode(0, func(n *simulatedNode) { n.drainingDiskIDs = ids })
 }
 
 func (s *simulator) getDrain() *pb.DiskDrain { return s.planner.GetStatus().DiskDrains[0] }
@@ -25,7 +25,7 @@ func TestDrainedDiskHoldsNothingAndRedundancyStaysFull(t *testing.T) {
 				s.addRandomVolumes(60, 1<<30)
 				s.startPlanner()
 				require.NoError(t, s.planner.CheckDiskDrain("storage-0", firstDiskID))
-				s.setDrainingDisks(0, firstDiskID)
+				s.setDrainingDisks(firstDiskID)
 				require.Positive(t, s.getDrain().RemainingMemberCount)
 				advanceTime(3 * tickInterval)
 				s.startPlanner()
@@ -42,7 +42,7 @@ func TestDrainedDiskHoldsNothingAndRedundancyStaysFull(t *testing.T) {
 				advanceTime(time.Minute)
 				require.Zero(t, countMembers(), "neither new volumes nor rebalancing use the disk")
 
-				s.setDrainingDisks(0)
+				s.setDrainingDisks()
 				advanceTime(time.Minute)
 				require.Empty(t, s.planner.GetStatus().DiskDrains)
 				require.Positive(t, countMembers())
@@ -60,7 +60,7 @@ func TestInfeasibleDrainIsRefusedOrBlocked(t *testing.T) {
 
 		s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID+1].usedBytes = 0 })
 		require.NoError(t, s.planner.CheckDiskDrain("storage-0", firstDiskID))
-		s.setDrainingDisks(0, firstDiskID)
+		s.setDrainingDisks(firstDiskID)
 		require.Error(t, s.planner.CheckDiskDrain("storage-0", firstDiskID+1), "the first drain needs that disk")
 
 		s.changeNode(0, func(n *simulatedNode) { n.disks[firstDiskID+1].usedBytes = simulatedCapacity })
@@ -90,7 +90,7 @@ func TestDiskWithANewBootIsCompared(t *testing.T) {
 func TestWritesContinueBesideADrainedDiskAndADeadNode(t *testing.T) {
 	runSimulation(t, 4, 1, func(s *simulator) {
 		s.startPlanner()
-		s.setDrainingDisks(0, firstDiskID)
+		s.setDrainingDisks(firstDiskID)
 		advanceTime(time.Minute)
 		s.stopNode(3)
 		advanceTime(time.Second)
