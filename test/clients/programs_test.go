@@ -119,6 +119,40 @@ func checkRestic(restic *program) {
 	restic.requireFiles("restored/source", files)
 }
 
+// This follows the recipe in docs/clients.md.
+func TestResticRecipeKeepsPrunedSnapshots(t *testing.T) {
+	t.Parallel()
+	bucket, root := newBucketName(), cluster.NewS3Client(0)
+	aws, restic := findProgram(t, "aws", cluster, cluster.Endpoints[0]), findProgram(t, "restic", cluster, cluster.Endpoints[0])
+	aws.runCommand("s3api create-bucket --object-lock-enabled-for-bucket --bucket " + bucket)
+	aws.runCommand("s3api put-object-lock-configuration --bucket " + bucket +
+		" --object-lock-configuration ObjectLockEnabled=Enabled,Rule={DefaultRetention={Mode=COMPLIANCE,Years=7}}")
+	key := createKey(t, bucket, "restic/", "read", "list", "write", "delete")
+	waitUntilGranted(t, key.newClient(0), bucket)
+	restic.environment = append(restic.environment, "AWS_ACCESS_KEY_ID="+key.ID, "AWS_SECRET_ACCESS_KEY="+key.Secret,
+		"RESTIC_REPOSITORY=s3:"+cluster.Endpoints[0]+"/"+bucket+"/restic")
+	files := restic.writeSourceFiles()
+	restic.runCommand("init")
+	restic.runCommand("backup source")
+	restic.runCommand("forget latest --prune")
+	require.Equal(t, "[]", restic.runCommand("snapshots --json"))
+
+	listing, err := root.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: &bucket})
+	require.NoError(t, err)
+	for _, version := range listing.Versions {
+		require.Equal(t, "AccessDenied", getErrorCode(root.DeleteObject(t.Context(),
+			&s3.DeleteObjectInput{Bucket: &bucket, Key: version.Key, VersionId: version.VersionId, BypassGovernanceRetention: new(true)})))
+	}
+	for _, marker := range listing.DeleteMarkers {
+		if !strings.HasPrefix(*marker.Key, "restic/locks/") {
+			_, err := root.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &bucket, Key: marker.Key, VersionId: marker.VersionId})
+			require.NoError(t, err)
+		}
+	}
+	restic.runCommand("restore latest --target restored")
+	restic.requireFiles("restored/source", files)
+}
+
 // The proxy drops the first response to every write, after the cluster has committed it, and
 // sends the retry to another gateway. The CLI's default retries must then see the original outcome.
 func TestAWSCLIRetriesAfterLostResponses(t *testing.T) {
