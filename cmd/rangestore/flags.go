@@ -82,7 +82,7 @@ func (f *settingsFlags) getSettings() (*pb.Settings, error) {
 // joinFlags locate a cluster.
 type joinFlags struct {
 	Join       []string          `placeholder:"HOST:PORT" help:"Advertised addresses of some metadata nodes."`
-	SecretFile string            `type:"path" placeholder:"FILE" help:"File with the cluster secret: any text of at least 16 bytes."`
+	SecretFile string            `type:"path" placeholder:"FILE" help:"File with the cluster secret: 32 random bytes in base64, or the like."`
 	AddressMap map[string]string `placeholder:"ADVERTISED=CURRENT" help:"Current address of a node that has moved from its advertised one."`
 }
 

@@ -51,7 +51,7 @@ func (c *Client) sendChange(ctx context.Context, request *pb.ControlRequest) (*p
 // InitializeCluster creates the cluster if it does not exist, and returns its settings and its root
 // key, which is nil if it has been deleted.
 func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (*pb.Settings, *pb.AccessKey, error) {
-	if err := c.refuseSecondCluster(ctx); err != nil {
+	if err := c.checkClusterCreation(ctx); err != nil {
 		return nil, nil, err
 	}
 	if err := metadata.BootstrapStores(ctx, c.Transport, c.joinAddresses); err != nil {

@@ -68,11 +68,18 @@ func (c *Client) WaitForContacts(ctx context.Context) error {
 	return clock.WaitForDuration(ctx, remaining)
 }
 
-// refuseSecondCluster waits for the join nodes, and fails if all are empty although one has heard from a cluster.
-func (c *Client) refuseSecondCluster(ctx context.Context) error {
+// checkClusterCreation waits for the join nodes. If all are empty, it fails if one has heard from a cluster or the secret is guessable.
+func (c *Client) checkClusterCreation(ctx context.Context) error {
 	for {
 		probes := c.probeNodes(ctx, c.joinAddresses)
-		if isNewCluster(probes) || hasInitializedNode(probes) {
+		if hasInitializedNode(probes) {
+			return nil
+		}
+		if isNewCluster(probes) {
+			if err := c.Credentials.GetSecret().CheckStrength(); err != nil {
+				return fmt.Errorf("%w\nNo cluster was created. Put the output of `head -c 32 /dev/urandom | base64` "+
+					"in the secret file of every host, and restart the nodes", err)
+			}
 			return nil
 		}
 		if contacts := listForeignContacts(probes); len(contacts) > 0 {

@@ -12,6 +12,7 @@ import (
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/hmac"
+	"crypto/pbkdf2"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -25,6 +26,10 @@ import (
 const (
 	keySize       = 32
 	minSecretSize = 16
+	// A wrapped key is a salt, which one of cluster version 2 lacks, and then the nonce, the encrypted key and the tag.
+	saltSize, sealedKeySize = 16, 12 + keySize + 16
+	// iterationCount is part of the format. Each controller failover unwraps the key.
+	iterationCount = 1 << 17
 )
 
 // ErrWrongSecret means that the cluster key was wrapped by another cluster secret.
@@ -64,16 +69,37 @@ func deriveKey(source []byte, purpose string, size int) []byte {
 	return key
 }
 
-// CreateWrappedKey generates a cluster key, and returns it wrapped.
-func (s Secret) CreateWrappedKey() []byte {
-	key := make([]byte, keySize)
-	rand.Read(key)
-	return newSealer(s.text, "rangestore cluster key").sealValue("", key)
+// CreateWrappedKey generates a cluster key, and returns it wrapped in the format of cluster version 3.
+func (s Secret) CreateWrappedKey() []byte { return s.wrapNewKey(generateBytes(saltSize)) }
+
+// CreateUnsaltedKey is CreateWrappedKey in the format of cluster version 2.
+func (s Secret) CreateUnsaltedKey() []byte { return s.wrapNewKey(nil) }
+
+func (s Secret) wrapNewKey(salt []byte) []byte {
+	return slices.Concat(salt, s.newWrapper(salt).sealValue("", generateBytes(keySize)))
+}
+
+func (s Secret) newWrapper(salt []byte) sealer {
+	source := s.text
+	if len(salt) > 0 {
+		var err error
+		if source, err = pbkdf2.Key(sha256.New, string(s.text), salt, iterationCount, keySize); err != nil {
+			panic(fmt.Sprintf("derive a key with a salt of %d bytes: %v", len(salt), err))
+		}
+	}
+	return newSealer(source, "rangestore cluster key")
+}
+
+func generateBytes(size int) []byte {
+	result := make([]byte, size)
+	rand.Read(result)
+	return result
 }
 
 // UnwrapKey returns the cluster key, or ErrWrongSecret.
 func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
-	key, err := newSealer(s.text, "rangestore cluster key").openValue("", wrapped)
+	sealedOffset := max(0, len(wrapped)-sealedKeySize)
+	key, err := s.newWrapper(wrapped[:sealedOffset]).openValue("", wrapped[sealedOffset:])
 	if err != nil {
 		return nil, ErrWrongSecret
 	}
@@ -103,11 +129,7 @@ func (k *Key) NewPartCipher(writeID [aes.BlockSize]byte) cipher.AEAD {
 }
 
 // NewEphemeralCipher returns AES-256-GCM under a random key that exists only in the result.
-func NewEphemeralCipher() cipher.AEAD {
-	key := make([]byte, keySize)
-	rand.Read(key)
-	return newCipher(key)
-}
+func NewEphemeralCipher() cipher.AEAD { return newCipher(generateBytes(keySize)) }
 
 func newBlock(key []byte) cipher.Block {
 	block, _ := aes.NewCipher(key) // It does not fail with a key of keySize.

@@ -1,6 +1,11 @@
 package clusterkey
 
 import (
+	"encoding/base32"
+	"encoding/base64"
+	"encoding/hex"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,4 +55,55 @@ func TestSealedSecretNeedsClusterSecretAndKeyID(t *testing.T) {
 	require.NoError(t, err)
 	_, err = otherKey.OpenAccessSecret("agent", sealed)
 	require.Error(t, err)
+}
+
+func TestWrappedKeyDependsOnItsOwnSalt(t *testing.T) {
+	secret := parseSecret(t, "0123456789abcdef")
+	first, second := secret.CreateWrappedKey(), secret.CreateWrappedKey()
+	require.Len(t, first, saltSize+sealedKeySize)
+	for _, changed := range [][]byte{append(second[:saltSize], first[saltSize:]...), first[saltSize:], first[1:], nil} {
+		_, err := secret.UnwrapKey(changed)
+		require.ErrorIs(t, err, ErrWrongSecret)
+	}
+	unsalted := secret.CreateUnsaltedKey()
+	require.Len(t, unsalted, sealedKeySize)
+	_, err := secret.UnwrapKey(unsalted)
+	require.NoError(t, err)
+}
+
+func TestStoredSaltedKeyUnwraps(t *testing.T) {
+	wrapped, err := hex.DecodeString("ce9e194df569f48f901abaf558e935d2" +
+		"531137c3c1acac38dc2d694aa7ff0b5ee36cdb82b3c9fd4aa2e0a5da901b30d5411926199c0f462864ee9b8b48691e1b41d0dbc9243eae5dc7c97d65")
+	require.NoError(t, err)
+	_, err = parseSecret(t, "0123456789abcdef").UnwrapKey(wrapped)
+	require.NoError(t, err)
+}
+
+func TestGuessableSecretsAreWeak(t *testing.T) {
+	for _, text := range []string{
+		"x7Kq9ZpL2mVb8RtW", "correct horse battery staple", "the-secret-of-our-production-cluster", "Summer2024!Backup#Production",
+		"0123456789abcdef0123456789abcdef", "ABCDEFGHIJKLMNOPQRSTUVWXYZ9876543210", strings.Repeat("0", 1<<20), strings.Repeat("x7Kq9ZpL", 20),
+	} {
+		require.ErrorContains(t, parseSecret(t, text).CheckStrength(), "guessable", "%.40s", text)
+	}
+}
+
+func TestGeneratedSecretsAreStrong(t *testing.T) {
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 32)
+	for range 20_000 {
+		_, _ = random.Read(value)
+		for _, text := range []string{
+			base64.StdEncoding.EncodeToString(value), hex.EncodeToString(value[:16]), base32.StdEncoding.EncodeToString(value)[:26], string(value),
+		} {
+			require.NoError(t, Secret{[]byte(text)}.CheckStrength(), "%q", text)
+		}
+	}
+}
+
+func BenchmarkUnwrapKey(b *testing.B) {
+	secret := Secret{[]byte("0123456789abcdef")}
+	wrapped := secret.CreateWrappedKey()
+	for b.Loop() {
+		_, _ = secret.UnwrapKey(wrapped)
+	}
 }

@@ -48,6 +48,7 @@ const (
 	checkFailureDomainsInsufficient = "failure_domains_insufficient"
 	checkErasureCodeUnsafe          = "erasure_code_unsafe"
 	checkForeignCluster             = "foreign_cluster"
+	checkSecretWeak                 = "secret_weak"
 )
 
 type checkDefinition struct {
@@ -108,6 +109,9 @@ func getCheckDefinition(code string) checkDefinition {
 		checkForeignCluster: {warning, true, "Nodes that are in contact with nodes of another cluster",
 			"Two clusters share addresses and a secret, and the other one may hold your data. Erase nothing. If `init` ran on erased nodes, stop " +
 				"them and start the former metadata nodes with their data directories. Otherwise correct `join`, or stop the other cluster's nodes."},
+		checkSecretWeak: {warning, false, "A cluster secret that can be guessed offline",
+			"The secret cannot be changed. Restrict access to the internal ports, and erase every disk that leaves the cluster. " +
+				"To end the risk, copy the objects to a new cluster with a random secret."},
 		checkNodeRemovalBlocked: {warning, false, "Drains or decommissions that make no progress",
 			"Remove the cause, or cancel with `rangestore node activate NAME` or `rangestore disk activate NAME DISK`."},
 	}[code]

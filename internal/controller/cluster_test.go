@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -30,6 +31,8 @@ import (
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
+
+var testSecret, _ = clusterkey.ParseSecret([]byte("81d68ce194ff4b35fdc7ab22d9d7cef33604d34a"))
 
 const testClusterID = 77
 
@@ -122,7 +125,7 @@ func newUninitializedCluster(t *testing.T) *testCluster {
 	for index, replica := range replicas {
 		node := c.makeNode(&pb.NodeReport{Name: fmt.Sprint("metadata-", index), Role: pb.NodeRole_NODE_ROLE_METADATA, Address: replica.Address, StoreId: replica.StoreId})
 		node.index = index
-		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger})
+		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger, Secret: testSecret})
 		node.controller.proposeObject, node.controller.queryObject = c.proposeObject, c.queryObject
 		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }
 		node.controller.newVolumePlanner = func(volumeplanner.Cluster) volumePlanner { return emptyVolumePlanner{} }

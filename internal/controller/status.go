@@ -27,6 +27,9 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	checks.checkDiskDrains(status.Volumes)
 	checks.checkPlacement(status, topology)
 	checks.checkClusterTime(now)
+	if err := t.secret.CheckStrength(); err != nil {
+		checks.addFinding(checkSecretWeak, 1, "%v", err)
+	}
 	t.nodeStateMutex.Lock()
 	defer t.nodeStateMutex.Unlock()
 	for _, node := range status.Nodes {

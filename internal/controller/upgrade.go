@@ -14,12 +14,11 @@ import (
 
 const sealedSecretsPerCommand = 1000
 
-// prepareSystemRange loads the cluster key, and brings a new system range or one of format 1 to version Base. Each
-// step can be repeated, and the version is raised last, so the next term finishes what an interrupted one began.
+// prepareSystemRange loads the cluster key, and brings a system range of format 1 to version Base. Each
+// step can be repeated, and that version is raised last, so the next term finishes what an interrupted one began.
 func (t *term) prepareSystemRange(state *pb.SystemState) (err error) {
 	if state.WrappedClusterKey == nil {
-		creation := &pb.SystemCommand_CreateClusterKey{CreateClusterKey: t.secret.CreateWrappedKey()}
-		result, err := t.proposeCommand(&pb.SystemCommand{Operation: creation})
+		result, err := t.createClusterKey(state.Settings == nil)
 		if err != nil {
 			return err
 		}
@@ -36,6 +35,18 @@ func (t *term) prepareSystemRange(state *pb.SystemState) (err error) {
 	}
 	_, err = t.raiseClusterVersion(clusterversion.Base)
 	return err
+}
+
+// createClusterKey uses the salted format only for a new cluster. One of format 1 becomes version Base, which has no salt.
+func (t *term) createClusterKey(isNewCluster bool) (*pb.SystemResult, error) {
+	if !isNewCluster {
+		return t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_CreateClusterKey{CreateClusterKey: t.secret.CreateUnsaltedKey()}})
+	}
+	if _, err := t.raiseClusterVersion(clusterversion.Latest); err != nil {
+		return nil, err
+	}
+	creation := &pb.SystemCommand_CreateClusterKey{CreateClusterKey: t.secret.CreateWrappedKey()}
+	return t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: creation})
 }
 
 func (t *term) sealStoredSecrets() error {

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	discoverySecret  = "secret of the discovery test"
+	discoverySecret  = "b2ee67061719992f9a95893a61ef98284b8ca986"
 	discoveryTimeout = 90 * time.Second
 	joinNodeCount    = 3
 )

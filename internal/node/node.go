@@ -5,6 +5,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -76,7 +77,8 @@ type Node struct {
 	traffic                 trafficSummary
 	admission               *admission.Metrics
 	// clusterKey is nil until the first configuration has arrived.
-	clusterKey atomic.Pointer[clusterkey.Key]
+	clusterKey        atomic.Pointer[clusterkey.Key]
+	wrappedClusterKey atomic.Pointer[[]byte]
 	// S3Address is the address of the S3 listener, if the node has one.
 	S3Address string
 
@@ -204,9 +206,14 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 }
 
 func (n *Node) unwrapClusterKey(wrapped []byte) error {
+	// Unwrapping is deliberately slow, and every configuration has the key.
+	if previous := n.wrappedClusterKey.Load(); previous != nil && bytes.Equal(*previous, wrapped) {
+		return nil
+	}
 	key, err := n.credentials.GetSecret().UnwrapKey(wrapped)
 	if err == nil {
 		n.clusterKey.Store(key)
+		n.wrappedClusterKey.Store(&wrapped)
 	}
 	return err
 }

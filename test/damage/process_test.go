@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	clusterSecret = "secret of the damaged cluster"
+	clusterSecret = "6893658308385e23afd3022eb721e10532312a01"
 	// configVariable holds a nodeConfig in JSON, and makes the test binary run that node instead of the tests.
 	configVariable = "DAMAGE_TEST_NODE"
 	drainTimeout   = 30 * time.Second

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	clusterSecret = "secret of the simulated cluster"
+	clusterSecret = "f182924ea54d74d5b5585eb6790f1e389c6d5d2c"
 	// syncLatency keeps some writes unsynced at any instant.
 	syncLatency = time.Millisecond
 )
