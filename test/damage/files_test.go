@@ -97,7 +97,7 @@ func listFileClasses() []fileClass {
 // unreadPatterns match the files whose content no later start reads: temporary files, and what a node has set aside.
 var unreadPatterns = map[role]*regexp.Regexp{
 	roleMetadata: regexp.MustCompile(`^(snapshots/.*|corrupt-[^/]+/.*|contacts\.new|pebble/CORRUPT|pebble/temporary\.\d+\.dbtmp)$`),
-	roleStorage:  regexp.MustCompile(`\.(new|rewrite|unreadable)$`),
+	roleStorage:  regexp.MustCompile(`\.(new|rewrite|unreadable|former-\w+)$`),
 }
 
 // readFiles returns the files in the node's data directories, or an error if one of them has no class.
