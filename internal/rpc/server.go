@@ -75,7 +75,11 @@ func (s *Server) GetAddress() string { return s.address }
 
 // Start accepts connections from listener in the background, until Close.
 func (s *Server) Start(listener net.Listener) {
-	context.AfterFunc(s.ctx, func() { _ = listener.Close() })
+	// Accept can return before the address is free, so Close waits for this task too.
+	s.tasks.Go(func() {
+		<-s.ctx.Done()
+		_ = listener.Close()
+	})
 	s.tasks.Go(func() {
 		for {
 			connection, err := listener.Accept()
