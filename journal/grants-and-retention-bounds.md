@@ -39,6 +39,34 @@ No stored grant changes, and a name that was never reused costs one comparison w
   report the denial.
 - A key with a grant on `*` and a further one on the name can get a 403 in the new bucket until its gateway's next heartbeat.
 
+## A grant names a bucket ID
+
+The rule above left two ways into the next customer's bucket, both with default settings: a key with `create-bucket` kept its grants when
+another key reused the name, and a grant on a misspelled name covered whichever bucket got that name later. CreateBucket also answered 200 for
+any existing bucket, so a provisioning script could hand a former customer's bucket to a new one.
+
+A grant now stores the ID of its bucket, and a bucket its creator. A grant covers a bucket if the IDs are equal or its key is the creator.
+
+| Option | Verdict |
+|---|---|
+| CreateBucket rewrites the creator's grants with the new ID | The creator's first PUT reaches a gateway with the old copy, so each creation would wait for the distribution of all keys. Replays and repeated creations would need rules not to bind. |
+| **Compare the creator at each lookup** | Chosen. Both fields of the bucket are immutable, so no copy is too old, and a creation changes no key. |
+| Bind all stored grants at `upgrade finalize` | Planned first, and unnecessary. A grant without an ID covers only a bucket without a creator, and no such bucket is created after finalize. That also handles a creation that is pending at finalize. |
+| Delete other keys' grants at each creation | The loser of a race between two creators would get 403 instead of 409. Used only before finalize. |
+
+- A new grant first drops the key's inactive grants on that name. Merging would have bound their actions to the new customer's bucket.
+- A gateway refuses only after a fresh lookup, because a grant can be newer than its cached bucket.
+- An inactive grant can last for years, so it must not deny what a grant on `*` allows. Optional actions (`write-bucket-config` during a PUT,
+  `delete-version` during a DELETE) of a key with both kinds cost a lookup.
+- Before finalize no field can be stored. The controller refuses grants on unused names itself, and before a creation revokes other keys' grants
+  on the name with the existing command and waits 5 s. An upload that was authorized earlier can still land in the new bucket, and a controller
+  or gateway of the previous release applies the previous rule.
+- A grant whose name was reused before the upgrade cannot be told from a legitimate one, and stays.
+
+The tenant is cached with the bucket's ID. `bucket set --tenant` raises the configuration version, and one request for each bucket and gateway
+reads the tenant again at each version. A time limit would have cost lookups while nothing changes. Lookups, and requests that reach no bucket,
+are charged to the access key, so an inactive grant cannot use up the next customer's share.
+
 ## Null versions
 
 A delete marker in a suspended bucket replaces the null version, so that now needs `delete-version`. A write replaces it too. That stays allowed:

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -18,8 +19,8 @@ const maxPeriodYears = 10_000
 var periodPattern = regexp.MustCompile(`^([0-9]{1,7}) *(d|days?|y|years?)$`)
 
 type bucketCommands struct {
-	Show bucketShowCommand `cmd:"" help:"Show the versioning and retention settings of a bucket."`
-	Set  bucketSetCommand  `cmd:"" help:"Change the maximum retention of a bucket."`
+	Show bucketShowCommand `cmd:"" help:"Show the versioning, retention settings, creator and tenant of a bucket."`
+	Set  bucketSetCommand  `cmd:"" help:"Change the maximum retention or the tenant of a bucket."`
 }
 
 type bucketFlags struct {
@@ -34,6 +35,9 @@ type bucketOutput struct {
 	// DefaultRetention is empty, or a mode and a period.
 	DefaultRetention string `json:"default_retention"`
 	MaxRetention     string `json:"max_retention"`
+	// Creator is an access key, or empty if none is recorded.
+	Creator string `json:"creator"`
+	Tenant  string `json:"tenant"`
 }
 
 func (f *bucketFlags) printBucket(bucket *pb.Bucket) error {
@@ -41,16 +45,17 @@ func (f *bucketFlags) printBucket(bucket *pb.Bucket) error {
 	output := bucketOutput{
 		Name: bucket.Name, Versioning: strings.ToLower(strings.TrimPrefix(config.Versioning.String(), "VERSIONING_")),
 		IsLockEnabled: config.IsLockEnabled, MaxRetention: object.FormatPeriod(object.GetMaxRetention(config)),
+		Creator: bucket.CreatorKeyId, Tenant: object.GetTenantName(bucket),
 	}
 	if rule := config.DefaultRetention; rule != nil {
 		mode := strings.TrimPrefix(rule.Mode.String(), "RETENTION_MODE_")
 		output.DefaultRetention = mode + " " + object.FormatPeriod(object.GetDefaultPeriod(config))
 	}
 	return f.printResult(output, func() {
-		table := newTable("BUCKET\tVERSIONING\tOBJECT LOCK\tDEFAULT RETENTION\tMAX RETENTION")
+		table := newTable("BUCKET\tVERSIONING\tOBJECT LOCK\tDEFAULT RETENTION\tMAX RETENTION\tCREATOR\tTENANT")
 		defer table.Flush()
-		fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%s\n",
-			output.Name, output.Versioning, output.IsLockEnabled, cmp.Or(output.DefaultRetention, "-"), output.MaxRetention)
+		fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%s\t%s\t%s\n", output.Name, output.Versioning, output.IsLockEnabled,
+			cmp.Or(output.DefaultRetention, "-"), output.MaxRetention, cmp.Or(output.Creator, "-"), output.Tenant)
 	})
 }
 
@@ -72,21 +77,37 @@ func (c *bucketShowCommand) Run(ctx context.Context) error {
 
 type bucketSetCommand struct {
 	bucketFlags  `embed:""`
-	MaxRetention string `required:"" placeholder:"PERIOD" help:"Limit for keys without write-bucket-config: 15y, 400d or default."`
+	MaxRetention string `placeholder:"PERIOD" help:"Limit for keys without write-bucket-config: 15y, 400d or default."`
+	Tenant       string `placeholder:"NAME" help:"Buckets with the same tenant have one share of the cluster: a name, or default."`
 }
 
-func (c *bucketSetCommand) Run(ctx context.Context) error {
-	maximum, err := parseMaxRetention(c.MaxRetention)
-	if err != nil {
-		return err
+func (c *bucketSetCommand) Run(ctx context.Context) (err error) {
+	if c.MaxRetention == "" && c.Tenant == "" {
+		return errors.New("expected --max-retention, --tenant or both")
+	}
+	var maximum *pb.RetentionPeriod
+	if c.MaxRetention != "" {
+		if maximum, err = parseMaxRetention(c.MaxRetention); err != nil {
+			return err
+		}
 	}
 	client, err := c.connectCluster(ctx)
 	if err != nil {
 		return err
 	}
-	bucket, err := client.SetMaxRetention(ctx, c.Bucket, maximum)
-	if err != nil {
-		return err
+	var bucket *pb.Bucket
+	if tenant := c.Tenant; tenant != "" {
+		if strings.EqualFold(tenant, "default") {
+			tenant = ""
+		}
+		if bucket, err = client.SetTenant(ctx, c.Bucket, tenant); err != nil {
+			return err
+		}
+	}
+	if maximum != nil {
+		if bucket, err = client.SetMaxRetention(ctx, c.Bucket, maximum); err != nil {
+			return err
+		}
 	}
 	return c.printBucket(bucket)
 }

@@ -29,12 +29,14 @@ type grantOutput struct {
 	Bucket  string   `json:"bucket"`
 	Prefix  string   `json:"prefix"`
 	Actions []string `json:"actions"`
+	// IsInactive is set by `key list` if the grant covers no existing bucket.
+	IsInactive bool `json:"inactive,omitempty"`
 }
 
 func describeKey(key *pb.AccessKey) keyOutput {
 	output := keyOutput{AccessKey: key.GetId(), Name: key.GetName(), Grants: []grantOutput{}}
 	for _, grant := range key.GetGrants() {
-		output.Grants = append(output.Grants, grantOutput{grant.Bucket, grant.Prefix, grant.Actions})
+		output.Grants = append(output.Grants, grantOutput{grant.Bucket, grant.Prefix, grant.Actions, grant.IsInactive})
 	}
 	return output
 }
@@ -47,7 +49,11 @@ func printKeys(keys ...keyOutput) {
 			fmt.Fprintf(table, "%s\t%s\t-\t-\t-\n", key.AccessKey, key.Name)
 		}
 		for _, grant := range key.Grants {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%q\t%s\n", key.AccessKey, key.Name, grant.Bucket, grant.Prefix, strings.Join(grant.Actions, ","))
+			actions := strings.Join(grant.Actions, ",")
+			if grant.IsInactive {
+				actions += " (inactive)"
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%q\t%s\n", key.AccessKey, key.Name, grant.Bucket, grant.Prefix, actions)
 		}
 	}
 }
@@ -96,7 +102,7 @@ func (c *keyListCommand) Run(ctx context.Context) error {
 
 type grantFlags struct {
 	ID         string `arg:"" help:"Access key."`
-	Bucket     string `required:"" help:"Bucket name, or * for all buckets."`
+	Bucket     string `required:"" help:"Bucket name, or * for all buckets. A grant without create-bucket needs an existing bucket."`
 	Prefix     string `type:"verbatim" help:"Object key prefix."`
 	adminFlags `embed:""`
 }

@@ -9,8 +9,16 @@ import (
 
 // SetMaxRetention sets the maximum retention of a bucket, or for a zero period restores the default, and returns the bucket.
 func (c *Client) SetMaxRetention(ctx context.Context, name string, maximum *pb.RetentionPeriod) (*pb.Bucket, error) {
-	change := &pb.BucketChange{Name: name, RequestId: []byte(rand.Text())}
-	change.Change = &pb.BucketChange_SetMaxRetention{SetMaxRetention: maximum}
+	return c.changeBucket(ctx, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetMaxRetention{SetMaxRetention: maximum}})
+}
+
+// SetTenant sets the tenant of a bucket, or for an empty tenant restores the default, and returns the bucket.
+func (c *Client) SetTenant(ctx context.Context, name, tenant string) (*pb.Bucket, error) {
+	return c.changeBucket(ctx, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetTenant{SetTenant: tenant}})
+}
+
+func (c *Client) changeBucket(ctx context.Context, change *pb.BucketChange) (*pb.Bucket, error) {
+	change.RequestId = []byte(rand.Text())
 	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})
 	return response.GetBucket(), err
 }

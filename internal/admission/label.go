@@ -38,13 +38,13 @@ func (c Class) String() string {
 	return [ClassCount]string{"system", "interactive", "restore", "bulk"}[c]
 }
 
-// Tenant is the hash of a bucket name. Buckets whose hashes collide share one tenant's capacity.
+// Tenant is the hash of the name of a tenant. Tenants whose hashes collide share one capacity.
 type Tenant uint32
 
-// GetTenant returns the tenant of a bucket.
-func GetTenant(bucket string) Tenant {
+// GetTenant returns the tenant with this name.
+func GetTenant(name string) Tenant {
 	hash := fnv.New32a()
-	hash.Write([]byte(bucket))
+	hash.Write([]byte(name))
 	return Tenant(hash.Sum32())
 }
 

@@ -106,7 +106,8 @@ func ParseActions(names []string) ([]string, error) {
 }
 
 // IsAllowed reports whether a grant of accessKey allows action. objectKey is the key of the object,
-// the prefix of a listing, or empty for an action on the whole bucket.
+// the prefix of a listing, or empty for an action on the whole bucket. It compares only the
+// bucket's name; object.NamedGrant decides which bucket of that name is covered.
 func IsAllowed(accessKey *pb.AccessKey, action Action, bucket, objectKey string) bool {
 	for _, grant := range accessKey.Grants {
 		if matchesBucket(grant, bucket) && strings.HasPrefix(objectKey, grant.Prefix) &&
@@ -128,11 +129,9 @@ func matchesBucket(grant *pb.Grant, bucket string) bool {
 	return grant.Bucket == bucket || grant.Bucket == Wildcard
 }
 
-// EndsWithBucket reports whether accessKey has action, or without one any access, only through grants that end when
-// bucket is deleted. The caller has checked that it has it.
-func EndsWithBucket(accessKey *pb.AccessKey, action Action, bucket, objectKey string) bool {
-	isLasting := IsAllowed(accessKey, action, Wildcard, objectKey) || action == "" && IsBucketVisible(accessKey, Wildcard)
-	return !isLasting && !object.MayCreateBucket(accessKey, bucket)
+// IsAllowedOnEveryBucket reports whether a grant on Wildcard allows action, or for an empty action any access.
+func IsAllowedOnEveryBucket(accessKey *pb.AccessKey, action Action, objectKey string) bool {
+	return IsAllowed(accessKey, action, Wildcard, objectKey) || action == "" && IsBucketVisible(accessKey, Wildcard)
 }
 
 // ListGrantedBuckets returns the sorted bucket names in the grants of accessKey.

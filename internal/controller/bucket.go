@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -77,7 +79,7 @@ func (t *term) resumeBucketChanges(pendingChanges []*pb.PendingBucketChange) {
 
 // changeBucket returns once the change is published. A change that has begun is finished even if
 // ctx ends; one that is still queued is dropped.
-func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange) (*pb.Bucket, error) {
+func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange, requester *pb.BucketRequester) (*pb.Bucket, error) {
 	if t.buckets.getDepth() >= maxQueuedBucketChanges {
 		return nil, object.NewError(object.SlowDown, "%d bucket changes are queued", maxQueuedBucketChanges)
 	}
@@ -87,11 +89,7 @@ func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange) (*pb.B
 	t.enqueueBucketChange(change.GetName(), func() {
 		defer close(done)
 		for rejection = ctx.Err(); rejection == nil; rejection = ctx.Err() {
-			now := t.getTime(t.confirmed.Load().sample)
-			now.SignedAtUs = change.GetSignedAtUs()
-			result, rejection = t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_BeginBucketChange{
-				BeginBucketChange: &pb.BeginBucketChange{Change: change, NewBucketId: object.NewRandomID(), Time: now},
-			}})
+			result, rejection = t.beginBucketChange(change, requester)
 			if rejection != nil || result.PendingChange == nil {
 				return
 			}
@@ -109,7 +107,37 @@ func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange) (*pb.B
 		t.logAudit("maximum retention changed", "bucket", change.Name, "is_default", maximum.SizeVT() == 0,
 			"max_retention", object.FormatPeriod(object.GetMaxRetention(result.Buckets[0].Config)))
 	}
+	if isTenantChange(change) {
+		t.logAudit("tenant changed", "bucket", change.Name, "tenant", object.GetTenantName(result.Buckets[0]))
+	}
 	return result.Buckets[0], nil
+}
+
+func isTenantChange(change *pb.BucketChange) bool {
+	_, isTenantChange := change.GetChange().(*pb.BucketChange_SetTenant)
+	return isTenantChange
+}
+
+// beginBucketChange proposes change in the form that the cluster version allows. It runs in the queue of the bucket.
+func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRequester) (*pb.SystemResult, error) {
+	begin := &pb.BeginBucketChange{Change: change, NewBucketId: object.NewRandomID()}
+	command := &pb.SystemCommand{Operation: &pb.SystemCommand_BeginBucketChange{BeginBucketChange: begin}}
+	var err error
+	switch version := t.confirmed.Load().config.GetClusterVersion(); {
+	case version >= clusterversion.Third:
+		command.RequiredVersion, begin.Requester = clusterversion.Third, cmp.Or(requester, &pb.BucketRequester{})
+	case isTenantChange(change):
+		err = object.NewError(object.InvalidRequest,
+			"a tenant needs cluster version %d, but the cluster has version %d: run `rangestore upgrade finalize`", clusterversion.Third, version)
+	case change.GetCreate() != nil:
+		err = t.revokeForeignGrants(change, requester.GetAccessKeyId())
+	}
+	if err != nil {
+		return nil, err
+	}
+	begin.Time = t.getTime(t.confirmed.Load().sample)
+	begin.Time.SignedAtUs = change.GetSignedAtUs()
+	return t.proposeCommand(command)
 }
 
 // finishPendingChange returns when the change is published or the term has ended.

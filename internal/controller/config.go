@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
@@ -80,7 +80,13 @@ func (t *term) changeAccessKey(ctx context.Context, change *pb.AccessKeyChange, 
 		}
 		logged = &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: sealed}}
 	}
-	result, err := t.proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccessKey{ChangeAccessKey: logged}})
+	command := &pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccessKey{ChangeAccessKey: logged}}
+	if change.GetGrant() != nil {
+		if err := t.prepareGrant(command); err != nil {
+			return nil, err
+		}
+	}
+	result, err := t.proposeCommand(command)
 	if err != nil {
 		return nil, err
 	}

@@ -198,7 +198,7 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 	response = &pb.ControlResponse{}
 	switch operation := request.Operation.(type) {
 	case *pb.ControlRequest_ChangeBucket:
-		response.Bucket, err = t.changeBucket(ctx, operation.ChangeBucket)
+		response.Bucket, err = t.changeBucket(ctx, operation.ChangeBucket, request.BucketRequester)
 	case *pb.ControlRequest_Volume:
 		response.Volume, err = t.volumes.HandleRequest(ctx, operation.Volume)
 	case *pb.ControlRequest_FinalizeUpgrade:
@@ -212,7 +212,7 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 	case *pb.ControlRequest_ChangeAccessKey:
 		response.AccessKeys, err = t.changeAccessKey(ctx, operation.ChangeAccessKey, request.RequestId)
 	case *pb.ControlRequest_ListAccessKeys:
-		response.AccessKeys = removeSecrets(config.AccessKeys)
+		response.AccessKeys, err = t.listAccessKeys()
 	case *pb.ControlRequest_ListWitnesses:
 		response.Witnesses = witness.RankNodes(t.ListStorageNodes(), int(operation.ListWitnesses))
 	case *pb.ControlRequest_GetStatus:

@@ -84,7 +84,7 @@ func (t *term) loadConfirmedState(view statemachine.View) error {
 		next.config = previous.config
 	}
 	if state.ConfigVersion != next.config.GetVersion() {
-		next.config = &pb.ClusterConfig{Version: state.ConfigVersion, Settings: state.Settings,
+		next.config = &pb.ClusterConfig{Version: state.ConfigVersion, Settings: state.Settings, RootKeyId: state.RootKeyId,
 			ClusterVersion: state.ClusterVersion, WrappedClusterKey: state.WrappedClusterKey}
 		if next.config.AccessKeys, err = systemstate.ReadAccessKeys(view); err != nil {
 			return err

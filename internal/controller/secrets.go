@@ -22,12 +22,3 @@ func (t *term) openAccessKeys(accessKeys ...*pb.AccessKey) (err error) {
 	}
 	return nil
 }
-
-func removeSecrets(accessKeys []*pb.AccessKey) []*pb.AccessKey {
-	copies := make([]*pb.AccessKey, len(accessKeys))
-	for index, key := range accessKeys {
-		copies[index] = key.CloneVT()
-		copies[index].Secret = ""
-	}
-	return copies
-}

@@ -41,8 +41,8 @@ func (g *Gateway) queryBucket(ctx context.Context, name string, query *pb.System
 		return nil, object.NewError(object.InternalError, "lookup of bucket %q returned %d records", name, len(result.Buckets))
 	}
 	bucket := result.Buckets[0]
-	g.bucketIDs.setID(name, bucketIdentity{id: bucket.Id, minConfigVersion: bucket.MinConfigVersion})
-	if err := checkGrantVersion(ctx, name, bucket.MinConfigVersion); err != nil {
+	g.bucketIDs.setBucket(name, bucket)
+	if err := checkNamedGrant(ctx, name, bucket); err != nil {
 		return nil, err
 	}
 	return bucket, nil
@@ -177,7 +177,13 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 	}
 	change.RequestId = deriveChangeID(caller, change)
 	change.TokenId = deriveChangeTokenID(caller, change)
-	change.SignedAtUs, change.ConfigVersion = caller.SignedAt, getGrantVersion(ctx, change.Name)
-	_, err := g.metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})
+	change.SignedAtUs = caller.SignedAt
+	requester := &pb.BucketRequester{AccessKeyId: caller.AccessKeyID}
+	if grant, found := FindNamedGrant(ctx, change.Name); found {
+		change.ConfigVersion, requester.GrantedBucketId = grant.ConfigVersion, &grant.BucketID
+	}
+	_, err := g.metadata.Control(ctx, &pb.ControlRequest{
+		Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}, BucketRequester: requester,
+	})
 	return convertMetadataError(err)
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const maxCachedBucketCount = 100_000
@@ -14,40 +15,86 @@ const maxCachedBucketCount = 100_000
 // bucketCache maps bucket names to IDs. An entry may be stale: IDs are never reused, so the ranges
 // answer NoSuchBucket for it. Absent names are not cached.
 type bucketCache struct {
-	mutex sync.RWMutex
-	ids   map[string]bucketIdentity
+	mutex   sync.RWMutex
+	entries map[string]cachedBucket
 }
 
-// bucketIdentity holds the fields of a bucket that never change.
-type bucketIdentity struct{ id, minConfigVersion uint64 }
+type cachedBucket struct {
+	// bucket is read-only. It has the tenant, and the fields that never change.
+	bucket *pb.Bucket
+	// configVersion is that of the cluster configuration for which the tenant was last requested, or 0.
+	configVersion uint64
+}
 
-func (c *bucketCache) getID(name string) (id bucketIdentity, found bool) {
+func (c *bucketCache) getEntry(name string) (entry cachedBucket, found bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	id, found = c.ids[name]
-	return id, found
+	entry, found = c.entries[name]
+	return entry, found
 }
 
-func (c *bucketCache) setID(name string, id bucketIdentity) {
+func (c *bucketCache) setBucket(name string, bucket *pb.Bucket) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.ids == nil || len(c.ids) >= maxCachedBucketCount {
-		c.ids = make(map[string]bucketIdentity)
+	if cached := c.entries[name].bucket; cached != nil && cached.Id == bucket.Id && cached.Tenant == bucket.Tenant {
+		return
+	}
+	if c.entries == nil || len(c.entries) >= maxCachedBucketCount {
+		c.entries = make(map[string]cachedBucket)
 	}
 	// name may be a substring of a large request.
-	c.ids[strings.Clone(name)] = id
+	name = strings.Clone(name)
+	// configVersion is 0, because this lookup may be older than the entry that it replaces.
+	c.entries[name] = cachedBucket{bucket: &pb.Bucket{
+		Name: name, Id: bucket.Id, MinConfigVersion: bucket.MinConfigVersion, CreatorKeyId: bucket.CreatorKeyId, Tenant: bucket.Tenant,
+	}}
+}
+
+// swapConfigVersion reports whether the entry of name had the version expected, which it then replaces.
+func (c *bucketCache) swapConfigVersion(name string, expected, updated uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry, found := c.entries[name]
+	if !found || entry.configVersion != expected {
+		return false
+	}
+	c.entries[entry.bucket.Name] = cachedBucket{bucket: entry.bucket, configVersion: updated}
+	return true
 }
 
 func (c *bucketCache) removeID(name string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.ids, name)
+	delete(c.entries, name)
 }
 
-// resolveBucket returns the ID of a bucket, which is possibly stale.
+// GetCachedTenant returns the name of the tenant of a bucket without a lookup. It finds none if the caller has to call LoadTenant,
+// which one caller has to at each new version of the cluster configuration.
+func (g *Gateway) GetCachedTenant(ctx context.Context, name string, configVersion uint64) (tenant string, found bool) {
+	entry, found := g.bucketIDs.getEntry(name)
+	if !found || checkNamedGrant(ctx, name, entry.bucket) != nil ||
+		entry.configVersion < configVersion && g.bucketIDs.swapConfigVersion(name, entry.configVersion, configVersion) {
+		return "", false
+	}
+	return object.GetTenantName(entry.bucket), true
+}
+
+// LoadTenant reads the name of the tenant of a bucket linearizably.
+func (g *Gateway) LoadTenant(ctx context.Context, name string, configVersion uint64) (string, error) {
+	bucket, err := g.GetBucket(ctx, name)
+	if err != nil {
+		// The next request repeats the lookup.
+		g.bucketIDs.swapConfigVersion(name, configVersion, 0)
+		return "", err
+	}
+	return object.GetTenantName(bucket), nil
+}
+
+// resolveBucket returns the ID of a bucket, which is possibly stale. It refuses only after a lookup, because the
+// grant may be for a later bucket than the cached one.
 func (g *Gateway) resolveBucket(ctx context.Context, name string) (uint64, error) {
-	if cached, found := g.bucketIDs.getID(name); found {
-		return cached.id, checkGrantVersion(ctx, name, cached.minConfigVersion)
+	if entry, found := g.bucketIDs.getEntry(name); found && checkNamedGrant(ctx, name, entry.bucket) == nil {
+		return entry.bucket.Id, nil
 	}
 	bucket, err := g.GetBucket(ctx, name)
 	return bucket.GetId(), err

@@ -233,6 +233,8 @@ func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt cloc
 		next.accessKeys = make(map[string]*pb.AccessKey, len(next.config.AccessKeys))
 		for _, key := range next.config.AccessKeys {
 			key.ConfigVersion = next.config.Version
+			// A controller of cluster version 2 names no root key.
+			key.IsRoot = key.Id == next.config.RootKeyId || next.config.RootKeyId == "" && object.MayCreateBucket(key, object.GrantWildcard)
 			next.accessKeys[key.Id] = key
 		}
 		if m.options.OnConfig != nil {

@@ -1,10 +1,10 @@
 package object
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"regexp"
-	"slices"
 
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -13,11 +13,6 @@ import (
 const InvalidBucketName Code = "InvalidBucketName"
 
 const (
-	// GrantWildcard stands for every bucket or every action in a grant.
-	GrantWildcard = "*"
-	// CreateBucketAction is the grant action that allows CreateBucket.
-	CreateBucketAction = "create-bucket"
-
 	defaultMaxRetentionYears = 10
 	// daysPer400Years is the cycle of the Gregorian calendar.
 	daysPer400Years = 146097
@@ -34,23 +29,8 @@ func CheckBucketName(name string) error {
 	return nil
 }
 
-// MayCreateBucket reports whether key may create the bucket with this name. Only then do its grants
-// on that name outlive the bucket.
-func MayCreateBucket(key *pb.AccessKey, name string) bool {
-	return slices.ContainsFunc(key.Grants, func(grant *pb.Grant) bool {
-		return (grant.Bucket == name || grant.Bucket == GrantWildcard) && grant.Prefix == "" &&
-			(slices.Contains(grant.Actions, CreateBucketAction) || slices.Contains(grant.Actions, GrantWildcard))
-	})
-}
-
-// CheckGrantVersion refuses a request that relies on a grant from the cluster configuration with configVersion,
-// if that grant was for an earlier bucket of this name. A configVersion of 0 means that it relies on none.
-func CheckGrantVersion(name string, configVersion, minConfigVersion uint64) error {
-	if configVersion != 0 && configVersion < minConfigVersion {
-		return NewError(AccessDenied, "The grant of the access key on bucket %q ended when that bucket was deleted.", name)
-	}
-	return nil
-}
+// GetTenantName returns the name of the tenant whose share of the cluster a bucket uses.
+func GetTenantName(bucket *pb.Bucket) string { return cmp.Or(bucket.Tenant, bucket.Name) }
 
 // FormatPeriod returns a period as in "7y", "30d" or "1y3650d".
 func FormatPeriod(period *pb.RetentionPeriod) string {

@@ -23,6 +23,7 @@ func (c Code) Error() string { return string(c) }
 const (
 	AccessDenied                Code = "AccessDenied"
 	BadDigest                   Code = "BadDigest"
+	BucketAlreadyExists         Code = "BucketAlreadyExists"
 	BucketAlreadyOwnedByYou     Code = "BucketAlreadyOwnedByYou"
 	BucketNotEmpty              Code = "BucketNotEmpty"
 	EntityTooLarge              Code = "EntityTooLarge"

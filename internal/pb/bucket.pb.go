@@ -681,8 +681,12 @@ type Bucket struct {
 	// The version of the cluster configuration from which no access key has a grant that ended with
 	// an earlier bucket of this name; 0 if there was none.
 	MinConfigVersion uint64 `protobuf:"varint,6,opt,name=min_config_version,json=minConfigVersion,proto3" json:"min_config_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The access key that created the bucket; empty if it was created before cluster version 3.
+	CreatorKeyId string `protobuf:"bytes,7,opt,name=creator_key_id,json=creatorKeyId,proto3" json:"creator_key_id,omitempty"`
+	// Empty if the bucket is its own tenant; see object.GetTenantName.
+	Tenant        string `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -757,6 +761,20 @@ func (x *Bucket) GetMinConfigVersion() uint64 {
 	return 0
 }
 
+func (x *Bucket) GetCreatorKeyId() string {
+	if x != nil {
+		return x.CreatorKeyId
+	}
+	return ""
+}
+
+func (x *Bucket) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 // BucketChange is one idempotent request to the controller.
 type BucketChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -772,6 +790,7 @@ type BucketChange struct {
 	//	*BucketChange_SetLifecycle
 	//	*BucketChange_SetTags
 	//	*BucketChange_SetMaxRetention
+	//	*BucketChange_SetTenant
 	Change     isBucketChange_Change `protobuf_oneof:"change"`
 	SignedAtUs int64                 `protobuf:"varint,9,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
 	// Digest of the client's request token, if any, and its scope. A token ID admits one request_id.
@@ -896,6 +915,15 @@ func (x *BucketChange) GetSetMaxRetention() *RetentionPeriod {
 	return nil
 }
 
+func (x *BucketChange) GetSetTenant() string {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_SetTenant); ok {
+			return x.SetTenant
+		}
+	}
+	return ""
+}
+
 func (x *BucketChange) GetSignedAtUs() int64 {
 	if x != nil {
 		return x.SignedAtUs
@@ -951,6 +979,11 @@ type BucketChange_SetMaxRetention struct {
 	SetMaxRetention *RetentionPeriod `protobuf:"bytes,10,opt,name=set_max_retention,json=setMaxRetention,proto3,oneof"`
 }
 
+type BucketChange_SetTenant struct {
+	// Cluster version 3. Empty restores the default.
+	SetTenant string `protobuf:"bytes,13,opt,name=set_tenant,json=setTenant,proto3,oneof"`
+}
+
 func (*BucketChange_Create) isBucketChange_Change() {}
 
 func (*BucketChange_Delete) isBucketChange_Change() {}
@@ -965,6 +998,62 @@ func (*BucketChange_SetTags) isBucketChange_Change() {}
 
 func (*BucketChange_SetMaxRetention) isBucketChange_Change() {}
 
+func (*BucketChange_SetTenant) isBucketChange_Change() {}
+
+// BucketRequester identifies the access key that requests a BucketChange. It is empty for an operator.
+type BucketRequester struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	AccessKeyId string                 `protobuf:"bytes,1,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
+	// Present if the request relies on a grant on the bucket's name: the bucket_id of that grant.
+	GrantedBucketId *uint64 `protobuf:"fixed64,2,opt,name=granted_bucket_id,json=grantedBucketId,proto3,oneof" json:"granted_bucket_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *BucketRequester) Reset() {
+	*x = BucketRequester{}
+	mi := &file_bucket_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketRequester) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketRequester) ProtoMessage() {}
+
+func (x *BucketRequester) ProtoReflect() protoreflect.Message {
+	mi := &file_bucket_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketRequester.ProtoReflect.Descriptor instead.
+func (*BucketRequester) Descriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BucketRequester) GetAccessKeyId() string {
+	if x != nil {
+		return x.AccessKeyId
+	}
+	return ""
+}
+
+func (x *BucketRequester) GetGrantedBucketId() uint64 {
+	if x != nil && x.GrantedBucketId != nil {
+		return *x.GrantedBucketId
+	}
+	return 0
+}
+
 type CreateBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsLockEnabled bool                   `protobuf:"varint,1,opt,name=is_lock_enabled,json=isLockEnabled,proto3" json:"is_lock_enabled,omitempty"`
@@ -974,7 +1063,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1075,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1088,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{9}
+	return file_bucket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateBucket) GetIsLockEnabled() bool {
@@ -1018,7 +1107,7 @@ type SetObjectLock struct {
 
 func (x *SetObjectLock) Reset() {
 	*x = SetObjectLock{}
-	mi := &file_bucket_proto_msgTypes[10]
+	mi := &file_bucket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1119,7 @@ func (x *SetObjectLock) String() string {
 func (*SetObjectLock) ProtoMessage() {}
 
 func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[10]
+	mi := &file_bucket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1132,7 @@ func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetObjectLock.ProtoReflect.Descriptor instead.
 func (*SetObjectLock) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{10}
+	return file_bucket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetObjectLock) GetDefaultRetention() *DefaultRetention {
@@ -1107,14 +1196,16 @@ const file_bucket_proto_rawDesc = "" +
 	"\x0fis_lock_enabled\x18\x04 \x01(\bR\risLockEnabled\x12I\n" +
 	"\x11default_retention\x18\x05 \x01(\v2\x1c.rangestore.DefaultRetentionR\x10defaultRetention\x123\n" +
 	"\tlifecycle\x18\x06 \x01(\v2\x15.rangestore.LifecycleR\tlifecycle\x12@\n" +
-	"\rmax_retention\x18\a \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\"\xdb\x01\n" +
+	"\rmax_retention\x18\a \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\"\x99\x02\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\"\n" +
 	"\rcreated_at_us\x18\x03 \x01(\x03R\vcreatedAtUs\x120\n" +
 	"\x06config\x18\x04 \x01(\v2\x18.rangestore.BucketConfigR\x06config\x12)\n" +
 	"\x04tags\x18\x05 \x03(\v2\x15.rangestore.AttributeR\x04tags\x12,\n" +
-	"\x12min_config_version\x18\x06 \x01(\x04R\x10minConfigVersion\"\xc4\x04\n" +
+	"\x12min_config_version\x18\x06 \x01(\x04R\x10minConfigVersion\x12$\n" +
+	"\x0ecreator_key_id\x18\a \x01(\tR\fcreatorKeyId\x12\x16\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenant\"\xe5\x04\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1126,12 +1217,18 @@ const file_bucket_proto_rawDesc = "" +
 	"\rset_lifecycle\x18\a \x01(\v2\x15.rangestore.LifecycleH\x00R\fsetLifecycle\x126\n" +
 	"\bset_tags\x18\b \x01(\v2\x19.rangestore.AttributeListH\x00R\asetTags\x12I\n" +
 	"\x11set_max_retention\x18\n" +
-	" \x01(\v2\x1b.rangestore.RetentionPeriodH\x00R\x0fsetMaxRetention\x12 \n" +
+	" \x01(\v2\x1b.rangestore.RetentionPeriodH\x00R\x0fsetMaxRetention\x12\x1f\n" +
+	"\n" +
+	"set_tenant\x18\r \x01(\tH\x00R\tsetTenant\x12 \n" +
 	"\fsigned_at_us\x18\t \x01(\x03R\n" +
 	"signedAtUs\x12\x19\n" +
 	"\btoken_id\x18\v \x01(\fR\atokenId\x12%\n" +
 	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersionB\b\n" +
-	"\x06change\"6\n" +
+	"\x06change\"|\n" +
+	"\x0fBucketRequester\x12\"\n" +
+	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12/\n" +
+	"\x11granted_bucket_id\x18\x02 \x01(\x06H\x00R\x0fgrantedBucketId\x88\x01\x01B\x14\n" +
+	"\x12_granted_bucket_id\"6\n" +
 	"\fCreateBucket\x12&\n" +
 	"\x0fis_lock_enabled\x18\x01 \x01(\bR\risLockEnabled\"Z\n" +
 	"\rSetObjectLock\x12I\n" +
@@ -1163,7 +1260,7 @@ func file_bucket_proto_rawDescGZIP() []byte {
 }
 
 var file_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_bucket_proto_goTypes = []any{
 	(Versioning)(0),          // 0: rangestore.Versioning
 	(RetentionMode)(0),       // 1: rangestore.RetentionMode
@@ -1177,8 +1274,9 @@ var file_bucket_proto_goTypes = []any{
 	(*BucketConfig)(nil),     // 9: rangestore.BucketConfig
 	(*Bucket)(nil),           // 10: rangestore.Bucket
 	(*BucketChange)(nil),     // 11: rangestore.BucketChange
-	(*CreateBucket)(nil),     // 12: rangestore.CreateBucket
-	(*SetObjectLock)(nil),    // 13: rangestore.SetObjectLock
+	(*BucketRequester)(nil),  // 12: rangestore.BucketRequester
+	(*CreateBucket)(nil),     // 13: rangestore.CreateBucket
+	(*SetObjectLock)(nil),    // 14: rangestore.SetObjectLock
 }
 var file_bucket_proto_depIdxs = []int32{
 	1,  // 0: rangestore.DefaultRetention.mode:type_name -> rangestore.RetentionMode
@@ -1192,9 +1290,9 @@ var file_bucket_proto_depIdxs = []int32{
 	4,  // 8: rangestore.BucketConfig.max_retention:type_name -> rangestore.RetentionPeriod
 	9,  // 9: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
 	5,  // 10: rangestore.Bucket.tags:type_name -> rangestore.Attribute
-	12, // 11: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
+	13, // 11: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
 	0,  // 12: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
-	13, // 13: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
+	14, // 13: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
 	8,  // 14: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
 	6,  // 15: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
 	4,  // 16: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
@@ -1220,14 +1318,16 @@ func file_bucket_proto_init() {
 		(*BucketChange_SetLifecycle)(nil),
 		(*BucketChange_SetTags)(nil),
 		(*BucketChange_SetMaxRetention)(nil),
+		(*BucketChange_SetTenant)(nil),
 	}
+	file_bucket_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bucket_proto_rawDesc), len(file_bucket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -182,7 +182,12 @@ type Grant struct {
 	Bucket string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Names defined by package auth, or "*" for all.
-	Actions       []string `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
+	Actions []string `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
+	// The bucket that had the name when the grant was stored; 0 if none did, or before cluster version 3.
+	// All grants of one key on one name have the same value. See object.NamedGrant.
+	BucketId uint64 `protobuf:"fixed64,4,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	// Only in the response to list_access_keys: the grant covers no existing bucket.
+	IsInactive    bool `protobuf:"varint,5,opt,name=is_inactive,json=isInactive,proto3" json:"is_inactive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +243,20 @@ func (x *Grant) GetActions() []string {
 	return nil
 }
 
+func (x *Grant) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *Grant) GetIsInactive() bool {
+	if x != nil {
+		return x.IsInactive
+	}
+	return false
+}
+
 type AccessKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -250,6 +269,8 @@ type AccessKey struct {
 	SealedSecret []byte `protobuf:"bytes,15,opt,name=sealed_secret,json=sealedSecret,proto3" json:"sealed_secret,omitempty"`
 	// The version of the ClusterConfig that delivered this copy. Package membership sets it; it is not stored.
 	ConfigVersion uint64 `protobuf:"varint,12,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	// Package membership sets it; it is not stored.
+	IsRoot        bool `protobuf:"varint,13,opt,name=is_root,json=isRoot,proto3" json:"is_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +352,13 @@ func (x *AccessKey) GetConfigVersion() uint64 {
 		return x.ConfigVersion
 	}
 	return 0
+}
+
+func (x *AccessKey) GetIsRoot() bool {
+	if x != nil {
+		return x.IsRoot
+	}
+	return false
 }
 
 // NodeReport is what a node says of itself in each heartbeat. Package membership sets wall_us,
@@ -906,12 +934,14 @@ func (x *Heartbeat) GetCarriedTime() *CarriedTime {
 }
 
 type ClusterConfig struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Version           uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Settings          *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	AccessKeys        []*AccessKey           `protobuf:"bytes,3,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
-	ClusterVersion    uint32                 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	WrappedClusterKey []byte                 `protobuf:"bytes,15,opt,name=wrapped_cluster_key,json=wrappedClusterKey,proto3" json:"wrapped_cluster_key,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Settings   *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	AccessKeys []*AccessKey           `protobuf:"bytes,3,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
+	// Empty from a controller that supports only cluster version 2.
+	RootKeyId         string `protobuf:"bytes,16,opt,name=root_key_id,json=rootKeyId,proto3" json:"root_key_id,omitempty"`
+	ClusterVersion    uint32 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	WrappedClusterKey []byte `protobuf:"bytes,15,opt,name=wrapped_cluster_key,json=wrappedClusterKey,proto3" json:"wrapped_cluster_key,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -965,6 +995,13 @@ func (x *ClusterConfig) GetAccessKeys() []*AccessKey {
 		return x.AccessKeys
 	}
 	return nil
+}
+
+func (x *ClusterConfig) GetRootKeyId() string {
+	if x != nil {
+		return x.RootKeyId
+	}
+	return ""
 }
 
 func (x *ClusterConfig) GetClusterVersion() uint32 {
@@ -1191,6 +1228,8 @@ type ControlRequest struct {
 	RequestId []byte `protobuf:"bytes,20,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// With update_settings: the cluster is starting, so the erasure code is not compared with its nodes.
 	AreNodesJoining bool `protobuf:"varint,90,opt,name=are_nodes_joining,json=areNodesJoining,proto3" json:"are_nodes_joining,omitempty"`
+	// With change_bucket. It is outside BucketChange, which a controller of cluster version 2 copies into its command.
+	BucketRequester *BucketRequester `protobuf:"bytes,150,opt,name=bucket_requester,json=bucketRequester,proto3" json:"bucket_requester,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1388,6 +1427,13 @@ func (x *ControlRequest) GetAreNodesJoining() bool {
 		return x.AreNodesJoining
 	}
 	return false
+}
+
+func (x *ControlRequest) GetBucketRequester() *BucketRequester {
+	if x != nil {
+		return x.BucketRequester
+	}
+	return nil
 }
 
 type isControlRequest_Operation interface {
@@ -2571,8 +2617,10 @@ type BeginBucketChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Change *BucketChange          `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// Used if the change creates a bucket.
-	NewBucketId   uint64       `protobuf:"fixed64,2,opt,name=new_bucket_id,json=newBucketId,proto3" json:"new_bucket_id,omitempty"`
-	Time          *CommandTime `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	NewBucketId uint64       `protobuf:"fixed64,2,opt,name=new_bucket_id,json=newBucketId,proto3" json:"new_bucket_id,omitempty"`
+	Time        *CommandTime `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// Present exactly from cluster version 3.
+	Requester     *BucketRequester `protobuf:"bytes,4,opt,name=requester,proto3" json:"requester,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2624,6 +2672,13 @@ func (x *BeginBucketChange) GetNewBucketId() uint64 {
 func (x *BeginBucketChange) GetTime() *CommandTime {
 	if x != nil {
 		return x.Time
+	}
+	return nil
+}
+
+func (x *BeginBucketChange) GetRequester() *BucketRequester {
+	if x != nil {
+		return x.Requester
 	}
 	return nil
 }
@@ -3397,11 +3452,14 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"Q\n" +
+	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
-	"\aactions\x18\x03 \x03(\tR\aactions\"\xe2\x01\n" +
+	"\aactions\x18\x03 \x03(\tR\aactions\x12\x1b\n" +
+	"\tbucket_id\x18\x04 \x01(\x06R\bbucketId\x12\x1f\n" +
+	"\vis_inactive\x18\x05 \x01(\bR\n" +
+	"isInactive\"\xfb\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
@@ -3409,7 +3467,8 @@ const file_system_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x11.rangestore.GrantR\x06grants\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
 	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\x12%\n" +
-	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\"\xfc\x06\n" +
+	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\x12\x17\n" +
+	"\ais_root\x18\r \x01(\bR\x06isRoot\"\xfc\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3470,12 +3529,13 @@ const file_system_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fcontacts_digest\x18( \x01(\aR\x0econtactsDigest\x12:\n" +
-	"\fcarried_time\x18) \x01(\v2\x17.rangestore.CarriedTimeR\vcarriedTime\"\xec\x01\n" +
+	"\fcarried_time\x18) \x01(\v2\x17.rangestore.CarriedTimeR\vcarriedTime\"\x8c\x02\n" +
 	"\rClusterConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\bsettings\x18\x02 \x01(\v2\x14.rangestore.SettingsR\bsettings\x126\n" +
 	"\vaccess_keys\x18\x03 \x03(\v2\x15.rangestore.AccessKeyR\n" +
-	"accessKeys\x12'\n" +
+	"accessKeys\x12\x1e\n" +
+	"\vroot_key_id\x18\x10 \x01(\tR\trootKeyId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
 	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\x85\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
@@ -3496,7 +3556,7 @@ const file_system_proto_rawDesc = "" +
 	"handlingUs\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xa4\b\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xed\b\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -3521,7 +3581,8 @@ const file_system_proto_rawDesc = "" +
 	"\rconfirm_clock\x18( \x01(\v2\x18.rangestore.ConfirmClockH\x00R\fconfirmClock\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
-	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoiningB\v\n" +
+	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoining\x12G\n" +
+	"\x10bucket_requester\x18\x96\x01 \x01(\v2\x1b.rangestore.BucketRequesterR\x0fbucketRequesterB\v\n" +
 	"\toperation\"\x96\x01\n" +
 	"\n" +
 	"Initialize\x120\n" +
@@ -3616,11 +3677,12 @@ const file_system_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
 	"\x06target\x18\x02 \x01(\v2\x12.rangestore.BucketR\x06target\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.rangestore.ErrorR\x05error\x12%\n" +
-	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\"\x96\x01\n" +
+	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\"\xd1\x01\n" +
 	"\x11BeginBucketChange\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x18.rangestore.BucketChangeR\x06change\x12\"\n" +
 	"\rnew_bucket_id\x18\x02 \x01(\x06R\vnewBucketId\x12+\n" +
-	"\x04time\x18\x03 \x01(\v2\x17.rangestore.CommandTimeR\x04time\"\x88\x01\n" +
+	"\x04time\x18\x03 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x129\n" +
+	"\trequester\x18\x04 \x01(\v2\x1b.rangestore.BucketRequesterR\trequester\"\x88\x01\n" +
 	"\x13AdvanceBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\x06R\bbucketId\x12\x1e\n" +
@@ -3764,15 +3826,16 @@ var file_system_proto_goTypes = []any{
 	(*VolumeControlRequest)(nil),  // 45: rangestore.VolumeControlRequest
 	(*Empty)(nil),                 // 46: rangestore.Empty
 	(*ConfirmClock)(nil),          // 47: rangestore.ConfirmClock
-	(*VolumeStatus)(nil),          // 48: rangestore.VolumeStatus
-	(*Error)(nil),                 // 49: rangestore.Error
-	(*RangeLocation)(nil),         // 50: rangestore.RangeLocation
-	(*Bucket)(nil),                // 51: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 52: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 53: rangestore.WitnessList
-	(*ClockConfirmation)(nil),     // 54: rangestore.ClockConfirmation
-	(*CommandTime)(nil),           // 55: rangestore.CommandTime
-	(*Volume)(nil),                // 56: rangestore.Volume
+	(*BucketRequester)(nil),       // 48: rangestore.BucketRequester
+	(*VolumeStatus)(nil),          // 49: rangestore.VolumeStatus
+	(*Error)(nil),                 // 50: rangestore.Error
+	(*RangeLocation)(nil),         // 51: rangestore.RangeLocation
+	(*Bucket)(nil),                // 52: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 53: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 54: rangestore.WitnessList
+	(*ClockConfirmation)(nil),     // 55: rangestore.ClockConfirmation
+	(*CommandTime)(nil),           // 56: rangestore.CommandTime
+	(*Volume)(nil),                // 57: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -3810,67 +3873,69 @@ var file_system_proto_depIdxs = []int32{
 	16, // 32: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
 	17, // 33: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
 	47, // 34: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	39, // 35: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 36: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 37: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 38: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 39: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 40: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 41: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 42: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 43: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	18, // 44: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	8,  // 45: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	48, // 46: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	19, // 47: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	40, // 48: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	18, // 49: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	49, // 50: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	11, // 51: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	50, // 52: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	51, // 53: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	52, // 54: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	39, // 55: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 56: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	20, // 57: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	37, // 58: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	21, // 59: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	53, // 60: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	54, // 61: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	40, // 62: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	39, // 63: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 64: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 65: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	51, // 66: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	49, // 67: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	44, // 68: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	55, // 69: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	4,  // 70: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	56, // 71: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	46, // 72: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	40, // 73: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	14, // 74: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	39, // 75: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	15, // 76: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	28, // 77: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	5,  // 78: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	17, // 79: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	26, // 80: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	27, // 81: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	31, // 82: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	46, // 83: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	49, // 84: rangestore.SystemResult.error:type_name -> rangestore.Error
-	51, // 85: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	56, // 86: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	23, // 87: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 88: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	24, // 89: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	25, // 90: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	48, // 35: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	39, // 36: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 37: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 38: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 39: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 40: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 41: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 42: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 43: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 44: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	18, // 45: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	8,  // 46: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	49, // 47: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	19, // 48: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	40, // 49: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	18, // 50: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	50, // 51: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	11, // 52: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	51, // 53: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	52, // 54: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	53, // 55: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	39, // 56: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 57: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	20, // 58: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	37, // 59: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	21, // 60: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	54, // 61: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	55, // 62: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	40, // 63: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	39, // 64: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 65: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 66: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	52, // 67: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	50, // 68: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	44, // 69: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	56, // 70: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	48, // 71: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,  // 72: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	57, // 73: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	46, // 74: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	40, // 75: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	14, // 76: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	39, // 77: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	15, // 78: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	28, // 79: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	5,  // 80: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	17, // 81: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	26, // 82: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	27, // 83: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	31, // 84: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	46, // 85: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	50, // 86: rangestore.SystemResult.error:type_name -> rangestore.Error
+	52, // 87: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	57, // 88: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	23, // 89: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 90: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	24, // 91: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	25, // 92: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }

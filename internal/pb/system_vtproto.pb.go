@@ -28,6 +28,8 @@ func (m *Grant) CloneVT() *Grant {
 	r := new(Grant)
 	r.Bucket = m.Bucket
 	r.Prefix = m.Prefix
+	r.BucketId = m.BucketId
+	r.IsInactive = m.IsInactive
 	if rhs := m.Actions; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -54,6 +56,7 @@ func (m *AccessKey) CloneVT() *AccessKey {
 	r.Name = m.Name
 	r.CreatedAtUs = m.CreatedAtUs
 	r.ConfigVersion = m.ConfigVersion
+	r.IsRoot = m.IsRoot
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
 		for k, v := range rhs {
@@ -246,6 +249,7 @@ func (m *ClusterConfig) CloneVT() *ClusterConfig {
 	r := new(ClusterConfig)
 	r.Version = m.Version
 	r.Settings = m.Settings.CloneVT()
+	r.RootKeyId = m.RootKeyId
 	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.AccessKeys; rhs != nil {
 		tmpContainer := make([]*AccessKey, len(rhs))
@@ -335,6 +339,7 @@ func (m *ControlRequest) CloneVT() *ControlRequest {
 	}
 	r := new(ControlRequest)
 	r.AreNodesJoining = m.AreNodesJoining
+	r.BucketRequester = m.BucketRequester.CloneVT()
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
 			CloneVT() isControlRequest_Operation
@@ -872,6 +877,7 @@ func (m *BeginBucketChange) CloneVT() *BeginBucketChange {
 	r.Change = m.Change.CloneVT()
 	r.NewBucketId = m.NewBucketId
 	r.Time = m.Time.CloneVT()
+	r.Requester = m.Requester.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1247,6 +1253,12 @@ func (this *Grant) EqualVT(that *Grant) bool {
 			return false
 		}
 	}
+	if this.BucketId != that.BucketId {
+		return false
+	}
+	if this.IsInactive != that.IsInactive {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1293,6 +1305,9 @@ func (this *AccessKey) EqualVT(that *AccessKey) bool {
 		return false
 	}
 	if this.ConfigVersion != that.ConfigVersion {
+		return false
+	}
+	if this.IsRoot != that.IsRoot {
 		return false
 	}
 	if string(this.SealedSecret) != string(that.SealedSecret) {
@@ -1635,6 +1650,9 @@ func (this *ClusterConfig) EqualVT(that *ClusterConfig) bool {
 	if string(this.WrappedClusterKey) != string(that.WrappedClusterKey) {
 		return false
 	}
+	if this.RootKeyId != that.RootKeyId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1758,6 +1776,9 @@ func (this *ControlRequest) EqualVT(that *ControlRequest) bool {
 		return false
 	}
 	if this.AreNodesJoining != that.AreNodesJoining {
+		return false
+	}
+	if !this.BucketRequester.EqualVT(that.BucketRequester) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2770,6 +2791,9 @@ func (this *BeginBucketChange) EqualVT(that *BeginBucketChange) bool {
 	if !this.Time.EqualVT(that.Time) {
 		return false
 	}
+	if !this.Requester.EqualVT(that.Requester) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3477,6 +3501,22 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsInactive {
+		i--
+		if m.IsInactive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.BucketId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Actions) > 0 {
 		for iNdEx := len(m.Actions) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Actions[iNdEx])
@@ -3539,6 +3579,16 @@ func (m *AccessKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SealedSecret)))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.IsRoot {
+		i--
+		if m.IsRoot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.ConfigVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigVersion))
@@ -4144,6 +4194,15 @@ func (m *ClusterConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RootKeyId) > 0 {
+		i -= len(m.RootKeyId)
+		copy(dAtA[i:], m.RootKeyId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RootKeyId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.WrappedClusterKey) > 0 {
 		i -= len(m.WrappedClusterKey)
 		copy(dAtA[i:], m.WrappedClusterKey)
@@ -4400,6 +4459,18 @@ func (m *ControlRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.BucketRequester != nil {
+		size, err := m.BucketRequester.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.AreNodesJoining {
 		i--
@@ -5766,6 +5837,16 @@ func (m *BeginBucketChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Requester != nil {
+		size, err := m.Requester.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Time != nil {
 		size, err := m.Time.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6582,6 +6663,12 @@ func (m *Grant) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.BucketId != 0 {
+		n += 9
+	}
+	if m.IsInactive {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6615,6 +6702,9 @@ func (m *AccessKey) SizeVT() (n int) {
 	}
 	if m.ConfigVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigVersion))
+	}
+	if m.IsRoot {
+		n += 2
 	}
 	l = len(m.SealedSecret)
 	if l > 0 {
@@ -6868,6 +6958,10 @@ func (m *ClusterConfig) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.RootKeyId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6957,6 +7051,10 @@ func (m *ControlRequest) SizeVT() (n int) {
 	}
 	if m.AreNodesJoining {
 		n += 3
+	}
+	if m.BucketRequester != nil {
+		l = m.BucketRequester.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7584,6 +7682,10 @@ func (m *BeginBucketChange) SizeVT() (n int) {
 		l = m.Time.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Requester != nil {
+		l = m.Requester.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8088,6 +8190,36 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Actions = append(m.Actions, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketId", wireType)
+			}
+			m.BucketId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInactive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInactive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8307,6 +8439,26 @@ func (m *AccessKey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRoot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRoot = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SealedSecret", wireType)
@@ -9941,6 +10093,38 @@ func (m *ClusterConfig) UnmarshalVT(dAtA []byte) error {
 				m.WrappedClusterKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootKeyId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RootKeyId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11114,6 +11298,42 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AreNodesJoining = bool(v != 0)
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketRequester", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.BucketRequester == nil {
+				m.BucketRequester = &BucketRequester{}
+			}
+			if err := m.BucketRequester.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13828,6 +14048,42 @@ func (m *BeginBucketChange) UnmarshalVT(dAtA []byte) error {
 				m.Time = &CommandTime{}
 			}
 			if err := m.Time.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Requester", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Requester == nil {
+				m.Requester = &BucketRequester{}
+			}
+			if err := m.Requester.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

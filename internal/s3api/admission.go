@@ -1,9 +1,12 @@
 package s3api
 
 import (
+	"context"
+	"errors"
 	"net/http"
 
 	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
 )
@@ -11,11 +14,15 @@ import (
 // maxManifestSize is the largest conditional write that counts as a manifest update.
 const maxManifestSize = 1 << 20
 
-// admitRequest labels an authorized request, so that nobody can use up the share of a bucket without
-// a grant on it. The gateway then admits each call that the request makes. A request of many calls
+// admitRequest labels an authorized request, so that nobody can use up the share of a tenant without
+// a grant on one of its buckets. The gateway then admits each call that the request makes. A request of many calls
 // also waits here, so that overload refuses it before its body is read, or not at all.
 func (c *call) admitRequest() error {
-	c.Context = admission.WithRequest(c.Context, admission.GetTenant(c.bucket), c.getClass())
+	tenant, err := c.resolveTenant()
+	if err != nil {
+		return err
+	}
+	c.Context = c.withTenant(tenant)
 	size := c.identity.Payload.Size
 	switch isUpload := c.Method == http.MethodPut && c.key != ""; {
 	case c.operation.isCopy, c.operation.isDeletion && c.key == "", isUpload && size == gateway.UnknownSize:
@@ -24,8 +31,31 @@ func (c *call) admitRequest() error {
 		// The one chunk write of a small body admits it, which saves a second wait.
 		return nil
 	}
-	_, err := c.server.limiter.AdmitCall(c.Context, admission.OperationTransfer, int(min(size, object.ChunkSize)))
+	_, err = c.server.limiter.AdmitCall(c.Context, admission.OperationTransfer, int(min(size, object.ChunkSize)))
 	return err
+}
+
+// withTenant returns c.Context with the label of a request of the named tenant.
+func (c *call) withTenant(tenant string) context.Context {
+	return admission.WithRequest(c.Context, admission.GetTenant(tenant), c.getClass())
+}
+
+// resolveTenant returns the name of the tenant of c.bucket. The lookup, and a request that reaches no bucket, are charged
+// to the access key.
+func (c *call) resolveTenant() (string, error) {
+	accessKey := c.identity.AccessKey
+	if c.bucket == "" || !auth.IsBucketVisible(accessKey, c.bucket) {
+		return accessKey.Id, nil
+	}
+	if tenant, found := c.server.gateway.GetCachedTenant(c.Context, c.bucket, accessKey.ConfigVersion); found {
+		return tenant, nil
+	}
+	tenant, err := c.server.gateway.LoadTenant(c.withTenant(accessKey.Id), c.bucket, accessKey.ConfigVersion)
+	if errors.Is(err, object.NoSuchBucket) || errors.Is(err, object.AccessDenied) {
+		// The handler answers, because the request may create the bucket or have a recorded outcome.
+		return accessKey.Id, nil
+	}
+	return tenant, err
 }
 
 func (c *call) getClass() admission.Class {

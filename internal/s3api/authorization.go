@@ -1,11 +1,14 @@
 package s3api
 
 import (
+	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // Values of operation.action that are not grant actions.
@@ -23,7 +26,14 @@ func (c *call) authorizeOperation() error {
 			return object.NewError(object.InvalidArgument, "x-amz-bypass-governance-retention must be true or false, not %q.", text)
 		}
 	}
-	c.mayConfigureLock = c.operation.setsRetention && c.useGrant(auth.WriteBucketConfig, c.bucket, "")
+	if err := c.authorizeRequiredAction(); err != nil {
+		return err
+	}
+	c.mayConfigureLock = c.operation.setsRetention && c.useOptionalGrant(auth.WriteBucketConfig, "")
+	return nil
+}
+
+func (c *call) authorizeRequiredAction() error {
 	switch action := c.operation.action; action {
 	case anyKey:
 		return nil
@@ -35,6 +45,9 @@ func (c *call) authorizeOperation() error {
 		return nil
 	case auth.DeleteBucket:
 		// The handler authorizes, because a retry must get its outcome after the grant has ended with the bucket.
+		if auth.IsBucketVisible(c.identity.AccessKey, c.bucket) {
+			c.confineToGrant("", c.bucket, "")
+		}
 		return nil
 	case auth.List:
 		return c.authorizeAction(action, c.bucket, c.Query.Get("prefix"))
@@ -43,26 +56,45 @@ func (c *call) authorizeOperation() error {
 	}
 }
 
-// confineToGrant keeps a request that relies on a grant on a named bucket out of any later bucket of that name.
+// isConfinementNeeded reports whether an allowed action is the first of the request that relies on a grant on the name of bucket.
+func (c *call) isConfinementNeeded(action auth.Action, bucket, key string) bool {
+	_, isConfined := gateway.FindNamedGrant(c.Context, bucket)
+	return !isConfined && !auth.IsAllowedOnEveryBucket(c.identity.AccessKey, action, key)
+}
+
+// confineToGrant keeps a request that relies on a grant on a name out of each bucket of that name that the grant does not cover.
 func (c *call) confineToGrant(action auth.Action, bucket, key string) {
-	if accessKey := c.identity.AccessKey; auth.EndsWithBucket(accessKey, action, bucket, key) {
-		c.Context = gateway.WithGrantVersion(c.Context, bucket, accessKey.ConfigVersion)
+	if c.isConfinementNeeded(action, bucket, key) {
+		c.Context = gateway.WithNamedGrant(c.Context, bucket, object.GetNamedGrant(c.identity.AccessKey, bucket))
 	}
 }
 
-// useGrant reports whether the access key has action. It changes c.Context.
-func (c *call) useGrant(action auth.Action, bucket, key string) bool {
-	isAllowed := auth.IsAllowed(c.identity.AccessKey, action, bucket, key)
-	if isAllowed {
-		c.confineToGrant(action, bucket, key)
+// useOptionalGrant reports whether the access key has an action on c.bucket that the request can do without. It changes c.Context.
+func (c *call) useOptionalGrant(action auth.Action, key string) bool {
+	accessKey := c.identity.AccessKey
+	if !auth.IsAllowed(accessKey, action, c.bucket, key) {
+		return false
 	}
-	return isAllowed
+	// A grant for another bucket of this name must not deny a request that a grant on every bucket allows.
+	if c.isConfinementNeeded(action, c.bucket, key) && auth.IsBucketVisible(accessKey, auth.Wildcard) {
+		ctx := gateway.WithNamedGrant(c.withTenant(accessKey.Id), c.bucket, object.GetNamedGrant(accessKey, c.bucket))
+		if _, err := c.server.gateway.GetBucket(ctx, c.bucket); errors.Is(err, object.AccessDenied) {
+			reduced := accessKey.CloneVT()
+			reduced.Grants = slices.DeleteFunc(reduced.Grants, func(grant *pb.Grant) bool { return grant.Bucket == c.bucket })
+			c.identity.AccessKey = reduced
+			return false
+		}
+	}
+	c.confineToGrant(action, c.bucket, key)
+	return true
 }
 
+// authorizeAction changes c.Context.
 func (c *call) authorizeAction(action auth.Action, bucket, key string) error {
-	if !c.useGrant(action, bucket, key) {
+	if !auth.IsAllowed(c.identity.AccessKey, action, bucket, key) {
 		return object.NewError(object.AccessDenied, "The access key has no grant for the action %q on %q.", action, bucket+"/"+key)
 	}
+	c.confineToGrant(action, bucket, key)
 	return nil
 }
 

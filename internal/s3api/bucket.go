@@ -58,16 +58,24 @@ func (c *call) createBucket() error {
 	return c.sendStatus(http.StatusOK, err)
 }
 
-// checkExistingBucket lets CreateBucket succeed again, unless the client would then wrongly assume object lock.
+// checkExistingBucket lets CreateBucket succeed again for the creator of the bucket, unless it would then wrongly assume object lock.
 func (c *call) checkExistingBucket(requiresLock bool) error {
-	if !requiresLock {
+	accessKey := c.identity.AccessKey
+	bucket, err := c.getBucket()
+	switch {
+	case errors.Is(err, object.AccessDenied):
+		return object.NewError(object.BucketAlreadyExists, "The bucket %q exists, and the grant of the access key does not cover it.", c.bucket)
+	case errors.Is(err, object.NoSuchBucket):
+		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q existed, and has been deleted during this request.", c.bucket)
+	case err != nil:
+		return err
+	case bucket.CreatorKeyId != accessKey.Id && (bucket.CreatorKeyId != "" || !accessKey.IsRoot):
+		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists, and this access key is not its recorded creator.", c.bucket)
+	case requiresLock && !bucket.Config.GetIsLockEnabled():
+		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists without object lock.", c.bucket)
+	default:
 		return nil
 	}
-	bucket, err := c.getBucket()
-	if err == nil && !bucket.Config.GetIsLockEnabled() {
-		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists without object lock.", c.bucket)
-	}
-	return err
 }
 
 func (c *call) checkLocationConstraint() error {
@@ -146,14 +154,14 @@ func (c *call) listBuckets() error {
 
 func (c *call) listVisibleBuckets(prefix, afterName string, maxCount int) ([]*pb.Bucket, error) {
 	accessKey, selection := c.identity.AccessKey, &pb.ListBuckets{Prefix: prefix, AfterName: afterName}
-	if !auth.IsBucketVisible(accessKey, auth.Wildcard) {
+	seesEveryBucket := auth.IsBucketVisible(accessKey, auth.Wildcard)
+	if !seesEveryBucket {
 		if selection.Names = auth.ListGrantedBuckets(accessKey); len(selection.Names) == 0 {
 			return nil, nil
 		}
 	}
 	return c.server.gateway.ListBuckets(c.Context, selection, maxCount, func(bucket *pb.Bucket) bool {
-		return object.CheckGrantVersion(bucket.Name, accessKey.ConfigVersion, bucket.MinConfigVersion) == nil ||
-			!auth.EndsWithBucket(accessKey, "", bucket.Name, "")
+		return seesEveryBucket || object.GetNamedGrant(accessKey, bucket.Name).CoversBucket(bucket)
 	})
 }
 

@@ -22,7 +22,7 @@ func (c *call) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	request.KeepsNullVersion = !c.useGrant(auth.DeleteVersion, c.bucket, c.key)
+	request.KeepsNullVersion = !c.useOptionalGrant(auth.DeleteVersion, c.key)
 	if request.Precondition, err = c.parsePrecondition(); err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (c *call) deleteObjects() error {
 	}
 	for index := range items {
 		item := &items[index]
-		item.BypassGovernance, item.KeepsNullVersion = c.bypassesGovernance, !c.useGrant(auth.DeleteVersion, c.bucket, item.Key)
+		item.BypassGovernance, item.KeepsNullVersion = c.bypassesGovernance, !c.useOptionalGrant(auth.DeleteVersion, item.Key)
 		if item.Refusal = checkKeySize(item.Key); item.Refusal == nil {
 			item.Refusal = c.authorizeDeletion(item.Key, item.VersionID)
 		}

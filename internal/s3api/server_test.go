@@ -24,7 +24,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/httpserver"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -54,7 +57,17 @@ type testServer struct {
 	now     time.Time
 }
 
+// emptyMetadata answers every lookup of a bucket with NoSuchBucket.
+type emptyMetadata struct{ gateway.Metadata }
+
+func (emptyMetadata) QuerySystem(context.Context, keys.RangeKey, *pb.SystemQuery) (*pb.SystemResult, error) {
+	return nil, object.NewError(object.NoSuchBucket, "the test cluster has no bucket")
+}
+
 func startServer(t *testing.T, options Options) *testServer {
+	if options.Gateway == nil {
+		options.Gateway = gateway.New(gateway.Options{Metadata: emptyMetadata{}})
+	}
 	now := time.Date(2040, 1, 2, 3, 4, 5, 0, time.UTC)
 	options.Cluster, options.Logger = testCluster{now}, slog.New(slog.NewTextHandler(t.Output(), nil))
 	server, err := NewServer(options)

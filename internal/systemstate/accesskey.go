@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -85,7 +86,7 @@ func (t *transaction) updateAccessKey(request *pb.AccessKeyChange) (*pb.AccessKe
 	var err error
 	switch change := request.Change.(type) {
 	case *pb.AccessKeyChange_Grant:
-		err = addGrant(key, change.Grant)
+		err = t.storeGrant(key, change.Grant)
 	case *pb.AccessKeyChange_Revoke:
 		err = removeGrant(key, change.Revoke)
 	case *pb.AccessKeyChange_Delete:
@@ -107,6 +108,36 @@ func (t *transaction) putAccessKey(key *pb.AccessKey) error {
 			"access key %s would take %d bytes with its grants, expected at most %d", key.Id, size, maxAccessKeySize)
 	}
 	t.putRecord(makeRecordKey(kindAccessKey, key.Id), key)
+	return nil
+}
+
+// storeGrant adds a grant to key, and from cluster version 3 binds it to the bucket that has its name.
+func (t *transaction) storeGrant(key *pb.AccessKey, added *pb.Grant) error {
+	if t.state.ClusterVersion < clusterversion.Third {
+		return addGrant(key, added)
+	}
+	return addBoundGrant(key, added, t.getBucket(added.GetBucket(), false))
+}
+
+// addBoundGrant adds a grant on bucket, which is nil if no bucket has the grant's name.
+func addBoundGrant(key *pb.AccessKey, added *pb.Grant, bucket *pb.Bucket) error {
+	name := added.GetBucket()
+	if bucket != nil && !object.GetNamedGrant(key, name).CoversBucket(bucket) {
+		// Otherwise the actions that were granted for another bucket of this name would be bound to this one.
+		key.Grants = slices.DeleteFunc(key.Grants, func(grant *pb.Grant) bool { return grant.Bucket == name })
+	}
+	if err := addGrant(key, added); err != nil || name == object.GrantWildcard {
+		return err
+	}
+	if bucket == nil && !object.AllowsCreation(key.Grants[findGrant(key, added)]) {
+		return object.NewError(object.NoSuchBucket, "no bucket is named %q: create it first, or grant %s without a prefix",
+			name, object.CreateBucketAction)
+	}
+	for _, grant := range key.Grants {
+		if grant.Bucket == name {
+			grant.BucketId = bucket.GetId()
+		}
+	}
 	return nil
 }
 

@@ -2,11 +2,17 @@ package systemstate
 
 import (
 	"bytes"
+	"cmp"
+	"regexp"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
+
+// tenantPattern matches every bucket name and access key ID, and the empty name that restores the default.
+var tenantPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{0,128}$`)
 
 // beginBucketChange returns the outcome of the change, or else the pending change of the bucket,
 // which may belong to another request. The controller finishes that one and proposes again.
@@ -21,12 +27,15 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 	if pending := (&pb.PendingBucketChange{}); t.getRecord(makeRecordKey(kindPendingChange, change.Name), pending) {
 		return &pb.SystemResult{PendingChange: pending}, nil
 	}
+	if request.Requester == nil && t.state.ClusterVersion >= clusterversion.Third {
+		return nil, object.NewError(object.SlowDown, "the cluster version was raised during the change of bucket %q", change.Name)
+	}
 	if err := t.claimToken(change); err != nil {
 		return nil, err
 	}
 
 	published := t.getBucket(change.Name, change.GetSetTags() == nil)
-	target, rejection := makeTarget(published, request)
+	target, rejection := t.makeTarget(published, request)
 	if rejection != nil {
 		outcome := makeResult(nil, rejection)
 		t.putOutcome(change.RequestId, outcome)
@@ -45,6 +54,10 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 			t.deleteRecord(key)
 		}
 	} else if target.Config.EqualVT(published.Config) {
+		if target.Tenant != published.Tenant {
+			// Gateways read their cached tenants again at each version of the configuration.
+			t.putChangedConfig()
+		}
 		return t.publishChange(pending, false), nil
 	}
 	return t.putPendingStep(pending), nil
@@ -106,9 +119,9 @@ func (t *transaction) publishChange(pending *pb.PendingBucketChange, hasNewConfi
 }
 
 // makeTarget applies the S3 rules. The target keeps the generation of published, which may be nil.
-func makeTarget(published *pb.Bucket, request *pb.BeginBucketChange) (*pb.Bucket, error) {
+func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketChange) (*pb.Bucket, error) {
 	name := request.Change.Name
-	if err := object.CheckGrantVersion(name, request.Change.ConfigVersion, published.GetMinConfigVersion()); err != nil {
+	if err := checkRequester(published, request); err != nil {
 		return nil, err
 	}
 	if create := request.Change.GetCreate(); create != nil {
@@ -120,7 +133,11 @@ func makeTarget(published *pb.Bucket, request *pb.BeginBucketChange) (*pb.Bucket
 			config.Versioning = pb.Versioning_VERSIONING_ENABLED
 		}
 		createdAt := request.Time.GetWallUs() + request.Time.GetElapsedUs()
-		return &pb.Bucket{Name: name, Id: request.NewBucketId, CreatedAtUs: createdAt, Config: config}, nil
+		bucket := &pb.Bucket{Name: name, Id: request.NewBucketId, CreatedAtUs: createdAt, Config: config}
+		if request.Requester != nil {
+			bucket.CreatorKeyId = cmp.Or(request.Requester.AccessKeyId, t.state.RootKeyId)
+		}
+		return bucket, t.setTenant(bucket, "")
 	}
 	if published == nil {
 		return nil, object.NewError(object.NoSuchBucket, "no bucket is named %q", name)
@@ -140,10 +157,44 @@ func makeTarget(published *pb.Bucket, request *pb.BeginBucketChange) (*pb.Bucket
 		target.Tags = change.SetTags.GetAttributes()
 	case *pb.BucketChange_SetMaxRetention:
 		return target, setMaxRetention(target, change.SetMaxRetention)
+	case *pb.BucketChange_SetTenant:
+		return target, t.setTenant(target, change.SetTenant)
 	default:
 		return nil, object.NewError(object.InvalidArgument, "the request for bucket %q names no change", name)
 	}
 	return target, nil
+}
+
+// checkRequester refuses a change that relies on a grant for another bucket of this name.
+func checkRequester(published *pb.Bucket, request *pb.BeginBucketChange) error {
+	grant := object.NamedGrant{ConfigVersion: request.Change.ConfigVersion}
+	switch requester := request.Requester; {
+	case published == nil:
+		return nil
+	case requester == nil:
+		// Cluster version 2 compares only configuration versions. Its message is part of the stored outcome.
+		if !grant.CoversBucket(published) {
+			return object.NewError(object.AccessDenied,
+				"The grant of the access key on bucket %q ended when that bucket was deleted.", published.Name)
+		}
+		return nil
+	case requester.GrantedBucketId == nil || request.Change.GetCreate() != nil:
+		return nil
+	default:
+		grant.AccessKeyID, grant.BucketID = requester.AccessKeyId, *requester.GrantedBucketId
+		return grant.CheckBucket(published)
+	}
+}
+
+// setTenant selects, for an empty tenant, the creator of the bucket unless that is the root key.
+func (t *transaction) setTenant(bucket *pb.Bucket, tenant string) error {
+	if !tenantPattern.MatchString(tenant) {
+		return object.NewError(object.InvalidArgument, "tenant %.130q does not match %v", tenant, tenantPattern)
+	}
+	if bucket.Tenant = tenant; tenant == "" && bucket.CreatorKeyId != t.state.RootKeyId {
+		bucket.Tenant = bucket.CreatorKeyId
+	}
+	return nil
 }
 
 func setVersioning(bucket *pb.Bucket, versioning pb.Versioning) error {

@@ -12,7 +12,8 @@
 //  5. A bucket ID is used once. A new bucket is published only after it has inherited the request
 //     tokens of the last bucket of its name.
 //  6. A request ID has one outcome, and a token ID one request, for at least outcomeEpochDuration of uptime.
-//  7. The grants on a bucket's name end with the bucket, except those of keys that may create it.
+//  7. The grants on a bucket's name end with the bucket, except those of keys that may create it. From cluster
+//     version 3, a grant covers a later bucket of that name only if its own key creates it; see object.NamedGrant.
 package systemstate
 
 import (

@@ -20,17 +20,29 @@ func createBucket(t *testing.T, client *s3.Client, bucket *string) {
 // The requests follow the recreation at once, so most gateways still have the key's old grants and the bucket's old ID.
 func TestGrantEndsWithItsBucket(t *testing.T) {
 	t.Parallel()
+	t.Run("without create-bucket", func(t *testing.T) { checkGrantEndsWithItsBucket(t, false) })
+	t.Run("with create-bucket", func(t *testing.T) { checkGrantEndsWithItsBucket(t, true) })
+}
+
+func checkGrantEndsWithItsBucket(t *testing.T, mayCreate bool) {
+	t.Parallel()
 	ctx, root, bucket := t.Context(), cluster.NewS3Client(0), new(newBucketName())
 	ownBucket := createLockedBucket(t, root)
 	customer := createKey(t, *ownBucket, "", "write")
+	if mayCreate {
+		cluster.RunCommand(t, "key", "grant", customer.ID, "--bucket", *bucket, "--actions", "create-bucket")
+		waitUntilGranted(t, customer.newClient(0), *bucket)
+		createBucket(t, customer.newClient(0), bucket)
+	} else {
+		createBucket(t, root, bucket)
+	}
 	cluster.RunCommand(t, "key", "grant", customer.ID, "--bucket", *bucket, "--actions", "read-write,write-bucket-config,delete-bucket")
-	creator, auditor := createKey(t, *bucket, "", "read", "create-bucket"), createKey(t, "*", "", "read")
-	createBucket(t, root, bucket)
+	auditor := createKey(t, "*", "", "read")
 	get := &s3.GetObjectInput{Bucket: bucket, Key: new("secret")}
 	for index := range cluster.Endpoints {
-		for _, key := range []accessKey{customer, creator, auditor} {
+		for _, key := range []accessKey{customer, auditor} {
 			waitUntilGranted(t, key.newClient(index), *bucket)
-			require.Equal(t, "NoSuchKey", getErrorCode(key.newClient(index).GetObject(ctx, get)), "a grant may precede its bucket")
+			require.Equal(t, "NoSuchKey", getErrorCode(key.newClient(index).GetObject(ctx, get)))
 		}
 	}
 
@@ -53,17 +65,66 @@ func TestGrantEndsWithItsBucket(t *testing.T) {
 		listing, err := client.ListBuckets(ctx, nil)
 		require.NoError(t, err)
 		require.Len(t, listing.Buckets, 1)
-		for _, key := range []accessKey{creator, auditor} {
-			text, _ := readText(t, key.newClient(index), get)
-			require.Equal(t, "secret", text)
-		}
+		text, _ := readText(t, auditor.newClient(index), get)
+		require.Equal(t, "secret", text)
 	}
-	require.NotRegexp(t, customer.ID+".* "+*bucket+" ", string(cluster.RunCommand(t, "key", "list")))
+	if keyList := string(cluster.RunCommand(t, "key", "list")); mayCreate {
+		require.Regexp(t, customer.ID+".* "+*bucket+" .*inactive", keyList)
+	} else {
+		require.NotRegexp(t, customer.ID+".* "+*bucket+" ", keyList)
+	}
 
 	cluster.RunCommand(t, "key", "grant", customer.ID, "--bucket", *bucket, "--actions", "read")
 	waitUntilGranted(t, customer.newClient(0), *bucket)
 	readText(t, customer.newClient(0), get)
 	require.Equal(t, "AccessDenied", getErrorCode(customer.newClient(0).PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: get.Key})))
+}
+
+func TestGrantPassesOnlyToABucketThatItsKeyCreates(t *testing.T) {
+	t.Parallel()
+	ctx, root, bucket := t.Context(), cluster.NewS3Client(0), new(newBucketName())
+	former, next := createKey(t, *bucket, "", "all"), createKey(t, *bucket, "", "all")
+	for index := range cluster.Endpoints {
+		waitUntilGranted(t, former.newClient(index), *bucket)
+		waitUntilGranted(t, next.newClient(index), *bucket)
+	}
+	create, token := &s3.CreateBucketInput{Bucket: bucket}, withHeader("x-amz-client-token", "creation")
+	requireAccess := func(allowed, denied accessKey) {
+		for index := range cluster.Endpoints {
+			list := &s3.ListObjectsV2Input{Bucket: bucket}
+			require.Equal(t, "AccessDenied", getErrorCode(denied.newClient(index).ListObjectsV2(ctx, list)), "gateway %d", index)
+			require.Equal(t, "OK", getErrorCode(allowed.newClient(index).ListObjectsV2(ctx, list)), "gateway %d", index)
+		}
+	}
+	require.Equal(t, "OK", getErrorCode(former.newClient(0).CreateBucket(ctx, create, token)))
+	requireAccess(former, next)
+	createBucket(t, former.newClient(0), bucket)
+	require.Equal(t, "BucketAlreadyExists", getErrorCode(next.newClient(0).CreateBucket(ctx, create)))
+	require.Equal(t, "BucketAlreadyOwnedByYou", getErrorCode(root.CreateBucket(ctx, create)))
+	requireAccess(former, next)
+
+	deleteBucket(t, root, bucket)
+	createBucket(t, next.newClient(0), bucket)
+	require.Equal(t, "OK", getErrorCode(former.newClient(0).CreateBucket(ctx, create, token)), "the recorded outcome")
+	requireAccess(next, former)
+
+	deleteBucket(t, root, bucket)
+	createBucket(t, former.newClient(0), bucket)
+	requireAccess(former, next)
+}
+
+func TestInactiveGrantNeitherLimitsNorExtendsAGrantOnEveryBucket(t *testing.T) {
+	t.Parallel()
+	ctx, root, bucket := t.Context(), cluster.NewS3Client(0), new(newBucketName())
+	key := createKey(t, *bucket, "", "all")
+	cluster.RunCommand(t, "key", "grant", key.ID, "--bucket", "*", "--actions", "write,delete")
+	createBucket(t, root, bucket)
+	client := key.newClient(0)
+	waitUntilGranted(t, client, *bucket)
+	putText(t, client, bucket, "image", "content")
+	require.Equal(t, "AccessDenied", getErrorCode(client.GetObject(ctx, &s3.GetObjectInput{Bucket: bucket, Key: new("image")})))
+	require.Equal(t, "AccessDenied", getErrorCode(client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: bucket})))
+	require.Equal(t, "OK", getErrorCode(client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: new("image")})))
 }
 
 func TestRetryKeepsItsOutcomeAfterItsGrantHasEnded(t *testing.T) {

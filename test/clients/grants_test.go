@@ -179,7 +179,13 @@ func TestEachActionAllowsAndDenies(t *testing.T) {
 					otherActions = append(otherActions, string(other.Action))
 				}
 			}
-			deniedClient, calls := connectWithGrant(t, *f.bucket, "", otherActions...), f.listCalls(t)[entry.Action]
+			deniedScope := *f.bucket
+			if entry.Action == auth.CreateBucket {
+				// A grant on an unused name needs create-bucket.
+				deniedScope = auth.Wildcard
+			}
+			deniedClient, calls := createKey(t, deniedScope, "", otherActions...).newClient(0), f.listCalls(t)[entry.Action]
+			waitUntilGranted(t, deniedClient, *f.bucket)
 			require.NotEmpty(t, calls)
 			for index, call := range calls {
 				require.Equal(t, "AccessDenied", getErrorCode(call.send(deniedClient)), "call %d", index)

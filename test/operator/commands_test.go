@@ -61,6 +61,7 @@ func TestCommands(t *testing.T) {
 			options.Credentials = credentials.NewStaticCredentialsProvider(id, customer["secret_key"], "")
 		})
 		require.ErrorContains(t, putObject(t.Context(), client, "acme/a", "a"), "AccessDenied")
+		requireFailure(t, "create it first", "key", "grant", id, "--bucket", "absent", "--actions", "read", "--dir", cluster.Directory)
 		cluster.RunCommand(t, "key", "grant", id, "--bucket", bucket, "--prefix", "acme/", "--actions", "upload-only")
 		require.NoError(t, putObject(t.Context(), client, "acme/a", "a"))
 		require.Regexp(t, id+` +acme +backups +"acme/" +.*write`, string(cluster.RunCommand(t, "key", "list")))
@@ -74,6 +75,10 @@ func TestCommands(t *testing.T) {
 		output := cluster.RunCommand(t, "bucket", "set", bucket, "--max-retention", "400d")
 		require.Regexp(t, `backups +enabled +true +- +400d`, string(output))
 		requireAudit(t, `"msg":"maximum retention changed".*"bucket":"backups".*"max_retention":"400d"`)
+		require.Equal(t, "acme", runJSON[map[string]any](t, cluster, "bucket", "set", bucket, "--tenant", "acme")["tenant"])
+		requireAudit(t, `"msg":"tenant changed".*"bucket":"backups".*"tenant":"acme"`)
+		require.Subset(t, runJSON[map[string]any](t, cluster, "bucket", "set", bucket, "--tenant", "default"),
+			map[string]any{"tenant": bucket, "creator": cluster.AccessKey, "max_retention": "400d"})
 	})
 	t.Run("settings", func(t *testing.T) {
 		cluster.RunCommand(t, "settings", "--repair-delay", "1h", "--range-max-size", "256 MiB")

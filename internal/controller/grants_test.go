@@ -1,0 +1,73 @@
+package controller
+
+import (
+	"crypto/rand"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+// newVersion2Cluster returns a cluster whose upgrade is not finalized.
+func newVersion2Cluster(t *testing.T) *testCluster {
+	c := newUninitializedCluster(t)
+	time.Sleep(time.Second)
+	current := c.nodes[0].controller.current.Load()
+	rootKey, err := current.sealAccessKey(systemstate.NewAccessKey("root"))
+	require.NoError(t, err)
+	request := &pb.Initialize{Settings: systemstate.GetDefaultSettings(), RootKey: rootKey}
+	_, err = current.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_Initialize{Initialize: request}})
+	require.NoError(t, err)
+	time.Sleep(time.Second)
+	require.Equal(t, clusterversion.Base, c.nodes[0].GetClusterVersion())
+	return c
+}
+
+func TestGrantsDoNotFollowANameBeforeFinalize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newVersion2Cluster(t)
+		former := c.changeKey(&pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: systemstate.NewAccessKey("former")}})
+		next := c.changeKey(&pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: systemstate.NewAccessKey("next")}})
+		addGrant := func(key *pb.AccessKey, action string) error {
+			grant := &pb.AccessKeyChange_Grant{Grant: &pb.Grant{Bucket: "bucket", Actions: []string{action}}}
+			_, err := c.sendControlRequest(c.ctx, &pb.ControlRequest{
+				Operation: &pb.ControlRequest_ChangeAccessKey{ChangeAccessKey: &pb.AccessKeyChange{Id: key.Id, Change: grant}},
+			})
+			return err
+		}
+		createBucket := func(key *pb.AccessKey) (*pb.Bucket, error) {
+			change := &pb.BucketChange{Name: "bucket", RequestId: []byte(rand.Text()), Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}}
+			response, err := c.sendControlRequest(c.ctx, &pb.ControlRequest{
+				Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}, BucketRequester: &pb.BucketRequester{AccessKeyId: key.Id},
+			})
+			return response.GetBucket(), err
+		}
+		countGrants := func(key *pb.AccessKey) int {
+			found, err := c.nodes[0].GetAccessKey(c.ctx, key.Id)
+			require.NoError(t, err)
+			return len(found.Grants)
+		}
+		require.ErrorIs(t, addGrant(former, "read"), object.NoSuchBucket)
+		require.NoError(t, addGrant(former, "*"))
+		require.NoError(t, addGrant(next, "*"))
+
+		bucket, err := createBucket(next)
+		require.NoError(t, err)
+		require.Empty(t, bucket.CreatorKeyId, "cluster version 2 cannot store it")
+		require.Equal(t, []int{0, 1}, []int{countGrants(former), countGrants(next)})
+
+		require.NoError(t, addGrant(former, "*"))
+		_, err = createBucket(next)
+		require.ErrorIs(t, err, object.BucketAlreadyOwnedByYou)
+		time.Sleep(time.Second)
+		require.Equal(t, 1, countGrants(former), "a refused creation revokes nothing")
+		_, err = c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_SetTenant{SetTenant: "acme"}})
+		require.ErrorContains(t, err, "upgrade finalize")
+	})
+}
