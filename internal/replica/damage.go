@@ -270,7 +270,8 @@ func (m *damageMonitor) exciseTables(damage *damageMap) error {
 		}
 		hasChanged = routes != s.registry.routes.Load()
 	}
-	if err := s.db.LogData(nil, pebble.Sync); err != nil || s.isStopped() {
+	// An excision is recorded in the MANIFEST, so a sync is not enough: the WAL may lose its tail.
+	if err := s.db.Flush(); err != nil || s.isStopped() {
 		return err
 	}
 	defer m.discardTick.Store(0)

@@ -190,6 +190,29 @@ func TestScrubberRepairsLatentTableDamage(t *testing.T) {
 	}
 }
 
+func TestExcisionSurvivesTheLossOfTheWALTail(t *testing.T) {
+	c := startDamageCluster(t, newMemoryFS)
+	node, s := c.nodes[0], c.nodes[0].getStore()
+	c.nodes[1].stopStore()
+	c.nodes[2].stopStore()
+	require.NoError(t, s.db.Flush())
+	c.flipVersionBit(node, 1)
+	table, _ := c.findTable(node, byte(keys.ColumnVersion))
+	s.engine.damage.addFile(table, errCorrupt)
+	damage, err := s.monitor.locateDamage()
+	require.NoError(t, err)
+	require.NoError(t, s.monitor.exciseTables(damage))
+	node.stopStore()
+	writeFile(t, node.fs, getPebblePath(node, s.engine.inventory.wal.Load().name), nil)
+	node.startStore()
+	require.Equal(t, s.storeID, node.getStore().storeID)
+	require.EqualValues(t, damageRangeCount, node.getStore().DescribeIntegrity().DamagedReplicaCount)
+	c.nodes[1].startStore()
+	c.nodes[2].startStore()
+	c.checkKeys()
+	c.waitForConvergence()
+}
+
 func TestUnreadableTableOnLeaderFailsOver(t *testing.T) {
 	for _, cause := range []error{syscall.EIO, syscall.ENODATA, io.EOF} {
 		for _, operation := range []string{"read", "write"} {
