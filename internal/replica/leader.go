@@ -206,13 +206,13 @@ func (r *replica) tickLeader() {
 }
 
 // canQuiesce reports whether the leader has nothing to do. A silent follower does not count: the
-// range wakes when that follower returns, and only if it lags.
+// range wakes when that follower returns, and only if it lags. Only a heartbeat response reports the end of a backlog.
 func (r *replica) canQuiesce() bool {
 	if !r.requests.isIdle() || r.applied.Index != r.log.last.index || r.leadership.transfer != nil || r.needsMeasurement() {
 		return false
 	}
 	for _, m := range r.members {
-		if m.isListed && m.match != r.log.last.index && !m.peer.isSilent() {
+		if m.isListed && (m.match != r.log.last.index || m.isBacklogged) && !m.peer.isSilent() {
 			return false
 		}
 	}
