@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,6 +22,8 @@ type nodeCommands struct {
 	Decommission nodeDecommissionCommand `cmd:"" help:"Move all data away from a node."`
 	Activate     nodeActivateCommand     `cmd:"" help:"Cancel a drain or a decommission."`
 	ConfirmDisk  nodeConfirmDiskCommand  `cmd:"" help:"State that the disk of one or all metadata nodes was not restored from an image."`
+
+	AcceptReplicas nodeAcceptReplicasCommand `cmd:"" help:"State that a node's replicas of unconfirmed ranges are intact. Replicas that differ are replaced."`
 }
 
 type nodeListCommand struct {
@@ -141,4 +145,27 @@ func (c *nodeConfirmDiskCommand) Run(ctx context.Context) error {
 			fmt.Printf("Confirmed the disk of %s. %d replicas were in restart recovery.\n", output.Confirmed, output.RecoveringCount)
 		}
 	}))
+}
+
+type nodeAcceptReplicasCommand struct {
+	nodeArgument `embed:""`
+	Range        string `placeholder:"ID" help:"Accept only the replica of this range."`
+}
+
+func (c *nodeAcceptReplicasCommand) Run(ctx context.Context) error {
+	rangeID, err := strconv.ParseUint(cmp.Or(c.Range, "0"), 16, 64)
+	if err != nil || rangeID == 0 && c.Range != "" {
+		return fmt.Errorf("--range is %q, expected a hexadecimal range ID from `rangestore status`", c.Range)
+	}
+	client, err := c.newClient()
+	if err != nil {
+		return err
+	}
+	rangeIDs, err := client.AcceptReplicas(ctx, c.Name, rangeID)
+	if err != nil {
+		return err
+	}
+	return c.printResult(map[string][]string{"range_ids": rangeIDs}, func() {
+		fmt.Printf("Accepted %d replicas of %s.\n", len(rangeIDs), c.Name)
+	})
 }

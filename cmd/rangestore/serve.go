@@ -153,11 +153,13 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	}
 	options := node.Options{Name: f.Name, FailureDomain: member.FailureDomain, Version: getVersion(), ListenAddress: member.Listen,
 		AdvertisedAddress: member.Advertise, AdminAddress: f.AdminListen, JoinAddresses: f.Join, AddressMap: f.AddressMap, Secret: secret,
-		StopDelay: f.StopDelay, MountGuard: member.getMountGuard(), Clock: localClock, Logger: logger}
+		StopDelay: f.StopDelay, MountGuard: member.getMountGuard(), Clock: localClock, Logger: logger, Canceled: ctx.Done()}
 	for {
 		startedAt := time.Now()
 		running, err := start(options)
-		if err != nil {
+		if errors.Is(err, context.Canceled) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		if err := f.superviseNode(ctx, running, logger); !node.IsRestartable(err) {

@@ -12,7 +12,9 @@ import (
 // diagnoseSuspensions reports the ranges whose leaders serve nothing, from the answers of the metadata nodes.
 // Ranges also wait after a rollback, and while the system range cannot list the witnesses; then they are omitted.
 func diagnoseSuspensions(probes []probe) []Check {
-	for _, suspension := range []pb.Suspension{pb.Suspension_SUSPENSION_ROLLED_BACK, pb.Suspension_SUSPENSION_AWAITING_WITNESSES} {
+	for _, suspension := range []pb.Suspension{
+		pb.Suspension_SUSPENSION_ROLLED_BACK, pb.Suspension_SUSPENSION_UNCONFIRMED, pb.Suspension_SUSPENSION_AWAITING_WITNESSES,
+	} {
 		definition := witness.DescribeSuspension(suspension)
 		check := Check{Code: definition.Code, Severity: formatEnum(definition.Severity), Summary: definition.Summary, Remedy: definition.Remedy}
 		for _, result := range probes {
@@ -21,7 +23,7 @@ func diagnoseSuspensions(probes []probe) []Check {
 				check.Details = append(check.Details, fmt.Sprintf("%s leads %d of them", result.status.Name, count))
 			}
 		}
-		if check.Count > 0 && (suspension == pb.Suspension_SUSPENSION_ROLLED_BACK || slices.ContainsFunc(probes, leadsWaitingSystemRange)) {
+		if check.Count > 0 && (suspension != pb.Suspension_SUSPENSION_AWAITING_WITNESSES || slices.ContainsFunc(probes, leadsWaitingSystemRange)) {
 			return []Check{check}
 		}
 	}

@@ -75,7 +75,7 @@ func getCheckDefinition(code string) checkDefinition {
 		checkReplicasDamaged: {warning, true, "Replicas with unreadable records, or with a checksum that differs from the majority's",
 			"Repair is automatic once the other replicas of each range are live. Check the disk and the memory of the named node."},
 		checkReplicasDiverged: {critical, true, "Replicas whose checksums differ without a majority",
-			"Start the dead metadata nodes with their data directories, so that a majority can decide. Otherwise keep all directories, and report a bug."},
+			"Start the dead metadata nodes with their data directories, so that a majority can decide. Otherwise see ranges_unconfirmed."},
 		checkDataUnavailable: {critical, true, "Volumes with too few members to be read",
 			"Start or reconnect the dead storage nodes with their disks. Erase and discard no disk, failed or not."},
 		checkDataUnderReplicated: {warning, true, "Volumes with too few usable members",

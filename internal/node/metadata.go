@@ -47,7 +47,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		Admission: n.admission,
 		Directory: options.Directory, FS: options.FS, Address: n.address, Server: n.server, Client: n.client, Clock: n.options.Clock,
 		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: logger, OnFatal: n.reportFailure,
-		OnHistoryChange: historyChanges.NotifyWaiter, Meter: n.meter,
+		OnHistoryChange: historyChanges.NotifyWaiter, Meter: n.meter, BeforeMigration: n.waitForUpgrade,
 		OnLeadershipChange: func(span keys.Span, _ bool) {
 			if control := startedController.Load(); control != nil && span.Start.GetSpace() == keys.SpaceSystem {
 				control.NotifyLeadershipChange()

@@ -52,6 +52,8 @@ type Options struct {
 	MountGuard mountpoint.Guard
 	// StopDelay gives load balancers time to see the failed readiness probe.
 	StopDelay time.Duration
+	// Canceled, if set, is closed to end a start that waits for the upgrade of other nodes.
+	Canceled <-chan struct{}
 	// Listen replaces net.Listen for TCP, and ChooseFault injects faults into outgoing requests. Both are for tests.
 	Listen      func(address string) (net.Listener, error)
 	ChooseFault func(address string, method rpc.MethodID) rpc.Fault

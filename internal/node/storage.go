@@ -33,6 +33,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		MountGuard: n.options.MountGuard, BootID: n.bootID, Clock: n.options.Clock, GetSettings: n.member.GetSettings, Logger: n.options.Logger,
 
 		IsDiskSlow: n.slowNodes.HasSlowDisk, Meter: n.meter, Admission: n.admission,
+		BeforeMigration: func() error { return n.waitForUpgrade(nil) },
 		CheckClusterKey: func(wrapped []byte) error {
 			_, err := n.credentials.GetSecret().UnwrapKey(wrapped)
 			return err

@@ -243,8 +243,12 @@ type IntegrityReport struct {
 	// The sender lacks the recipient's checksum.
 	NeedsChecksum bool `protobuf:"varint,7,opt,name=needs_checksum,json=needsChecksum,proto3" json:"needs_checksum,omitempty"`
 	// The sender can discard its records once the recipient has read all of its own, which is_scanned reports.
-	NeedsScan     bool `protobuf:"varint,8,opt,name=needs_scan,json=needsScan,proto3" json:"needs_scan,omitempty"`
-	IsScanned     bool `protobuf:"varint,9,opt,name=is_scanned,json=isScanned,proto3" json:"is_scanned,omitempty"`
+	NeedsScan bool `protobuf:"varint,8,opt,name=needs_scan,json=needsScan,proto3" json:"needs_scan,omitempty"`
+	IsScanned bool `protobuf:"varint,9,opt,name=is_scanned,json=isScanned,proto3" json:"is_scanned,omitempty"`
+	// The sender needs a comparison of checksums.
+	IsUnconfirmed bool `protobuf:"varint,10,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// The operator has accepted the sender's records, so its checksum decides if there is no majority.
+	IsAccepted    bool `protobuf:"varint,11,opt,name=is_accepted,json=isAccepted,proto3" json:"is_accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,11 +346,25 @@ func (x *IntegrityReport) GetIsScanned() bool {
 	return false
 }
 
+func (x *IntegrityReport) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
+func (x *IntegrityReport) GetIsAccepted() bool {
+	if x != nil {
+		return x.IsAccepted
+	}
+	return false
+}
+
 // IntegrityStatus is the part of a heartbeat that describes the damage in a store.
 type IntegrityStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	DamagedFiles []string               `protobuf:"bytes,1,rep,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`
-	// Replicas that are not intact.
+	// Replicas with damaged records.
 	DamagedReplicaCount uint32 `protobuf:"varint,2,opt,name=damaged_replica_count,json=damagedReplicaCount,proto3" json:"damaged_replica_count,omitempty"`
 	// Ranges that the store leads, and whose checksums differ without a majority.
 	DivergedRangeIds []uint64 `protobuf:"varint,3,rep,packed,name=diverged_range_ids,json=divergedRangeIds,proto3" json:"diverged_range_ids,omitempty"`
@@ -422,6 +440,96 @@ func (x *IntegrityStatus) GetChecksumMismatchCount() uint64 {
 	return 0
 }
 
+// AcceptReplicasRequest is the operator's statement that the unconfirmed replicas of a store are intact.
+type AcceptReplicasRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 selects all of them.
+	RangeId       uint64 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptReplicasRequest) Reset() {
+	*x = AcceptReplicasRequest{}
+	mi := &file_integrity_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptReplicasRequest) ProtoMessage() {}
+
+func (x *AcceptReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_integrity_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptReplicasRequest.ProtoReflect.Descriptor instead.
+func (*AcceptReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_integrity_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AcceptReplicasRequest) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+type AcceptReplicasResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeIds      []uint64               `protobuf:"varint,1,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptReplicasResponse) Reset() {
+	*x = AcceptReplicasResponse{}
+	mi := &file_integrity_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptReplicasResponse) ProtoMessage() {}
+
+func (x *AcceptReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_integrity_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptReplicasResponse.ProtoReflect.Descriptor instead.
+func (*AcceptReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_integrity_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AcceptReplicasResponse) GetRangeIds() []uint64 {
+	if x != nil {
+		return x.RangeIds
+	}
+	return nil
+}
+
 var File_integrity_proto protoreflect.FileDescriptor
 
 const file_integrity_proto_rawDesc = "" +
@@ -444,7 +552,7 @@ const file_integrity_proto_rawDesc = "" +
 	"\n" +
 	"next_table\x18\x02 \x01(\x04R\tnextTable\x12\x1b\n" +
 	"\tend_table\x18\x03 \x01(\x04R\bendTable\x12%\n" +
-	"\x0edamaged_tables\x18\x04 \x03(\x04R\rdamagedTables\"\xd6\x02\n" +
+	"\x0edamaged_tables\x18\x04 \x03(\x04R\rdamagedTables\"\x9e\x03\n" +
 	"\x0fIntegrityReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
 	"\n" +
@@ -457,13 +565,21 @@ const file_integrity_proto_rawDesc = "" +
 	"\n" +
 	"needs_scan\x18\b \x01(\bR\tneedsScan\x12\x1d\n" +
 	"\n" +
-	"is_scanned\x18\t \x01(\bR\tisScanned\"\xf3\x01\n" +
+	"is_scanned\x18\t \x01(\bR\tisScanned\x12%\n" +
+	"\x0eis_unconfirmed\x18\n" +
+	" \x01(\bR\risUnconfirmed\x12\x1f\n" +
+	"\vis_accepted\x18\v \x01(\bR\n" +
+	"isAccepted\"\xf3\x01\n" +
 	"\x0fIntegrityStatus\x12#\n" +
 	"\rdamaged_files\x18\x01 \x03(\tR\fdamagedFiles\x122\n" +
 	"\x15damaged_replica_count\x18\x02 \x01(\rR\x13damagedReplicaCount\x12,\n" +
 	"\x12diverged_range_ids\x18\x03 \x03(\x04R\x10divergedRangeIds\x12!\n" +
 	"\frepair_count\x18\x04 \x01(\x04R\vrepairCount\x126\n" +
-	"\x17checksum_mismatch_count\x18\x05 \x01(\x04R\x15checksumMismatchCount*\x8d\x01\n" +
+	"\x17checksum_mismatch_count\x18\x05 \x01(\x04R\x15checksumMismatchCount\"2\n" +
+	"\x15AcceptReplicasRequest\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\"5\n" +
+	"\x16AcceptReplicasResponse\x12\x1b\n" +
+	"\trange_ids\x18\x01 \x03(\x04R\brangeIds*\x8d\x01\n" +
 	"\x10ReplicaCondition\x12\x1c\n" +
 	"\x18REPLICA_CONDITION_INTACT\x10\x00\x12\x1d\n" +
 	"\x19REPLICA_CONDITION_SUSPECT\x10\x01\x12\x1d\n" +
@@ -483,17 +599,19 @@ func file_integrity_proto_rawDescGZIP() []byte {
 }
 
 var file_integrity_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_integrity_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_integrity_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_integrity_proto_goTypes = []any{
-	(ReplicaCondition)(0),   // 0: rangestore.ReplicaCondition
-	(*InventoryRecord)(nil), // 1: rangestore.InventoryRecord
-	(*ScrubRecord)(nil),     // 2: rangestore.ScrubRecord
-	(*IntegrityReport)(nil), // 3: rangestore.IntegrityReport
-	(*IntegrityStatus)(nil), // 4: rangestore.IntegrityStatus
-	nil,                     // 5: rangestore.InventoryRecord.TableFingerprintsEntry
+	(ReplicaCondition)(0),          // 0: rangestore.ReplicaCondition
+	(*InventoryRecord)(nil),        // 1: rangestore.InventoryRecord
+	(*ScrubRecord)(nil),            // 2: rangestore.ScrubRecord
+	(*IntegrityReport)(nil),        // 3: rangestore.IntegrityReport
+	(*IntegrityStatus)(nil),        // 4: rangestore.IntegrityStatus
+	(*AcceptReplicasRequest)(nil),  // 5: rangestore.AcceptReplicasRequest
+	(*AcceptReplicasResponse)(nil), // 6: rangestore.AcceptReplicasResponse
+	nil,                            // 7: rangestore.InventoryRecord.TableFingerprintsEntry
 }
 var file_integrity_proto_depIdxs = []int32{
-	5, // 0: rangestore.InventoryRecord.table_fingerprints:type_name -> rangestore.InventoryRecord.TableFingerprintsEntry
+	7, // 0: rangestore.InventoryRecord.table_fingerprints:type_name -> rangestore.InventoryRecord.TableFingerprintsEntry
 	0, // 1: rangestore.IntegrityReport.condition:type_name -> rangestore.ReplicaCondition
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
@@ -513,7 +631,7 @@ func file_integrity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_integrity_proto_rawDesc), len(file_integrity_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

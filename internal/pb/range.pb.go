@@ -512,8 +512,10 @@ type RangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Body  []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
 	// The node does not lead the range, or lost leadership with the outcome unknown. The caller retries.
-	IsRedirect    bool             `protobuf:"varint,2,opt,name=is_redirect,json=isRedirect,proto3" json:"is_redirect,omitempty"`
-	Hints         []*RangeLocation `protobuf:"bytes,3,rep,name=hints,proto3" json:"hints,omitempty"`
+	IsRedirect bool             `protobuf:"varint,2,opt,name=is_redirect,json=isRedirect,proto3" json:"is_redirect,omitempty"`
+	Hints      []*RangeLocation `protobuf:"bytes,3,rep,name=hints,proto3" json:"hints,omitempty"`
+	// With is_redirect: the live replicas differ and form no majority, so a prompt retry cannot succeed.
+	IsDiverged    bool `protobuf:"varint,15,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +569,13 @@ func (x *RangeResponse) GetHints() []*RangeLocation {
 		return x.Hints
 	}
 	return nil
+}
+
+func (x *RangeResponse) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
+	}
+	return false
 }
 
 // ChangeRangeRequest goes to a range's leader, which answers when the change has finished.
@@ -878,12 +887,14 @@ const file_range_proto_rawDesc = "" +
 	"\fRangeRequest\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.rangestore.RequestKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body\"u\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\"\x96\x01\n" +
 	"\rRangeResponse\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1f\n" +
 	"\vis_redirect\x18\x02 \x01(\bR\n" +
 	"isRedirect\x12/\n" +
-	"\x05hints\x18\x03 \x03(\v2\x19.rangestore.RangeLocationR\x05hints\"\xf3\x01\n" +
+	"\x05hints\x18\x03 \x03(\v2\x19.rangestore.RangeLocationR\x05hints\x12\x1f\n" +
+	"\vis_diverged\x18\x0f \x01(\bR\n" +
+	"isDiverged\"\xf3\x01\n" +
 	"\x12ChangeRangeRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +

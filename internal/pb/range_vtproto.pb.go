@@ -153,6 +153,7 @@ func (m *RangeResponse) CloneVT() *RangeResponse {
 	}
 	r := new(RangeResponse)
 	r.IsRedirect = m.IsRedirect
+	r.IsDiverged = m.IsDiverged
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -465,6 +466,9 @@ func (this *RangeResponse) EqualVT(that *RangeResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.IsDiverged != that.IsDiverged {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -967,6 +971,16 @@ func (m *RangeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiverged {
+		i--
+		if m.IsDiverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.Hints) > 0 {
 		for iNdEx := len(m.Hints) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Hints[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1389,6 +1403,9 @@ func (m *RangeResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsDiverged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2460,6 +2477,26 @@ func (m *RangeResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,9 +29,11 @@ type StoreRecord struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Identity      *StoreIdentity         `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
 	// The store was migrated from format 1, and its files may still hold secrets as text.
-	NeedsPurge    bool `protobuf:"varint,3,opt,name=needs_purge,json=needsPurge,proto3" json:"needs_purge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsPurge bool `protobuf:"varint,3,opt,name=needs_purge,json=needsPurge,proto3" json:"needs_purge,omitempty"`
+	// The ranges that an earlier release never compared have been made due.
+	HasScheduledComparisons bool `protobuf:"varint,14,opt,name=has_scheduled_comparisons,json=hasScheduledComparisons,proto3" json:"has_scheduled_comparisons,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *StoreRecord) Reset() {
@@ -81,6 +83,13 @@ func (x *StoreRecord) GetIdentity() *StoreIdentity {
 func (x *StoreRecord) GetNeedsPurge() bool {
 	if x != nil {
 		return x.NeedsPurge
+	}
+	return false
+}
+
+func (x *StoreRecord) GetHasScheduledComparisons() bool {
+	if x != nil {
+		return x.HasScheduledComparisons
 	}
 	return false
 }
@@ -163,8 +172,8 @@ type AppliedRecord struct {
 	IntactGeneration uint64         `protobuf:"varint,22,opt,name=intact_generation,json=intactGeneration,proto3" json:"intact_generation,omitempty"`
 	// The wall time in the last checksum entry, or 0.
 	CheckedAtUs int64 `protobuf:"varint,23,opt,name=checked_at_us,json=checkedAtUs,proto3" json:"checked_at_us,omitempty"`
-	// The last comparison of checksums found a difference and no majority.
-	IsDiverged    bool `protobuf:"varint,24,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// The records come from format 1 or differ from another replica's, and no majority has confirmed them since.
+	IsUnconfirmed bool `protobuf:"varint,24,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,9 +299,9 @@ func (x *AppliedRecord) GetCheckedAtUs() int64 {
 	return 0
 }
 
-func (x *AppliedRecord) GetIsDiverged() bool {
+func (x *AppliedRecord) GetIsUnconfirmed() bool {
 	if x != nil {
-		return x.IsDiverged
+		return x.IsUnconfirmed
 	}
 	return false
 }
@@ -1258,15 +1267,16 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"rangestore\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\rwitness.proto\"\x8c\x01\n" +
+	"rangestore\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\rwitness.proto\"\xc8\x01\n" +
 	"\vStoreRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.rangestore.StoreIdentityR\bidentity\x12\x1f\n" +
 	"\vneeds_purge\x18\x03 \x01(\bR\n" +
-	"needsPurge\"l\n" +
+	"needsPurge\x12:\n" +
+	"\x19has_scheduled_comparisons\x18\x0e \x01(\bR\x17hasScheduledComparisons\"l\n" +
 	"\vRangeRecord\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12*\n" +
-	"\x11creation_boot_ids\x18\x02 \x03(\x06R\x0fcreationBootIds\"\x85\x04\n" +
+	"\x11creation_boot_ids\x18\x02 \x03(\x06R\x0fcreationBootIds\"\x8b\x04\n" +
 	"\rAppliedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1281,9 +1291,8 @@ const file_replica_proto_rawDesc = "" +
 	"is_damaged\x18\x14 \x01(\bR\tisDamaged\x121\n" +
 	"\x06intact\x18\x15 \x01(\v2\x19.rangestore.AppliedRecordR\x06intact\x12+\n" +
 	"\x11intact_generation\x18\x16 \x01(\x04R\x10intactGeneration\x12\"\n" +
-	"\rchecked_at_us\x18\x17 \x01(\x03R\vcheckedAtUs\x12\x1f\n" +
-	"\vis_diverged\x18\x18 \x01(\bR\n" +
-	"isDiverged\"\x87\x01\n" +
+	"\rchecked_at_us\x18\x17 \x01(\x03R\vcheckedAtUs\x12%\n" +
+	"\x0eis_unconfirmed\x18\x18 \x01(\bR\risUnconfirmed\"\x87\x01\n" +
 	"\tLogRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +

@@ -28,6 +28,7 @@ func (m *StoreRecord) CloneVT() *StoreRecord {
 	r.FormatVersion = m.FormatVersion
 	r.Identity = m.Identity.CloneVT()
 	r.NeedsPurge = m.NeedsPurge
+	r.HasScheduledComparisons = m.HasScheduledComparisons
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -78,7 +79,7 @@ func (m *AppliedRecord) CloneVT() *AppliedRecord {
 	r.Intact = m.Intact.CloneVT()
 	r.IntactGeneration = m.IntactGeneration
 	r.CheckedAtUs = m.CheckedAtUs
-	r.IsDiverged = m.IsDiverged
+	r.IsUnconfirmed = m.IsUnconfirmed
 	if rhs := m.MachineState; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -390,6 +391,9 @@ func (this *StoreRecord) EqualVT(that *StoreRecord) bool {
 	if this.NeedsPurge != that.NeedsPurge {
 		return false
 	}
+	if this.HasScheduledComparisons != that.HasScheduledComparisons {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -467,7 +471,7 @@ func (this *AppliedRecord) EqualVT(that *AppliedRecord) bool {
 	if this.CheckedAtUs != that.CheckedAtUs {
 		return false
 	}
-	if this.IsDiverged != that.IsDiverged {
+	if this.IsUnconfirmed != that.IsUnconfirmed {
 		return false
 	}
 	if !this.History.EqualVT(that.History) {
@@ -960,6 +964,16 @@ func (m *StoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasScheduledComparisons {
+		i--
+		if m.HasScheduledComparisons {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.NeedsPurge {
 		i--
 		if m.NeedsPurge {
@@ -1089,9 +1103,9 @@ func (m *AppliedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.IsDiverged {
+	if m.IsUnconfirmed {
 		i--
-		if m.IsDiverged {
+		if m.IsUnconfirmed {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2034,6 +2048,9 @@ func (m *StoreRecord) SizeVT() (n int) {
 	if m.NeedsPurge {
 		n += 2
 	}
+	if m.HasScheduledComparisons {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2096,7 +2113,7 @@ func (m *AppliedRecord) SizeVT() (n int) {
 	if m.CheckedAtUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckedAtUs))
 	}
-	if m.IsDiverged {
+	if m.IsUnconfirmed {
 		n += 3
 	}
 	if m.History != nil {
@@ -2547,6 +2564,26 @@ func (m *StoreRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsPurge = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasScheduledComparisons", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasScheduledComparisons = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2981,7 +3018,7 @@ func (m *AppliedRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2998,7 +3035,7 @@ func (m *AppliedRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsDiverged = bool(v != 0)
+			m.IsUnconfirmed = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

@@ -31,6 +31,8 @@ const (
 	// A majority of the replicas has restarted, and the witnesses have not answered yet.
 	Suspension_SUSPENSION_AWAITING_WITNESSES Suspension = 1
 	Suspension_SUSPENSION_ROLLED_BACK        Suspension = 2
+	// No majority of the replicas has confirmed the leader's checksum.
+	Suspension_SUSPENSION_UNCONFIRMED Suspension = 3
 )
 
 // Enum value maps for Suspension.
@@ -39,11 +41,13 @@ var (
 		0: "SUSPENSION_NONE",
 		1: "SUSPENSION_AWAITING_WITNESSES",
 		2: "SUSPENSION_ROLLED_BACK",
+		3: "SUSPENSION_UNCONFIRMED",
 	}
 	Suspension_value = map[string]int32{
 		"SUSPENSION_NONE":               0,
 		"SUSPENSION_AWAITING_WITNESSES": 1,
 		"SUSPENSION_ROLLED_BACK":        2,
+		"SUSPENSION_UNCONFIRMED":        3,
 	}
 )
 
@@ -918,12 +922,13 @@ const file_witness_proto_rawDesc = "" +
 	"quarantine\"B\n" +
 	"\x0eUptimeInterval\x12\x19\n" +
 	"\bstart_us\x18\x01 \x01(\x03R\astartUs\x12\x15\n" +
-	"\x06end_us\x18\x02 \x01(\x03R\x05endUs*`\n" +
+	"\x06end_us\x18\x02 \x01(\x03R\x05endUs*|\n" +
 	"\n" +
 	"Suspension\x12\x13\n" +
 	"\x0fSUSPENSION_NONE\x10\x00\x12!\n" +
 	"\x1dSUSPENSION_AWAITING_WITNESSES\x10\x01\x12\x1a\n" +
-	"\x16SUSPENSION_ROLLED_BACK\x10\x02B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x16SUSPENSION_ROLLED_BACK\x10\x02\x12\x1a\n" +
+	"\x16SUSPENSION_UNCONFIRMED\x10\x03B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_witness_proto_rawDescOnce sync.Once

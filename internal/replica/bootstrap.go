@@ -86,7 +86,7 @@ func (s *Store) joinCluster(clusterID uint64, plan *pb.BootstrapPlan) error {
 // commitIdentity adds identity to batch, commits it durably and closes it.
 func (s *Store) commitIdentity(batch *pebble.Batch, identity *pb.StoreIdentity) error {
 	defer batch.Close()
-	record := &pb.StoreRecord{FormatVersion: formatVersion, Identity: identity, NeedsPurge: s.needsPurge.Load()}
+	record := &pb.StoreRecord{FormatVersion: formatVersion, Identity: identity, NeedsPurge: s.needsPurge.Load(), HasScheduledComparisons: true}
 	if err := putRecord(batch, []byte{prefixStore}, record); err != nil {
 		return err
 	}

@@ -118,6 +118,9 @@ func (c checkedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 
 // ReuseForWrite tolerates the loss of the obsolete WAL.
 func (c checkedFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if c.inventory.engine.isPurgingWALs.Load() {
+		return c.Create(newPath, category) // purgeWALs deletes oldPath.
+	}
 	file, err := c.FS.ReuseForWrite(oldPath, newPath, category)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c.Create(newPath, category)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -24,8 +23,6 @@ const (
 	maxScanCount       = 64
 	// comparisonTimeoutTicks is how long a replica asks for the checksums that it lacks.
 	comparisonTimeoutTicks = 600 * ticksPerSecond
-	// recheckInterval replaces the scrub interval after a comparison without a majority.
-	recheckInterval = 10 * time.Minute
 	// overdueCheckTime, as checked_at_us, makes a range due at once.
 	overdueCheckTime = 1
 )
@@ -39,6 +36,8 @@ type comparisonState struct {
 	isConfirmed  bool
 	// idleTick keeps the next entry from superseding this one while the replicas still digest it.
 	idleTick uint64
+	// size is the number of bytes that this replica has digested.
+	size int64
 }
 
 // isChecksumDue divides time into intervals whose phase depends on the range, so that ranges are due in turn.
@@ -59,13 +58,14 @@ func (s *Store) startDueChecksum() {
 	for range routes {
 		s.monitor.checksumCursor = (s.monitor.checksumCursor + 1) % len(routes)
 		r := routes[s.monitor.checksumCursor].replica
-		current, interval := r.getStatus(), scrubInterval
-		if current.isDiverged {
-			interval = min(interval, recheckInterval)
-		}
-		isRequested := r.isComparisonRequested.Load() && !current.isDiverged
-		if current.isLeader && (isRequested || isChecksumDue(r.rangeID, cmp.Or(current.checkedAtUs, s.openedAtUs), now, interval)) {
-			r.postCall(func() { r.proposeChecksum(now) })
+		current := r.getStatus()
+		isDue := r.isComparisonRequested.Load() || isChecksumDue(r.rangeID, cmp.Or(current.checkedAtUs, s.openedAtUs), now, scrubInterval)
+		if current.isLeader && current.history.isServing && isDue {
+			r.postCall(func() {
+				if r.canProposeChecksum() {
+					r.proposeChecksum(now)
+				}
+			})
 			return
 		}
 	}
@@ -78,13 +78,16 @@ func (s *Store) RequestComparison(rangeID uint64) {
 	}
 }
 
-// proposeChecksum leaves the range due if it cannot propose now.
-func (r *replica) proposeChecksum(nowUs int64) {
+func (r *replica) canProposeChecksum() bool {
 	isIdle := r.leadership.transfer == nil && r.controlIndex <= r.applied.Index && r.store.getTick() >= r.comparison.idleTick
-	if r.isLeader() && r.isServing() && isIdle && r.hasLiveQuorum() {
-		_ = r.node.Propose(binary.AppendUvarint([]byte{entryKindChecksum}, uint64(nowUs)))
-	}
+	return r.isLeader() && !r.applied.IsDamaged && r.hasContinuity() && isIdle && r.hasLiveQuorum()
 }
+
+func (r *replica) proposeChecksum(nowUs int64) {
+	_ = r.node.Propose(binary.AppendUvarint([]byte{entryKindChecksum}, uint64(nowUs)))
+}
+
+func (r *replica) isDigesting() bool { return r.comparison.idleTick == math.MaxUint64 }
 
 func isChecksumEntry(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal && entry.Data[0] == entryKindChecksum
@@ -107,11 +110,14 @@ func (r *replica) applyChecksum(entry *raftpb.Entry) error {
 	bounds := getColumnBounds(r.span)
 	view := s.db.NewEventuallyFileOnlySnapshot(slices.Clone(bounds))
 	s.scanCount.Add(1)
-	snapshotCount, startTick := r.snapshotCount, s.getTick()
+	snapshotCount, startTick, rate := r.snapshotCount, s.getTick(), int64(scanRate)
+	if r.applied.IsUnconfirmed {
+		rate = math.MaxInt64 // Requests may be waiting for the result.
+	}
 	r.comparison.idleTick = math.MaxUint64
 	s.scanQueue.pushItem(func() {
 		defer s.scanCount.Add(-1)
-		checksum, err := s.digestRecords(view, header, bounds)
+		checksum, size, err := s.digestRecords(view, header, bounds, rate)
 		if err := view.Close(); err != nil {
 			s.failStore(err)
 		}
@@ -123,7 +129,7 @@ func (r *replica) applyChecksum(entry *raftpb.Entry) error {
 			// The monitor handles a failed read. A snapshot may have replaced the digested records.
 			if err == nil && snapshotCount == r.snapshotCount && !r.applied.IsDamaged {
 				r.comparison.deadlineTick = s.getTick() + comparisonTimeoutTicks
-				r.comparison.checksums[r.replicaID] = checksum
+				r.comparison.checksums[r.replicaID], r.comparison.size = checksum, size
 				r.sendIntegrityReports()
 				r.compareChecksums()
 			}
@@ -132,26 +138,28 @@ func (r *replica) applyChecksum(entry *raftpb.Entry) error {
 	return nil
 }
 
-// digestRecords returns the SHA-256 of header and of the live records in bounds, however Pebble stores them.
-func (s *Store) digestRecords(view pebble.Reader, header []byte, bounds []pebble.KeyRange) (_ string, err error) {
+// digestRecords returns the SHA-256 of header and of the live records in bounds, however Pebble stores them,
+// and the size of those records. It reads at most rate bytes per second.
+func (s *Store) digestRecords(view pebble.Reader, header []byte, bounds []pebble.KeyRange, rate int64) (_ string, size int64, err error) {
 	digest := sha256.New()
 	digest.Write(header)
 	for chunk := []byte(nil); len(bounds) > 0; {
-		if err := s.scanPacer.waitForTurn(s.ctx, len(chunk), scanRate); err != nil {
-			return "", err
+		if err := s.scanPacer.waitForTurn(s.ctx, len(chunk), rate); err != nil {
+			return "", 0, err
 		}
 		if chunk, bounds, err = readSnapshotChunk(view, chunk[:0], bounds); err != nil {
-			return "", err
+			return "", 0, err
 		}
 		digest.Write(chunk)
+		size += int64(len(chunk))
 	}
-	return string(digest.Sum(nil)), nil
+	return string(digest.Sum(nil)), size, nil
 }
 
 // isAwaitingChecksums reports whether a live member has yet to answer an undecided comparison.
 func (r *replica) isAwaitingChecksums() bool {
 	return r.store.getTick() < r.comparison.deadlineTick && slices.ContainsFunc(r.members, func(m *member) bool {
-		return m.isListed && !m.peer.isSilent() && r.comparison.checksums[m.replicaID] == ""
+		return m.isListed && !m.peer.isSilent() && r.comparison.checksums[m.replicaID] == "" && r.getMemberCondition(m) != conditionInvalid
 	})
 }
 
@@ -166,7 +174,8 @@ func (r *replica) recordChecksum(replicaID, index uint64, checksum string) {
 	}
 }
 
-// compareChecksums invalidates this replica if a majority of the voters agrees on another checksum.
+// compareChecksums invalidates this replica if a majority of the voters agrees on another checksum, or else
+// the operator has accepted one.
 func (r *replica) compareChecksums() {
 	c := &r.comparison
 	local, majority, hasDifference := c.checksums[r.replicaID], "", false
@@ -176,35 +185,27 @@ func (r *replica) compareChecksums() {
 			majority = checksum
 		}
 	}
+	if majority == "" && !r.isAwaitingChecksums() {
+		majority = r.getAcceptedChecksum()
+	}
 	switch {
 	case local == "":
 	case majority == local:
 		c.deadlineTick, c.isConfirmed = 0, true
-		r.setDiverged(false)
+		r.setUnconfirmed(false)
 	case majority != "":
 		r.store.logger.Error("a replica differs from the majority and stops serving", "range", r.rangeID, "index", c.index)
 		r.store.monitor.mismatchCount.Add(1)
 		r.invalidateRecords()
-	case hasDifference:
-		r.setDiverged(true)
-	}
-}
-
-func (r *replica) setDiverged(isDiverged bool) {
-	if r.applied.IsDiverged == isDiverged {
-		return
-	}
-	r.applied.IsDiverged = isDiverged
-	r.store.logger.Warn("the comparison of replica checksums changed", "range", r.rangeID, "differs_without_majority", isDiverged)
-	if err := r.commitAppliedState(r.store.db.NewBatch(), pebble.NoSync); err != nil {
-		r.store.failStore(fmt.Errorf("record the comparison of range %x: %w", r.rangeID, err))
+	case hasDifference && !r.isAccepted():
+		r.recordDivergence()
 	}
 }
 
 // getInheritedCheckTime returns checked_at_us for the right side of a split, which an undecided comparison
 // of the whole range does not cover.
 func (r *replica) getInheritedCheckTime() int64 {
-	if r.applied.IsDiverged || r.comparison.index != 0 && !r.comparison.isConfirmed {
+	if r.applied.IsUnconfirmed || r.comparison.index != 0 && !r.comparison.isConfirmed {
 		return overdueCheckTime
 	}
 	return r.applied.CheckedAtUs

@@ -136,21 +136,3 @@ func TestComparisonsAreSpreadOverTheInterval(t *testing.T) {
 		require.InDelta(t, rangeCount/30, count, 50)
 	}
 }
-
-func TestStoresOfFormat1AreComparedAtOnce(t *testing.T) {
-	c := startDamageCluster(t, newMemoryFS)
-	require.NoError(t, c.nodes[0].getStore().db.Delete(keys.AppendRecordKey(nil, keys.ColumnLive, makeTestKey(1)), nil))
-	for _, node := range c.nodes {
-		s := node.getStore()
-		batch := s.db.NewBatch()
-		require.NoError(t, putRecord(batch, []byte{prefixStore}, &pb.StoreRecord{FormatVersion: 1, Identity: s.GetIdentity()}))
-		require.NoError(t, errors.Join(batch.Commit(pebble.Sync), batch.Close()))
-		node.stopStore()
-	}
-	for _, node := range c.nodes {
-		node.startStore()
-		node.getStore().SetScrubInterval(10 * 365 * 24 * time.Hour)
-	}
-	c.waitForRepair(c.nodes[0])
-	c.checkKeys()
-}

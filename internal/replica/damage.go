@@ -112,6 +112,8 @@ type damageMonitor struct {
 	discardTick atomic.Uint64
 	// checksumCursor is the route at which the search for a due range continues.
 	checksumCursor int
+	// comparisonBudget is the number of comparisons that unconfirmed replicas may still start in this step.
+	comparisonBudget atomic.Int32
 	// Counts since the store was opened.
 	repairCount, mismatchCount atomic.Uint64
 }
@@ -141,6 +143,7 @@ func (m *damageMonitor) runStep() error {
 		return err
 	}
 	m.current.Store(damage)
+	m.comparisonBudget.Store(maxUrgentScanCount - s.scanCount.Load())
 	for _, entry := range s.registry.listRoutes() {
 		if r := entry.replica; r.needsMonitoring.Load() || len(damage.intersectSpan(entry.span)) > 0 {
 			r.postCall(r.continueRepair)
@@ -298,7 +301,7 @@ func (s *Store) DescribeIntegrity() *pb.IntegrityStatus {
 	}
 	for _, entry := range s.registry.listRoutes() {
 		current := entry.replica.getStatus()
-		if current.condition != conditionIntact {
+		if current.hasDamage {
 			result.DamagedReplicaCount++
 		}
 		if current.isDiverged && current.isLeader && len(result.DivergedRangeIds) < maxReportedCount {

@@ -21,6 +21,7 @@
 //  9. No crash looks like damage, and no damage but a lost WAL tail goes unnoticed at open; see gap_check.go.
 //  10. A damaged replica keeps its log and vote, and serves no record. A store discards readable records only
 //     while another voter can restore them; see damage.go and repair.go.
+//  11. A replica whose records are in doubt neither serves nor sends a snapshot; see unconfirmed.go.
 //
 // Lock order: Store.installMutex, replica.mutex, logWriter.flushMutex, registry.mutex, then the
 // leaf locks (apply permits, inbox, status, peer, queue).

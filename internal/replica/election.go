@@ -200,6 +200,7 @@ func (r *replica) handleLivenessChange() {
 	}
 	if hasPeerReturned {
 		r.recovery.retryTick = 0
+		r.resetRecheckDelay()
 		if !r.isLeader() {
 			r.queryDescriptor()
 		}

@@ -120,15 +120,22 @@ func (r *replica) hasForgotten(mark *pb.Mark) bool {
 
 // isServing reports whether a leader may accept reads, commands, splits and membership changes.
 func (r *replica) isServing() bool {
-	return !r.applied.IsDamaged && r.leadership.continuity.isProven && r.applied.History.GetForgottenMark() == nil
+	return !r.applied.IsDamaged && !r.applied.IsUnconfirmed && r.hasContinuity()
+}
+
+func (r *replica) hasContinuity() bool {
+	return r.leadership.continuity.isProven && r.applied.History.GetForgottenMark() == nil
 }
 
 func (r *replica) getHistoryStatus() historyStatus {
 	current := historyStatus{isServing: r.isServing(), history: r.applied.History, progress: r.applied.Progress}
-	if current.history.GetForgottenMark() != nil {
+	switch {
+	case current.history.GetForgottenMark() != nil:
 		current.suspension = pb.Suspension_SUSPENSION_ROLLED_BACK
-	} else if !current.isServing && r.leadership.continuity.needsWitnesses {
+	case !r.hasContinuity() && r.leadership.continuity.needsWitnesses:
 		current.suspension = pb.Suspension_SUSPENSION_AWAITING_WITNESSES
+	case r.applied.IsUnconfirmed:
+		current.suspension = pb.Suspension_SUSPENSION_UNCONFIRMED
 	}
 	return current
 }

@@ -61,7 +61,7 @@ func (r *replica) getCondition() pb.ReplicaCondition {
 		return conditionBlocked
 	case r.applied.IsDamaged:
 		return conditionInvalid
-	case r.repair.isSuspect:
+	case r.repair.isSuspect || r.applied.IsUnconfirmed:
 		return conditionSuspect
 	default:
 		return conditionIntact
@@ -131,7 +131,7 @@ func (r *replica) scanAllRecords() {
 	r.repair.isScanQueued = true
 	s, bounds := r.store, getColumnBounds(r.span)
 	s.scanQueue.pushItem(func() {
-		_, err := s.digestRecords(s.db, nil, bounds)
+		_, _, err := s.digestRecords(s.db, nil, bounds, scanRate)
 		r.updateUnderMutex(func() {
 			if r.repair.isScanQueued = false; err == nil {
 				r.repair.scanExpiryTick = s.getTick() + scanExpiryTicks
@@ -172,7 +172,7 @@ func (r *replica) invalidateRecords() {
 // markDamaged makes the replica blocked at intact or, if that is nil, invalid.
 func (r *replica) markDamaged(intact *pb.AppliedRecord) error {
 	r.applied.IsDamaged, r.applied.Intact, r.applied.IntactGeneration = true, intact, r.record.Range.Generation
-	r.applied.IsDiverged, r.comparison = false, comparisonState{}
+	r.applied.IsUnconfirmed, r.comparison, r.confirmation = false, comparisonState{}, confirmationState{}
 	if err := r.resetMachine(); err != nil {
 		return err
 	}
@@ -196,6 +196,7 @@ func (r *replica) continueRepair() {
 	if previous != conditionIntact || r.getCondition() != conditionIntact || r.isAwaitingChecksums() || r.needsScanOfSource() {
 		r.sendIntegrityReports()
 	}
+	r.compareUnconfirmedReplicas()
 	r.needsMonitoring.Store(r.hasImpairedMember() || r.isAwaitingChecksums())
 }
 
@@ -215,7 +216,7 @@ func (r *replica) updateSuspicion() {
 		if len(s.monitor.current.Load().bounds) == 0 {
 			return
 		}
-		_, err := s.digestRecords(s.db, nil, parts)
+		_, _, err := s.digestRecords(s.db, nil, parts, scanRate)
 		r.updateUnderMutex(func() {
 			if r.repair.damageVersion != damage.version {
 				return
@@ -254,6 +255,8 @@ func (r *replica) yieldLeadership() {
 	}
 	if r.applied.IsDamaged {
 		r.redirectQueuedRequests(r.store.getTick())
+	} else if tick := r.store.getTick(); r.applied.IsUnconfirmed && tick > requestHoldTicks {
+		r.redirectQueuedRequests(tick - requestHoldTicks)
 	}
 }
 
@@ -270,7 +273,7 @@ func (r *replica) canRepairFrom(header *pb.SnapshotHeader) bool {
 // recordReplacement runs when a snapshot has replaced the records, before the applied record follows.
 func (r *replica) recordReplacement() {
 	r.snapshotCount++
-	if r.comparison = (comparisonState{}); r.applied.IsDamaged {
+	if r.comparison, r.confirmation = (comparisonState{}), (confirmationState{}); r.applied.IsDamaged {
 		r.store.monitor.repairCount.Add(1)
 		r.store.logger.Info("repaired a replica from a snapshot", "range", r.rangeID)
 	}
@@ -291,6 +294,7 @@ func (r *replica) makeIntegrityReport() *pb.IntegrityReport {
 	return &pb.IntegrityReport{
 		RangeId: r.rangeID, ReplicaId: r.replicaID, Condition: r.getCondition(), NeedsSnapshot: r.needsRepairSnapshot(),
 		ChecksumIndex: r.comparison.index, Checksum: []byte(r.comparison.checksums[r.replicaID]), IsScanned: r.isScanned(),
+		IsUnconfirmed: r.applied.IsUnconfirmed, IsAccepted: r.isAccepted(),
 	}
 }
 
@@ -302,6 +306,9 @@ func (r *replica) handleIntegrityReport(report *pb.IntegrityReport) {
 	sender := r.findMember(report.ReplicaId)
 	if sender == nil || !sender.isListed || sender.peer == nil {
 		return
+	}
+	if report.IsAccepted && !sender.integrity.GetIsAccepted() {
+		r.expediteComparison()
 	}
 	sender.integrity, sender.integrityTick = report, r.store.getTick()
 	if report.Condition != conditionIntact {

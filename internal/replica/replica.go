@@ -82,15 +82,16 @@ type replica struct {
 	removal   *pb.TombstoneRecord
 	isStopped bool
 
-	requests   requestState
-	applying   applyState
-	election   electionState
-	leadership leadershipState
-	recovery   recoveryState
-	splitting  splitState
-	load       loadState
-	repair     repairState
-	comparison comparisonState
+	requests     requestState
+	applying     applyState
+	election     electionState
+	leadership   leadershipState
+	recovery     recoveryState
+	splitting    splitState
+	load         loadState
+	repair       repairState
+	comparison   comparisonState
+	confirmation confirmationState
 	// snapshotCount is the number of snapshots that have replaced the records.
 	snapshotCount int
 	// isChanging is set during ChangeRange.
@@ -136,9 +137,11 @@ func (r *replica) resetRaftNode(record *pb.RangeRecord, applied *pb.AppliedRecor
 }
 
 func (r *replica) resetMachine() (err error) {
+	if r.applied.IsDamaged || r.applied.IsUnconfirmed {
+		r.needsMonitoring.Store(true)
+	}
 	if r.applied.IsDamaged {
 		r.machine = skippingMachine{r.applied.MachineState}
-		r.needsMonitoring.Store(true)
 		return nil
 	}
 	if r.machine, err = r.store.options.NewMachine(r.span, r.applied.MachineState); err != nil {

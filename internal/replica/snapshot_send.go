@@ -58,7 +58,10 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 	var view *pebble.EventuallyFileOnlySnapshot
 	var wasLeader bool
 	r.updateUnderMutex(func() {
-		if r.applied.IsDamaged || !recipient.isListed || recipient.peer.isSilent() || job.onlyIfMissing && recipient.match != 0 {
+		if r.applied.IsDamaged || r.applied.IsUnconfirmed {
+			return
+		}
+		if !recipient.isListed || recipient.peer.isSilent() || job.onlyIfMissing && recipient.match != 0 {
 			return
 		}
 		header = &pb.SnapshotHeader{

@@ -197,6 +197,7 @@ func (r *replica) applySplit(control *pb.RangeControl) error {
 	rightApplied := newInitialAppliedRecord(r.applied.MachineState, max(0, totalSize-control.LeftSize))
 	rightApplied.History, rightApplied.Progress = r.applied.History, r.applied.Progress
 	rightApplied.IsDamaged, rightApplied.CheckedAtUs = r.applied.IsDamaged, r.getInheritedCheckTime()
+	rightApplied.IsUnconfirmed = r.applied.IsUnconfirmed
 	err := putRecord(batch, makeLocalKey(prefixRange, r.rangeID), leftRecord)
 	if isRightRemoved {
 		err = errors.Join(err, clearBounds(s.db, batch, getColumnBounds(getSpan(rightRecord.Range))...))

@@ -24,13 +24,19 @@ type status struct {
 	laggingStoreIDs []uint64
 	history         historyStatus
 	condition       pb.ReplicaCondition
-	isDiverged      bool
-	checkedAtUs     int64
+	// hasDamage is false for a replica that is only unconfirmed.
+	hasDamage   bool
+	isDiverged  bool
+	checkedAtUs int64
 }
 
 // RedirectError means that the store does not lead the range of the key, or lost leadership with
 // the outcome of a command unknown. The caller retries, guided by Hints, which may be empty.
-type RedirectError struct{ Hints []*pb.RangeLocation }
+type RedirectError struct {
+	Hints []*pb.RangeLocation
+	// IsDiverged is set if the store leads the range, but its live replicas differ and form no majority.
+	IsDiverged bool
+}
 
 func (*RedirectError) Error() string { return "the store does not lead the range" }
 
@@ -39,8 +45,9 @@ func (r *replica) publishStatus() {
 	next := status{
 		descriptor: r.record.Range, term: r.log.term, isLeader: r.isLeader() && !r.applied.IsDamaged, isRecovering: r.needsRecoveryRound(),
 		machineState: r.applied.MachineState, size: r.applied.Size, requestRate: r.load.rate, rateTick: r.load.windowStartTick,
-		condition: r.getCondition(), isDiverged: r.applied.IsDiverged, checkedAtUs: r.applied.CheckedAtUs,
+		condition: r.getCondition(), isDiverged: r.confirmation.isDiverged && !r.isAwaitingChecksums(), checkedAtUs: r.applied.CheckedAtUs,
 	}
+	next.hasDamage = r.applied.IsDamaged || r.repair.isSuspect
 	next.applyLag = r.log.commit - min(r.log.commit, r.applied.Index)
 	if leader := r.findMember(r.leaderID); leader != nil {
 		next.leaderPeer = leader.peer
@@ -75,7 +82,8 @@ func (r *replica) getLocation() *pb.RangeLocation {
 }
 
 func (r *replica) makeRedirectError() *RedirectError {
-	return &RedirectError{Hints: []*pb.RangeLocation{r.getLocation()}}
+	current := r.getStatus()
+	return &RedirectError{Hints: []*pb.RangeLocation{r.store.makeLocation(&current)}, IsDiverged: current.isLeader && current.isDiverged}
 }
 
 // Locate returns the local replica of the range that contains key, or nil, and whether it leads and

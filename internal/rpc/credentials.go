@@ -19,7 +19,8 @@ const (
 	adminTokenSize = 16
 	// protocolName makes the handshake refuse the first release, which would skip the commands that it does not know.
 	// Later releases share it, so that they can run side by side; package clusterversion separates them.
-	protocolName = "rangestore/2"
+	protocolName      = "rangestore/2"
+	firstProtocolName = "rangestore/1"
 )
 
 // Credentials are one node's proof of cluster membership, shared by its Server and Client.

@@ -8,6 +8,8 @@ var (
 	ChangeRange  = NewMethod[pb.ChangeRangeRequest, pb.RangeLocation](2, LaneBackground)
 	// ManageStore with an empty request only returns the identity.
 	ManageStore = NewMethod[pb.StoreRequest, pb.StoreIdentity](3, LaneBackground)
+	// AcceptReplicas is an operator's command. A node of cluster version 2 refuses it as unknown.
+	AcceptReplicas = NewMethod[pb.AcceptReplicasRequest, pb.AcceptReplicasResponse](11, LaneBackground)
 )
 
 // Methods of storage nodes.

@@ -94,6 +94,10 @@ func writeStateFile(fileSystem volumefile.FS, path string, state any) error {
 // readStateFile decodes the first intact copy into state. A failed read is errStateDamaged too, joined
 // with its cause, unless that is harmless.
 func readStateFile(fileSystem volumefile.FS, path string, state any) error {
+	return visitStateFile(fileSystem, path, func(envelope stateEnvelope) error { return json.Unmarshal(envelope.State, state) })
+}
+
+func visitStateFile(fileSystem volumefile.FS, path string, visit func(stateEnvelope) error) error {
 	failure := fmt.Errorf("read %q: %w", path, errStateDamaged)
 	file, err := fileSystem.OpenFile(path)
 	if diskerror.IsDamage(err) && !errors.Is(err, fs.ErrNotExist) {
@@ -120,7 +124,7 @@ func readStateFile(fileSystem volumefile.FS, path string, state any) error {
 		if envelope.Version > stateVersion {
 			return fmt.Errorf("file %q has format version %d, and this program reads up to version %d", path, envelope.Version, stateVersion)
 		}
-		return json.Unmarshal(envelope.State, state)
+		return visit(envelope)
 	}
 	return failure
 }

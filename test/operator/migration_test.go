@@ -134,10 +134,7 @@ func TestMigrationFromFormat1(t *testing.T) {
 			cluster.RunCommand(t, "verify", bucket)
 			require.NotContains(t, readLogs(t, cluster.Nodes), `"level":"ERROR"`)
 			waitUntil(t, "no disk holds a secret", func() bool {
-				// metadata-2 receives the entry that created the agent only now, and Pebble keeps a WAL file until it reuses it.
-				isWAL := func(path string) bool { return strings.Contains(path, "metadata-2") && filepath.Ext(path) == ".log" }
-				return len(findFilesWithText(t, cluster.Nodes, cluster.SecretKey, expected.DeletedSecret)) == 0 &&
-					len(slices.DeleteFunc(findFilesWithText(t, cluster.Nodes, expected.AgentSecret), isWAL)) == 0
+				return len(findFilesWithText(t, cluster.Nodes, cluster.SecretKey, expected.DeletedSecret, expected.AgentSecret)) == 0
 			})
 		})
 	}
