@@ -105,7 +105,8 @@ func newTestCluster(t *testing.T) *testCluster {
 	return c
 }
 
-func newUninitializedCluster(t *testing.T) *testCluster {
+// newUninitializedCluster applies storedCommands to the system range, as the first release did, before it starts the nodes.
+func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) *testCluster {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -121,6 +122,12 @@ func newUninitializedCluster(t *testing.T) *testCluster {
 	for _, space := range []keys.Space{keys.SpaceSystem, keys.SpaceVolume, keys.SpaceObject} {
 		span := space.GetSpan()
 		c.ranges = append(c.ranges, c.makeRange(&pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End, Replicas: replicas}, nil))
+	}
+	for _, command := range storedCommands {
+		encoded, err := command.MarshalVT()
+		require.NoError(t, err)
+		_, err = c.applyCommand(keys.MakeSystemKey(), encoded)
+		require.NoError(t, err)
 	}
 	for index, replica := range replicas {
 		node := c.makeNode(&pb.NodeReport{Name: fmt.Sprint("metadata-", index), Role: pb.NodeRole_NODE_ROLE_METADATA, Address: replica.Address, StoreId: replica.StoreId})

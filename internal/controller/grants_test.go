@@ -16,15 +16,11 @@ import (
 
 // newVersion2Cluster returns a cluster whose upgrade is not finalized.
 func newVersion2Cluster(t *testing.T) *testCluster {
-	c := newUninitializedCluster(t)
-	time.Sleep(time.Second)
-	current := c.nodes[0].controller.current.Load()
-	rootKey, err := current.sealAccessKey(systemstate.NewAccessKey("root"))
-	require.NoError(t, err)
-	request := &pb.Initialize{Settings: systemstate.GetDefaultSettings(), RootKey: rootKey}
-	_, err = current.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_Initialize{Initialize: request}})
-	require.NoError(t, err)
-	time.Sleep(time.Second)
+	request := &pb.Initialize{Settings: systemstate.GetDefaultSettings(), RootKey: systemstate.NewAccessKey("root")}
+	c := newUninitializedCluster(t,
+		&pb.SystemCommand{ControllerId: 1, Operation: &pb.SystemCommand_BeginTerm{BeginTerm: &pb.Empty{}}},
+		&pb.SystemCommand{ControllerId: 1, Operation: &pb.SystemCommand_Initialize{Initialize: request}})
+	time.Sleep(5 * time.Second)
 	require.Equal(t, clusterversion.Base, c.nodes[0].GetClusterVersion())
 	return c
 }
