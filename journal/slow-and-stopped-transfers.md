@@ -56,3 +56,8 @@ would remove every gateway that shares the fault, although each can still serve 
 
 An upload of 1 MiB or more with `Expect` costs one more read, of its upload or bucket. A rejected lock header is still reported after the body:
 that outcome is recorded under the request token, which only a command can do.
+
+## Checks
+
+A 4 KiB PUT costs the HTTP server one allocation, before and after. `aws s3 cp` 1.45 with `max_bandwidth = 100KB/s` and no retries
+ran for 240 s without a timeout, until we stopped it.

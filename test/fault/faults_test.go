@@ -35,6 +35,7 @@ func listProcessAndNetworkFaults() []fault {
 
 func listAllFaults() []fault {
 	return append(listProcessAndNetworkFaults(),
+		fault{"restart gracefully a gateway, and then", (*scenario).restartGatewayAndNode},
 		fault{"shift the clock of", (*scenario).shiftClock},
 		fault{"erase the disk of", func(s *scenario, node *cluster.Node) { s.eraseDisks(func() {}, node) }},
 		fault{"restore an old disk of", (*scenario).restoreOldDisk},
@@ -97,6 +98,13 @@ func (s *scenario) restartAllNodes() {
 func (s *scenario) restartGracefully(node *cluster.Node) {
 	require.NoError(s, node.Terminate())
 	s.startNodes(node)
+}
+
+// restartGatewayAndNode makes sure that a round stops a node with S3 requests in progress, whatever the role of node.
+func (s *scenario) restartGatewayAndNode(node *cluster.Node) {
+	s.restartGracefully(s.selectNodes(cluster.Storage, 1, node)[0])
+	require.NoError(s, s.cluster.WaitUntilHealthy())
+	s.restartGracefully(node)
 }
 
 func (s *scenario) pauseNode(node *cluster.Node) {
