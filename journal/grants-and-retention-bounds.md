@@ -71,3 +71,14 @@ are charged to the access key, so an inactive grant cannot use up the next custo
 
 A delete marker in a suspended bucket replaces the null version, so that now needs `delete-version`. A write replaces it too. That stays allowed:
 overwriting is what suspension is for, and a refusal would stop every `upload-only` agent at its second upload.
+
+## Cluster version 3: only a commit raises a lock
+
+Raising PutObjectRetention was wrong twice. Extending a 3-day GOVERNANCE lock by a day stored 7 years of COMPLIANCE, which nobody can undo. And an agent
+that had asked for 7 days and got 30 was refused when it asked for 8, as a shortening.
+
+Answering 200 to every shorter date would fix the second, but would also confirm real shortenings that did not happen. So a raised lock
+stores the request, and only a request that weakens neither its mode nor its date is accepted. Other locks store nothing more.
+
+Commands below cluster version 3 keep their effect. Until then a gateway checks the maximum itself and sends the change as an unbounded one, without
+its bypass if the date is within the default. A lock that was raised before has no stored request, so it cannot be extended to an earlier date.

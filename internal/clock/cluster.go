@@ -1,19 +1,15 @@
 package clock
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-const (
-	// MaxIgnoredOffset is the largest unverified offset that lengthens no lock. It equals the skew that
-	// SigV4 accepts, so up to it a client with a correct clock signs the correct date.
-	MaxIgnoredOffset = 15 * time.Minute
-	// suspensionThreshold exceeds the error of GetSuspendedDuration.
-	suspensionThreshold = time.Second
-)
+// suspensionThreshold exceeds the error of GetSuspendedDuration.
+const suspensionThreshold = time.Second
 
 // Reading is the state of the local monotonic clocks at one moment.
 type Reading struct{ Monotonic, Raw, Suspended time.Duration }
@@ -30,14 +26,10 @@ func (r Reading) WasSuspended(local Clock) bool {
 
 // MakeCommandTime returns the time of a command that is issued at most elapsed microseconds after sample.
 func MakeCommandTime(sample *pb.TimeSample, elapsed int64) *pb.CommandTime {
-	now := &pb.CommandTime{WallUs: sample.GetWallUs(), UptimeUs: sample.GetUptimeUs(), ElapsedUs: elapsed}
-	if offset := sample.GetUnverifiedOffsetUs(); offset > MaxIgnoredOffset.Microseconds() {
-		now.UnverifiedOffsetUs = offset
+	return &pb.CommandTime{
+		WallUs: sample.GetWallUs(), UptimeUs: sample.GetUptimeUs(), ElapsedUs: elapsed,
+		UnverifiedOffsetUs: max(0, sample.GetUnverifiedOffsetUs()),
 	}
-	if retracted := sample.GetRetractedWallUs(); retracted > now.WallUs {
-		now.RetractedWallUs = retracted
-	}
-	return now
 }
 
 // GetEarliestWall returns the wall time from which the duration until a date is measured.
@@ -49,10 +41,12 @@ func GetEarliestWall(now *pb.CommandTime) int64 {
 	return wall
 }
 
-// IsRetractedDate reports whether date is in the future, and may be one that the cluster told a client
-// before its time stepped back. Such a date says nothing about the order of writes.
-func IsRetractedDate(now *pb.CommandTime, date int64) bool {
-	return date <= now.GetRetractedWallUs() && date > now.GetWallUs()+MaxIgnoredOffset.Microseconds()
+// WasIssuedBefore reports whether a client may have received the HTTP date before a step of the cluster time that preceded
+// uptime. A version that was committed at uptime is then newer than date, whatever its LastModified.
+func WasIssuedBefore(sample *pb.TimeSample, date, uptime int64) bool {
+	return slices.ContainsFunc(sample.GetPastPeriods(), func(period *pb.DatePeriod) bool {
+		return period.EndUptimeUs <= uptime && period.FirstWallUs < date+time.Second.Microseconds() && date <= period.LastWallUs
+	})
 }
 
 // Cluster extrapolates the latest committed time sample that the node has received.
@@ -84,6 +78,14 @@ func (c *Cluster) GetTime() *pb.CommandTime {
 		return nil
 	}
 	return MakeCommandTime(latest.sample, (c.local.GetMonotonic() - latest.requestedAt.Monotonic + latest.age).Microseconds())
+}
+
+// GetSample returns the latest sample, which is read-only, or nil before the first.
+func (c *Cluster) GetSample() *pb.TimeSample {
+	if latest := c.latest.Load(); latest != nil {
+		return latest.sample
+	}
+	return nil
 }
 
 // GetCarriedTime returns a lower bound of the cluster time, or nil if the node has not run continuously since a sample.

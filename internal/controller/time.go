@@ -8,10 +8,13 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
 const (
@@ -101,7 +104,11 @@ func (t *term) runSampler() {
 
 // commitSample requires the timeline's mutex. The system range ignores a sample that adds no uptime.
 func (t *term) commitSample(sample *pb.TimeSample) error {
-	result, err := t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}})
+	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}}
+	if len(sample.PastPeriods) > 0 {
+		command.RequiredVersion = clusterversion.Third
+	}
+	result, err := t.proposeCommand(command)
 	if err != nil {
 		return err
 	}
@@ -114,26 +121,44 @@ func (t *term) commitSample(sample *pb.TimeSample) error {
 func (t *term) commitFirstSample() (isCommitted bool) {
 	t.timeline.mutex.Lock()
 	defer t.timeline.mutex.Unlock()
-	sample, isAfterStop := t.chooseFirstSample(t.confirmed.Load().sample)
-	if sample == nil || t.commitSample(sample) != nil {
+	stored := t.confirmed.Load().sample
+	sample, isAfterStop := t.chooseFirstSample(stored)
+	if sample == nil || t.checkInheritedTime(sample, stored) != nil || t.commitSample(sample) != nil {
 		return false
 	}
+	offset := toDuration(sample.UnverifiedOffsetUs)
+	logger := t.logger.With("wall", formatWall(sample.WallUs), "unverified_offset", offset.String())
 	if isAfterStop {
-		offset := toDuration(sample.UnverifiedOffsetUs)
-		logger := t.logger.With("wall", formatWall(sample.WallUs), "unverified_offset", offset.String())
-		if logger.Info("cluster time resumed from the wall clocks"); offset > clock.MaxIgnoredOffset {
-			logger.Warn("new locks are lengthened by the unverified offset until `rangestore clock confirm`")
-		}
+		logger.Info("cluster time resumed from the wall clocks")
+	}
+	if offset > maxUnreportedOffset {
+		logger.Warn("new locks are lengthened by the unverified offset until `rangestore clock confirm`")
 	}
 	close(t.sampled)
 	return true
+}
+
+// checkInheritedTime bounds the verified time once after an upgrade. Format 1 followed the wall clocks, so its verified time
+// starts at the earliest creation date. The second release took it over without a trace, so only its uptime counts beyond that.
+func (t *term) checkInheritedTime(sample, stored *pb.TimeSample) error {
+	if sample.Epoch >= firstBoundedEpoch {
+		return nil
+	}
+	return t.readView(func(view statemachine.View) error {
+		latestVerifiedWall, err := systemstate.ReadEarliestCreation(view, sample.WallUs)
+		if stored.Epoch != 0 {
+			latestVerifiedWall += sample.UptimeUs
+		}
+		boundInheritedTime(sample, latestVerifiedWall)
+		return err
+	})
 }
 
 // chooseFirstSample returns nil while it waits for more reports. stored is nil in a new cluster.
 func (t *term) chooseFirstSample(stored *pb.TimeSample) (sample *pb.TimeSample, isAfterStop bool) {
 	uptime := t.getUptime()
 	waited := toDuration(uptime - t.uptime.base)
-	sample = &pb.TimeSample{WallUs: t.clock.GetWall().UnixMicro(), UptimeUs: uptime, Epoch: 1}
+	sample = &pb.TimeSample{WallUs: t.clock.GetWall().UnixMicro(), UptimeUs: uptime, Epoch: firstBoundedEpoch}
 	if stored != nil {
 		sample = extrapolateSample(stored, uptime)
 	}
@@ -160,7 +185,9 @@ func (t *term) chooseFirstSample(stored *pb.TimeSample) (sample *pb.TimeSample, 
 		sample.WallUs = clockWall
 		return sample, false
 	}
+	storedWall := sample.WallUs
 	resumeAfterStop(sample, clockWall)
+	recordStep(sample, storedWall, t.confirmed.Load().config.GetClusterVersion())
 	return sample, true
 }
 
@@ -246,6 +273,7 @@ func (t *term) commitConfirmedSample(statedWall int64) (*pb.ClockConfirmation, e
 	}
 	sample := previous.CloneVT()
 	confirmSample(sample, clockWall)
+	recordStep(sample, previous.WallUs, t.confirmed.Load().config.GetClusterVersion())
 	if err := t.commitSample(sample); err != nil {
 		return nil, err
 	}
@@ -253,7 +281,7 @@ func (t *term) commitConfirmedSample(statedWall int64) (*pb.ClockConfirmation, e
 }
 
 func (l *checkList) checkClusterTime(now *pb.CommandTime) {
-	if now.UnverifiedOffsetUs > 0 {
+	if toDuration(now.UnverifiedOffsetUs) > maxUnreportedOffset {
 		l.addFinding(checkClockUnverified, 1, "the cluster time is %s; new locks last %v longer",
 			formatWall(now.WallUs), toDuration(now.UnverifiedOffsetUs).Round(time.Second))
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -85,7 +87,10 @@ func TestRestartWithClocksAheadIsUnverifiedUntilConfirmed(t *testing.T) {
 		requireLockExtension(t, c.nodes[1], 0)
 		require.Empty(t, c.getStatus().Checks)
 		require.InDelta(t, uptime, c.nodes[1].GetTime().UptimeUs, 4e6)
-		require.True(t, clock.IsRetractedDate(c.nodes[1].GetTime(), toldDate))
+		require.True(t, clock.WasIssuedBefore(c.nodes[1].GetTimeSample(), toldDate, c.nodes[1].GetTime().UptimeUs))
+		require.False(t, clock.WasIssuedBefore(c.nodes[1].GetTimeSample(), toldDate, uptime), "a version from before the step")
+		later := c.nodes[1].GetTime()
+		require.False(t, clock.WasIssuedBefore(c.nodes[1].GetTimeSample(), later.WallUs+time.Minute.Microseconds(), later.UptimeUs), "a skipped date")
 		c.stopAll()
 		require.Regexp(t, `msg="clock confirmed" log=audit`, c.log.String())
 	})
@@ -94,11 +99,11 @@ func TestRestartWithClocksAheadIsUnverifiedUntilConfirmed(t *testing.T) {
 func TestRestartsWithWrongAndCorrectedClocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
-		for _, step := range []struct{ offset, expectedOffset, expectedExtension time.Duration }{
+		for index, step := range []struct{ offset, expectedOffset, expectedExtension time.Duration }{
 			{0, 0, 0},
 			{tenYears, tenYears, tenYears},
 			{0, 0, 0},
-			{10 * time.Minute, 10 * time.Minute, 0},
+			{10 * time.Minute, 10 * time.Minute, 10 * time.Minute},
 			{20 * time.Minute, 20 * time.Minute, 20 * time.Minute},
 			{0, 0, 0},
 			// The time continues from the last sample.
@@ -109,7 +114,10 @@ func TestRestartsWithWrongAndCorrectedClocks(t *testing.T) {
 			c.restartNodes(0)
 			now := c.nodes[1].GetTime()
 			require.WithinDuration(t, time.Now().Add(step.expectedOffset), time.UnixMicro(now.WallUs+now.ElapsedUs), time.Second, "%+v", step)
-			require.InDelta(t, step.expectedExtension.Seconds(), toDuration(now.UnverifiedOffsetUs).Seconds(), 10, "%+v", step)
+			// Each restart also adds the time that no node measured, which is under 2 s.
+			unmeasured := toDuration(now.UnverifiedOffsetUs) - step.expectedExtension
+			require.Positive(t, unmeasured, "%+v", step)
+			require.Less(t, unmeasured, time.Duration(index+1)*2*time.Second, "%+v", step)
 		}
 	})
 }
@@ -199,6 +207,56 @@ func TestSampleOfFormat1IsNotTrustedOverTheClocks(t *testing.T) {
 	require.EqualValues(t, 100, getVerifiedWall(correct))
 }
 
+// storeSample replaces the sample as an earlier release would have left it, and stops the controller.
+func (c *testCluster) storeSample(t *testing.T, sample *pb.TimeSample) {
+	c.setLeader(-1)
+	for _, command := range []*pb.SystemCommand{
+		{ControllerId: 1, Operation: &pb.SystemCommand_BeginTerm{BeginTerm: &pb.Empty{}}},
+		{ControllerId: 1, Operation: &pb.SystemCommand_PutSample{PutSample: sample}},
+	} {
+		encoded, err := clusterversion.EncodeCommand(command)
+		require.NoError(t, err)
+		c.mutex.Lock()
+		_, err = c.applyCommand(keys.MakeSystemKey(), encoded)
+		c.mutex.Unlock()
+		require.NoError(t, err)
+	}
+}
+
+func TestInheritedTimeIsVerifiedOnlyFromTheEarliestCreation(t *testing.T) {
+	const age = 20 * time.Minute
+	for name, test := range map[string]struct {
+		epoch                     uint64
+		offset, expectedExtension time.Duration
+	}{
+		"format 1, clocks ahead":         {0, tenYears, tenYears + age},
+		"format 1, correct clocks":       {0, 0, age},
+		"second release, clocks ahead":   {3, tenYears, tenYears},
+		"second release, correct clocks": {3, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t)
+				time.Sleep(age)
+				now := c.nodes[1].GetTime()
+				c.setMetadataClocks(test.offset)
+				c.storeSample(t, &pb.TimeSample{
+					WallUs: time.Now().Add(test.offset).UnixMicro(), UptimeUs: now.UptimeUs + now.ElapsedUs + 1, Epoch: test.epoch,
+				})
+				c.restartNodes(0)
+				requireWallOffset(t, c.nodes[1], test.offset)
+				requireLockExtension(t, c.nodes[1], test.expectedExtension)
+
+				// A confirmation outlasts the controller.
+				require.NoError(t, c.confirmClock(test.offset))
+				c.setLeader(1)
+				time.Sleep(settleDuration)
+				requireLockExtension(t, c.nodes[1], 0)
+			})
+		})
+	}
+}
+
 // timeSimulation injects one random fault per step. Simulated time is the true time.
 type timeSimulation struct {
 	*testCluster
@@ -248,7 +306,7 @@ func (s *timeSimulation) injectFault() (mayStep bool) {
 }
 
 // Whatever the wall clocks do: the time steps only across a stop of all nodes or by a confirmation, uptime
-// never outruns the true time, and a lock starts at most clock.MaxIgnoredOffset after the true time.
+// never outruns the true time, and no lock starts after the true time.
 func TestClusterTimeUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -271,10 +329,11 @@ func runTimeSimulation(t *testing.T, seed uint64) {
 		now, elapsed, sample := s.gateway.GetTime(), time.Since(previousAt), s.getStatus().Time
 		trueWall := time.Now().Add(confirmedError).UnixMicro()
 		require.LessOrEqual(t, getVerifiedWall(sample), trueWall, "step %d", stepIndex)
-		require.LessOrEqual(t, clock.GetEarliestWall(now), trueWall+clock.MaxIgnoredOffset.Microseconds(), "step %d", stepIndex)
+		require.LessOrEqual(t, clock.GetEarliestWall(now), trueWall, "step %d", stepIndex)
 		require.GreaterOrEqual(t, now.UptimeUs, previous.UptimeUs, "step %d", stepIndex)
 		require.LessOrEqual(t, now.UptimeUs, previous.UptimeUs+previous.ElapsedUs+elapsed.Microseconds(), "step %d", stepIndex)
-		require.Equal(t, now.UnverifiedOffsetUs > 0, slices.Contains(listCodes(s.getStatus().Checks), checkClockUnverified), "step %d", stepIndex)
+		isReported := toDuration(now.UnverifiedOffsetUs) > maxUnreportedOffset
+		require.Equal(t, isReported, slices.Contains(listCodes(s.getStatus().Checks), checkClockUnverified), "step %d", stepIndex)
 		if !mayStep {
 			advance := toDuration(now.WallUs + now.ElapsedUs - previous.WallUs - previous.ElapsedUs)
 			require.LessOrEqual(t, (advance - elapsed).Abs(), elapsed/slewDivisor+50*time.Millisecond, "step %d", stepIndex)
@@ -283,15 +342,40 @@ func runTimeSimulation(t *testing.T, seed uint64) {
 	}
 }
 
-func TestLeadAtInitAndLaterGapsShareOneLimit(t *testing.T) {
+func TestLeadAtInitAndLaterGapsAddUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newUninitializedCluster(t)
 		time.Sleep(1500 * time.Millisecond)
 		request := &pb.Initialize{CallerWallUs: time.Now().Add(-10 * time.Minute).UnixMicro()}
 		c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: request}})
 		time.Sleep(time.Second)
-		requireLockExtension(t, c.nodes[1], 0)
+		requireLockExtension(t, c.nodes[1], 10*time.Minute)
+		require.Empty(t, c.getStatus().Checks)
 		c.restartNodes(10 * time.Minute)
 		requireLockExtension(t, c.nodes[1], 20*time.Minute)
 	})
+}
+
+// Dates that were issued before a step back stay recognized, however many steps follow.
+func TestIssuedDatesSurviveMergesOfPeriods(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	sample := &pb.TimeSample{WallUs: tenYears.Microseconds()}
+	var issuedDates []int64
+	for range 10 * maxPastPeriodCount {
+		sample = extrapolateSample(sample, sample.UptimeUs+time.Hour.Microseconds())
+		issuedDates = append(issuedDates, sample.WallUs-time.Hour.Microseconds(), sample.WallUs)
+		previousWall := sample.WallUs
+		confirmSample(sample, previousWall+(random.Int64N(20)-10)*time.Hour.Microseconds()+time.Hour.Microseconds()/2)
+		recordStep(sample, previousWall, clusterversion.Third)
+		require.LessOrEqual(t, len(sample.PastPeriods), maxPastPeriodCount)
+		for _, date := range issuedDates {
+			require.True(t, clock.WasIssuedBefore(sample, date, sample.UptimeUs))
+		}
+	}
+}
+
+func TestStepBackAtClusterVersion2UsesNoNewField(t *testing.T) {
+	sample := &pb.TimeSample{WallUs: 1}
+	recordStep(sample, time.Hour.Microseconds(), clusterversion.Base)
+	require.True(t, sample.EqualVT(&pb.TimeSample{WallUs: 1, RetractedWallUs: (time.Hour + maxClockSkew).Microseconds()}))
 }

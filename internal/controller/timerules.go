@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -17,8 +17,14 @@ import (
 const (
 	// slewDivisor limits slewing to 500 ppm, or 43 s per day.
 	slewDivisor = 2000
-	// maxSlewedDifference is the largest difference from the voters' clocks that slewing reduces.
-	maxSlewedDifference = clock.MaxIgnoredOffset
+	// maxSlewedDifference is the largest difference from the voters' clocks that slewing reduces. SigV4 accepts the same skew.
+	maxSlewedDifference = 15 * time.Minute
+	// maxUnreportedOffset is the largest unverified offset of which status does not warn.
+	maxUnreportedOffset = 15 * time.Minute
+	// firstBoundedEpoch is the lowest epoch whose verified time has passed boundInheritedTime or began at init. The
+	// second release preserves this mark, so that a confirmation during a rolling upgrade lasts.
+	firstBoundedEpoch  = 1 << 32
+	maxPastPeriodCount = 16
 	// minCatchUp exceeds the error of a carried time.
 	minCatchUp = time.Second
 )
@@ -89,31 +95,65 @@ func resumeFromCarriedTimes(sample *pb.TimeSample, carriedTimes []*pb.CarriedTim
 // resumeAfterStop takes the wall time from the voters' clocks, because no node has measured the stop.
 // It keeps the stored time if those clocks are just behind it, or are provably wrong.
 func resumeAfterStop(sample *pb.TimeSample, clockWall int64) {
-	storedWall, verifiedWall := sample.WallUs, getVerifiedWall(sample)
+	verifiedWall := getVerifiedWall(sample)
 	switch {
 	case sample.Epoch == 0:
 		// The stored time of format 1 followed the clocks, so it is no more reliable than they are.
 		sample.WallUs, sample.UnverifiedOffsetUs = clockWall, max(0, clockWall-sample.WallUs)
 	case clockWall >= sample.WallUs:
 		moveWall(sample, clockWall)
-	case toDuration(sample.WallUs-clockWall) > maxClockSkew && toDuration(verifiedWall-clockWall) <= clock.MaxIgnoredOffset:
+	case toDuration(sample.WallUs-clockWall) > maxClockSkew && toDuration(verifiedWall-clockWall) <= maxSlewedDifference:
 		moveWall(sample, max(clockWall, min(verifiedWall, sample.WallUs)))
 	}
-	beginEpoch(sample, storedWall)
+	sample.Epoch++
+}
+
+// boundInheritedTime limits the verified time of an earlier release, which may stem from the wall clocks of format 1, to
+// latestVerifiedWall. The new epoch discards the times that nodes carry.
+func boundInheritedTime(sample *pb.TimeSample, latestVerifiedWall int64) {
+	sample.UnverifiedOffsetUs = max(sample.UnverifiedOffsetUs, sample.WallUs-latestVerifiedWall)
+	sample.Epoch += firstBoundedEpoch
 }
 
 // confirmSample sets the wall time and the verified wall time to clockWall.
 func confirmSample(sample *pb.TimeSample, clockWall int64) {
-	previousWall := sample.WallUs
 	sample.WallUs, sample.UnverifiedOffsetUs = clockWall, 0
-	beginEpoch(sample, previousWall)
+	sample.Epoch++
 }
 
-func beginEpoch(sample *pb.TimeSample, previousWall int64) {
-	if sample.Epoch++; sample.WallUs < previousWall {
-		// A node's time exceeds its sample by the sample's age.
-		sample.RetractedWallUs = max(sample.RetractedWallUs, previousWall+maxClockSkew.Microseconds())
+// recordStep notes which dates clients may hold after the wall time has moved from previousWall to that of sample. It
+// ignores a short step forward, and a step back that is below the resolution of HTTP dates.
+func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversion.Version) {
+	step := toDuration(sample.WallUs - previousWall)
+	// A node's time exceeds its sample by the sample's age.
+	lastWall := previousWall + maxClockSkew.Microseconds()
+	switch {
+	case step > -time.Second && step <= maxUncheckedGap:
+	case version >= clusterversion.Third:
+		firstWall := cmp.Or(sample.PeriodStartWallUs, previousWall-sample.UptimeUs)
+		period := &pb.DatePeriod{FirstWallUs: firstWall, LastWallUs: lastWall, EndUptimeUs: sample.UptimeUs}
+		sample.PeriodStartWallUs, sample.PastPeriods = sample.WallUs, limitPeriods(append(sample.PastPeriods, period))
+	case step < 0:
+		sample.RetractedWallUs = max(sample.RetractedWallUs, lastWall)
 	}
+}
+
+// limitPeriods merges two adjacent periods if there are too many. A merge only adds to what clock.WasIssuedBefore
+// reports for dates from a version's LastModified on, and adds least where a step forward separates the periods.
+func limitPeriods(periods []*pb.DatePeriod) []*pb.DatePeriod {
+	if len(periods) <= maxPastPeriodCount {
+		return periods
+	}
+	for index, older := range periods[:len(periods)-1] {
+		if newer := periods[index+1]; older.LastWallUs < newer.FirstWallUs {
+			newer.FirstWallUs = older.FirstWallUs
+			return slices.Delete(periods, index, index+1)
+		}
+	}
+	older, newer := periods[0], periods[1]
+	newer.FirstWallUs, newer.LastWallUs = min(older.FirstWallUs, newer.FirstWallUs), max(older.LastWallUs, newer.LastWallUs)
+	newer.EndUptimeUs = older.EndUptimeUs
+	return periods[1:]
 }
 
 // chooseWall returns the median of the voters' clocks, or expected if readings are no majority.

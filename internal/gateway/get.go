@@ -11,8 +11,12 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// initialPartCount bounds the part records that arrive with the version.
-const initialPartCount = 64
+const (
+	// initialPartCount bounds the part records that arrive with the version.
+	initialPartCount = 64
+	// maxSampleAge exceeds the age of the time sample of a node that serves requests.
+	maxSampleAge = 10 * time.Second
+)
 
 // HeadObject describes a version and the selected bytes. It also serves the calls that read tags,
 // retention, legal hold and attributes.
@@ -81,8 +85,13 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 		}
 		return result, nil, object.NewError(object.MethodNotAllowed, "version %s of key %q is a delete marker", request.VersionID, request.Key)
 	}
+	// Admin commands read without date conditions, and without a Cluster.
+	var sample *pb.TimeSample
+	if request.Conditions.IfModifiedSince != 0 || request.Conditions.IfUnmodifiedSince != 0 {
+		sample = g.cluster.GetTimeSample()
+	}
 	// HTTP evaluates conditions before the range.
-	if result.IsNotModified, err = request.Conditions.evaluateVersion(version, g.cluster); err != nil || result.IsNotModified {
+	if result.IsNotModified, err = request.Conditions.evaluateVersion(version, layout.CreatedUptimeUs, sample); err != nil || result.IsNotModified {
 		return result, nil, err
 	}
 	result.Offset, result.Length = layout.Offset, layout.Length
@@ -93,11 +102,15 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 }
 
 // evaluateVersion follows RFC 9110: an ETag condition overrides the date condition of the same sense.
-func (c *ReadConditions) evaluateVersion(version *pb.Version, cluster Cluster) (isNotModified bool, err error) {
+// A date that the cluster has issued both before and after the version's commit counts as modified.
+func (c *ReadConditions) evaluateVersion(version *pb.Version, createdUptime int64, sample *pb.TimeSample) (isNotModified bool, err error) {
 	// HTTP dates have whole seconds.
 	lastModified := time.UnixMicro(version.LastModifiedUs).Truncate(time.Second).UnixMicro()
+	// A step back before cluster version 3 has left only the highest date. Any lower one may have been issued before it.
+	mayBeRetracted := func(date int64) bool { return date != lastModified && date <= sample.GetRetractedWallUs() }
 	isModifiedSince := func(date int64) bool {
-		return lastModified > date || lastModified != date && clock.IsRetractedDate(cluster.GetTime(), date)
+		return lastModified > date || clock.WasIssuedBefore(sample, date, createdUptime) ||
+			mayBeRetracted(date) && date > sample.GetWallUs()+maxSampleAge.Microseconds()
 	}
 	if len(c.IfMatch) > 0 {
 		if !matchesETag(c.IfMatch, version.Etag) {
@@ -109,7 +122,7 @@ func (c *ReadConditions) evaluateVersion(version *pb.Version, cluster Cluster) (
 	if len(c.IfNoneMatch) > 0 {
 		return matchesETag(c.IfNoneMatch, version.Etag), nil
 	}
-	return c.IfModifiedSince != 0 && !isModifiedSince(c.IfModifiedSince), nil
+	return c.IfModifiedSince != 0 && !isModifiedSince(c.IfModifiedSince) && !mayBeRetracted(c.IfModifiedSince), nil
 }
 
 func matchesETag(candidates []string, etag *pb.ETag) bool {

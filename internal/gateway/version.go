@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -88,7 +89,38 @@ func (g *Gateway) deleteItem(ctx context.Context, caller *Caller, bucket string,
 // PutRetention sets the retention of a version, or removes it if retention is nil.
 func (g *Gateway) PutRetention(ctx context.Context, caller Caller, name VersionName, retention *pb.Retention, bypassGovernance bool) (VersionResult, error) {
 	operation := &pb.PutRetention{Retention: retention, BypassGovernance: bypassGovernance}
+	if !caller.MayConfigureLock && retention != nil && g.cluster.GetClusterVersion() < clusterversion.Third {
+		if err := g.boundRetention(ctx, &caller, name.Bucket, operation); err != nil {
+			return VersionResult{}, err
+		}
+	}
 	return g.updateVersion(ctx, &caller, name, &operation.Version, &pb.Command{Operation: &pb.Command_PutRetention{PutRetention: operation}})
+}
+
+// boundRetention checks the retention bounds and exempts caller from those of apply, which raises operation to the
+// default below cluster version 3. It does not know the version's age, so it keeps a bypass only for a date
+// beyond the default of a new version.
+func (g *Gateway) boundRetention(ctx context.Context, caller *Caller, bucketName string, operation *pb.PutRetention) error {
+	bucket, err := g.GetBucket(ctx, bucketName)
+	if err != nil {
+		return err
+	}
+	now, err := g.getTime(caller.SignedAt)
+	if err != nil || !bucket.Config.GetIsLockEnabled() {
+		return err
+	}
+	start := max(now.WallUs+now.ElapsedUs, now.SignedAtUs)
+	const compliance = pb.RetentionMode_RETENTION_MODE_COMPLIANCE
+	isBeyondDefault := operation.Retention.RetainUntilUs >= object.AddPeriod(start, object.GetDefaultPeriod(bucket.Config))
+	if isBeyondDefault && operation.Retention.Mode == compliance {
+		// Apply has nothing to raise.
+		return nil
+	}
+	if !isBeyondDefault && bucket.Config.DefaultRetention.GetMode() == compliance {
+		operation.BypassGovernance = false
+	}
+	caller.MayConfigureLock = true
+	return object.CheckMaxRetention(bucket.Config, operation.Retention, start)
 }
 
 // PutLegalHold sets the legal hold of a version.

@@ -283,6 +283,9 @@ func (m *Member) IsReady() bool {
 // GetTime returns the time for a new command, or nil until the Member is ready.
 func (m *Member) GetTime() *pb.CommandTime { return m.clusterTime.GetTime() }
 
+// GetTimeSample returns the read-only sample behind GetTime.
+func (m *Member) GetTimeSample() *pb.TimeSample { return m.clusterTime.GetSample() }
+
 // GetSettledUptime returns pb.TimeSample.SettledUptimeUs, or 0 until the Member is ready.
 func (m *Member) GetSettledUptime() int64 { return m.latest.Load().settledUptime }
 

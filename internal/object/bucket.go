@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"regexp"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -69,4 +70,21 @@ func IsShorterPeriod(left, right *pb.RetentionPeriod) bool {
 		return uint64(period.GetYears())*daysPer400Years + uint64(period.GetDays())*400
 	}
 	return getLength(left) < getLength(right)
+}
+
+// AddPeriod returns the date that is period after start, in microseconds.
+func AddPeriod(start int64, period *pb.RetentionPeriod) int64 {
+	return time.UnixMicro(start).UTC().AddDate(int(period.GetYears()), 0, int(period.GetDays())).UnixMicro()
+}
+
+// CheckMaxRetention refuses a retention, which may be nil, that ends after the bucket's maximum, counted from start.
+func CheckMaxRetention(bucket *pb.BucketConfig, retention *pb.Retention, start int64) error {
+	if retention == nil {
+		return nil
+	}
+	if maximum := GetMaxRetention(bucket); retention.RetainUntilUs > AddPeriod(start, maximum) {
+		return NewError(AccessDenied, "retain-until date %s is beyond the bucket's maximum retention of %s",
+			time.UnixMicro(retention.RetainUntilUs).UTC().Format(time.RFC3339Nano), FormatPeriod(maximum))
+	}
+	return nil
 }

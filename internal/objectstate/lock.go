@@ -94,8 +94,7 @@ func applyDefaultRetention(bucket *pb.BucketConfig, details *pb.VersionDetails, 
 	if rule.GetMode() == pb.RetentionMode_RETENTION_MODE_NONE || details.Attributes.GetRetention() != nil {
 		return
 	}
-	start := time.UnixMicro(roundUpToMillisecond(max(now.latestWall, now.signedAt))).UTC()
-	retainUntil := start.AddDate(int(rule.Years), 0, int(rule.Days)).UnixMicro()
+	retainUntil := object.AddPeriod(now.getPeriodStart(), object.GetDefaultPeriod(bucket))
 	if details.Attributes == nil {
 		details.Attributes = &pb.ObjectAttributes{}
 	}
@@ -109,6 +108,9 @@ func (t *transaction) putRetention(bucket *pb.BucketConfig, request *pb.PutReten
 	}
 	return t.updateVersion(request.Version, func(details *pb.VersionDetails) error {
 		active, requested := getActiveRetention(details, t.now), request.Retention
+		if t.command.IsRetentionBounded && !t.predatesVersion3() && active != nil && isNoWeaker(requested, details.RequestedRetention) {
+			return t.extendRaisedRetention(bucket, details, requested)
+		}
 		isExtension := active != nil && requested.GetMode() == active.Mode && requested.GetRetainUntilUs() >= active.RetainUntilUs
 		if isExtension && requested.RetainUntilUs == active.RetainUntilUs {
 			return nil
@@ -127,17 +129,24 @@ func (t *transaction) putRetention(bucket *pb.BucketConfig, request *pb.PutReten
 		if err != nil {
 			return err
 		}
-		var end int64
-		if requested != nil {
-			end = computeRetentionEnd(requested.RetainUntilUs, t.now)
-		}
-		if active != nil && requested.GetRetainUntilUs() >= active.RetainUntilUs {
-			// Recomputing the end alone would shorten the lock while the wall clocks are ahead.
-			end = max(end, details.RetentionEndUptimeUs+requested.RetainUntilUs-active.RetainUntilUs)
-		}
-		details.Attributes.Retention, details.RetentionEndUptimeUs = requested, end
+		t.replaceRetention(details, requested)
 		return nil
 	})
+}
+
+// replaceRetention stores a retention, or nil, that the caller has checked.
+func (t *transaction) replaceRetention(details *pb.VersionDetails, retention *pb.Retention) {
+	var end int64
+	if retention != nil {
+		end = computeRetentionEnd(retention.RetainUntilUs, t.now)
+	}
+	if active := getActiveRetention(details, t.now); active == nil {
+		details.RequestedRetention = nil
+	} else if retention.GetRetainUntilUs() >= active.RetainUntilUs {
+		// Recomputing the end alone would shorten the lock while the wall clocks are ahead.
+		end = max(end, details.RetentionEndUptimeUs+retention.RetainUntilUs-active.RetainUntilUs)
+	}
+	details.Attributes.Retention, details.RetentionEndUptimeUs = retention, end
 }
 
 func (t *transaction) putLegalHold(bucket *pb.BucketConfig, request *pb.PutLegalHold) (*pb.Outcome, error) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -36,6 +37,8 @@ type modelVersion struct {
 	parts            []*pb.Part
 	uploadID         string
 	attributes       *pb.ObjectAttributes
+	// requested is the retention that the client asked for, if the default has raised it.
+	requested *pb.Retention
 }
 
 type modelUpload struct {
@@ -174,6 +177,15 @@ func (b *modelBucket) raiseRetention(retention *pb.Retention, createdAt, now int
 	return retention
 }
 
+// lockBoundedVersion raises the retention of a new version.
+func (b *modelBucket) lockBoundedVersion(v *modelVersion, command *pb.Command, now int64) {
+	requested := v.attributes.Retention
+	v.attributes.Retention = b.raiseRetention(requested, now, now)
+	if command.RequiredVersion >= clusterversion.Third && !requested.EqualVT(v.attributes.Retention) {
+		v.requested = requested
+	}
+}
+
 // applyCommand executes the first arrival of a command that was issued at wall time issuedAt.
 func (b *modelBucket) applyCommand(name string, command *pb.Command, now int64) modelOutcome {
 	k, issuedAt := b.getKey(name), command.Time.WallUs
@@ -186,13 +198,13 @@ func (b *modelBucket) applyCommand(name string, command *pb.Command, now int64) 
 		if code := checkModelPrecondition(command.Precondition, k.findVersion(nil)); code != "" {
 			return modelOutcome{code: code}
 		}
+		v := &modelVersion{etag: fmt.Sprintf("%x", request.Part.Md5), parts: []*pb.Part{request.Part}, attributes: request.Attributes}
 		if command.IsRetentionBounded {
 			if b.exceedsMaximum(request.Attributes.Retention, now) {
 				return modelOutcome{code: object.AccessDenied}
 			}
-			request.Attributes.Retention = b.raiseRetention(request.Attributes.Retention, now, now)
+			b.lockBoundedVersion(v, command, now)
 		}
-		v := &modelVersion{etag: fmt.Sprintf("%x", request.Part.Md5), parts: []*pb.Part{request.Part}, attributes: request.Attributes}
 		return b.addVersion(k, v, command.Precondition, now)
 	case *pb.Command_CreateUpload:
 		if code := b.checkAttributes(operation.CreateUpload.Attributes, issuedAt); code != "" {
@@ -242,22 +254,39 @@ func (b *modelBucket) putRetention(k *modelKey, command *pb.Command, now int64) 
 	request, issuedAt := command.GetPutRetention(), command.Time.WallUs
 	return k.updateVersion(request.Version, func(v *modelVersion) object.Code {
 		old, requested := v.attributes.Retention, request.Retention
+		isRetained, isVersion3 := v.isRetained(now, false), command.RequiredVersion >= clusterversion.Third
+		// COMPLIANCE is the greater mode.
+		extendsRequest := isVersion3 && command.IsRetentionBounded && isRetained && v.requested != nil &&
+			requested.GetMode() >= v.requested.Mode && requested.RetainUntilUs >= v.requested.RetainUntilUs
 		isWeaker := requested.GetMode() != old.GetMode() || requested.GetRetainUntilUs() < old.GetRetainUntilUs()
-		if isWeaker && v.isRetained(now, request.BypassGovernance) {
+		if isWeaker && !extendsRequest && v.isRetained(now, request.BypassGovernance) {
 			return object.AccessDenied
 		}
 		if requested != nil && requested.RetainUntilUs <= issuedAt {
 			return object.InvalidArgument
 		}
-		if isRetained := v.isRetained(now, false); command.IsRetentionBounded && (!isRetained || !requested.EqualVT(old)) {
-			raised := b.raiseRetention(requested, v.createdAt, now)
-			addsNothing := isRetained && raised.GetMode() == old.Mode && raised.RetainUntilUs <= old.RetainUntilUs
-			if requested == nil && isRetained && b.getMinRetainUntil(v.createdAt) > now || !addsNothing && b.exceedsMaximum(requested, now) {
+		stored := requested
+		if command.IsRetentionBounded && (!isRetained || !requested.EqualVT(old)) {
+			minimum := b.getMinRetainUntil(v.createdAt)
+			undercutsDefault := isRetained && minimum > now && requested == nil
+			switch {
+			case extendsRequest:
+				stored = &pb.Retention{Mode: old.Mode, RetainUntilUs: max(old.RetainUntilUs, requested.RetainUntilUs)}
+			case isVersion3:
+				undercutsDefault = isRetained && minimum > now && requested.GetRetainUntilUs() < min(minimum, old.RetainUntilUs)
+			default:
+				stored = b.raiseRetention(requested, v.createdAt, now)
+			}
+			addsNothing := isRetained && stored.GetMode() == old.Mode && stored.RetainUntilUs <= old.RetainUntilUs
+			if undercutsDefault || !addsNothing && b.exceedsMaximum(requested, now) {
 				return object.AccessDenied
 			}
-			requested = raised
 		}
-		v.attributes.Retention = requested
+		if v.attributes.Retention = stored; extendsRequest {
+			v.requested = requested
+		} else if !isRetained {
+			v.requested = nil
+		}
 		return ""
 	})
 }
@@ -312,14 +341,14 @@ func (b *modelBucket) completeUpload(k *modelKey, command *pb.Command, now int64
 	if slices.ContainsFunc(parts[:len(parts)-1], func(part *pb.Part) bool { return part.Size < request.MinPartSize }) {
 		return modelOutcome{code: object.EntityTooSmall}
 	}
+	v := &modelVersion{etag: fmt.Sprintf("%x-%d", request.EtagDigest, len(parts)), parts: parts, uploadID: upload.id, attributes: upload.attributes}
 	if upload.isBounded || command.IsRetentionBounded {
 		if b.exceedsMaximum(upload.attributes.Retention, now) {
 			return modelOutcome{code: object.AccessDenied}
 		}
-		upload.attributes.Retention = b.raiseRetention(upload.attributes.Retention, now, now)
+		b.lockBoundedVersion(v, command, now)
 	}
 	k.dropUpload(upload)
-	v := &modelVersion{etag: fmt.Sprintf("%x-%d", request.EtagDigest, len(parts)), parts: parts, uploadID: upload.id, attributes: upload.attributes}
 	return b.addVersion(k, v, precondition, now)
 }
 

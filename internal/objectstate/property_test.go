@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
@@ -191,6 +192,10 @@ func getPart(command *pb.Command) *pb.Part {
 func (s *simulation) addAttempt(bucket *modelBucket, name string, command *pb.Command) *attempt {
 	if command.Time = makeTime(s.elapsed); command.Token != nil {
 		command.Token.StartedUptimeUs = command.Time.UptimeUs
+	}
+	// Gateways learn of a new cluster version one by one.
+	if command.RequiredVersion = clusterversion.Third; len(s.attempts)%3 == 0 {
+		command.RequiredVersion = clusterversion.Base
 	}
 	if part := getPart(command); part != nil {
 		writeID := object.NewWriteID(command.Time.UptimeUs)

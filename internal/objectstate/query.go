@@ -96,7 +96,7 @@ func (r *reader) getObject(result *pb.QueryResult, key keys.RangeKey, request *p
 	if err != nil {
 		return err
 	}
-	if result.Version = v.describeVersion(); v.isDeleteMarker {
+	if result.Version, result.CreatedUptimeUs = v.describeVersion(), v.createdUptime; v.isDeleteMarker {
 		return nil
 	}
 	var first partExtent

@@ -19,6 +19,7 @@ const (
 	flagDeleteMarker
 	flagUniqueETag
 	flagConsumedETags // Head records only.
+	flagRemovedDate   // Head records only, from cluster version 3.
 )
 
 // identifier is a write ID, a content ID or an upload ID.
@@ -50,6 +51,8 @@ type head struct {
 	// nullSequence locates the null version; 0 if there is none.
 	nullSequence     uint64
 	hasConsumedETags bool
+	// removedDate is the LastModified of a removed current version that was ahead of the cluster time, until the next write; or 0.
+	removedDate int64
 	// column is where the record was read from; 0 if there was none.
 	column keys.Column
 }
@@ -111,7 +114,10 @@ func readSummary(d *packed.Decoder, s *summary) (flags byte) {
 }
 
 func appendHead(destination []byte, h *head) []byte {
-	destination = appendSummary(destination, &h.current, selectFlag(h.hasConsumedETags, flagConsumedETags))
+	flags := selectFlag(h.hasConsumedETags, flagConsumedETags) | selectFlag(h.removedDate != 0, flagRemovedDate)
+	if destination = appendSummary(destination, &h.current, flags); h.removedDate != 0 {
+		destination = appendTime(destination, h.removedDate)
+	}
 	destination = binary.AppendUvarint(destination, h.current.sequence)
 	if h.current.isNull {
 		return destination
@@ -120,7 +126,10 @@ func appendHead(destination []byte, h *head) []byte {
 }
 
 func readHead(d *packed.Decoder, h *head) {
-	h.hasConsumedETags = readSummary(d, &h.current)&flagConsumedETags != 0
+	flags := readSummary(d, &h.current)
+	if h.hasConsumedETags, h.removedDate = flags&flagConsumedETags != 0, 0; flags&flagRemovedDate != 0 {
+		h.removedDate = readTime(d)
+	}
 	h.current.sequence = d.ReadVarint()
 	h.nullSequence = h.current.sequence
 	if !h.current.isNull {

@@ -1,8 +1,6 @@
 package objectstate
 
 import (
-	"time"
-
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -13,25 +11,9 @@ func hasComplianceDefault(bucket *pb.BucketConfig) bool {
 	return bucket.DefaultRetention.GetMode() == pb.RetentionMode_RETENTION_MODE_COMPLIANCE
 }
 
-// startPeriod returns the details of a version that is committed now under a COMPLIANCE default of period.
-func (t *transaction) startPeriod(period *pb.RetentionPeriod) *pb.VersionDetails {
-	details := &pb.VersionDetails{}
-	rule := &pb.DefaultRetention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, Days: period.Days, Years: period.Years}
-	applyDefaultRetention(&pb.BucketConfig{DefaultRetention: rule}, details, t.now)
-	return details
-}
-
 // checkMaxRetention refuses a retention, which may be nil, that ends after the bucket's maximum.
 func (t *transaction) checkMaxRetention(bucket *pb.BucketConfig, retention *pb.Retention) error {
-	if retention == nil {
-		return nil
-	}
-	maximum := object.GetMaxRetention(bucket)
-	if retention.RetainUntilUs > t.startPeriod(maximum).Attributes.Retention.RetainUntilUs {
-		return object.NewError(object.AccessDenied, "retain-until date %s is beyond the bucket's maximum retention of %s",
-			formatTime(retention.RetainUntilUs), object.FormatPeriod(maximum))
-	}
-	return nil
+	return object.CheckMaxRetention(bucket, retention, t.now.getPeriodStart())
 }
 
 // lockNewVersion sets the final retention of a version that is being committed.
@@ -44,9 +26,13 @@ func (t *transaction) lockNewVersion(bucket *pb.BucketConfig, details *pb.Versio
 	if err := t.checkMaxRetention(bucket, requested); err != nil || !hasComplianceDefault(bucket) {
 		return err
 	}
-	minimum := t.startPeriod(object.GetDefaultPeriod(bucket))
+	minimum := &pb.VersionDetails{}
+	applyDefaultRetention(bucket, minimum, t.now)
 	details.Attributes.Retention = raiseRetention(requested, minimum.Attributes.Retention.RetainUntilUs)
 	details.RetentionEndUptimeUs = max(details.RetentionEndUptimeUs, minimum.RetentionEndUptimeUs)
+	if !t.predatesVersion3() && !requested.EqualVT(details.Attributes.Retention) {
+		details.RequestedRetention = requested
+	}
 	return nil
 }
 
@@ -55,8 +41,29 @@ func raiseRetention(requested *pb.Retention, minRetainUntil int64) *pb.Retention
 	return &pb.Retention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, RetainUntilUs: max(requested.RetainUntilUs, minRetainUntil)}
 }
 
+// isNoWeaker reports whether both retentions exist, and requested weakens neither the mode nor the date of previous.
+func isNoWeaker(requested, previous *pb.Retention) bool {
+	return requested != nil && previous != nil && requested.RetainUntilUs >= previous.RetainUntilUs &&
+		(requested.Mode == previous.Mode || requested.Mode == pb.RetentionMode_RETENTION_MODE_COMPLIANCE)
+}
+
+// extendRaisedRetention extends the retention that a client requested for a version whose active lock the default has raised.
+func (t *transaction) extendRaisedRetention(bucket *pb.BucketConfig, details *pb.VersionDetails, requested *pb.Retention) error {
+	if err := validateRetention(requested, t.now); err != nil {
+		return err
+	}
+	if storedDate := details.Attributes.Retention.RetainUntilUs; requested.RetainUntilUs > storedDate {
+		if err := t.checkMaxRetention(bucket, requested); err != nil {
+			return err
+		}
+		t.replaceRetention(details, raiseRetention(requested, storedDate))
+	}
+	details.RequestedRetention = requested
+	return nil
+}
+
 // boundRetentionChange returns what replaces the active retention, or nil, of a version when a PutRetention that the lock
-// permits asks for requested. The default counts from the creation of the version, so an extension is stored as it is.
+// permits asks for requested. The default counts from the creation of the version. From cluster version 3 it raises nothing.
 func (t *transaction) boundRetentionChange(
 	bucket *pb.BucketConfig, id *pb.VersionID, active, requested *pb.Retention,
 ) (*pb.Retention, error) {
@@ -65,15 +72,18 @@ func (t *transaction) boundRetentionChange(
 	}
 	bounded := requested
 	if v, _ := t.findVersion(t.key, id); v != nil && hasComplianceDefault(bucket) {
-		rule := bucket.DefaultRetention
-		minRetainUntil := time.UnixMicro(min(v.lastModified, t.now.latestWall)).UTC().AddDate(int(rule.Years), 0, int(rule.Days)).UnixMicro()
+		minRetainUntil := object.AddPeriod(min(v.lastModified, t.now.latestWall), object.GetDefaultPeriod(bucket))
 		switch {
 		case minRetainUntil <= t.now.wall:
 		case requested == nil:
 			return nil, object.NewError(object.AccessDenied,
 				"the bucket's default retention covers the version until %s, so its retention cannot be removed", formatTime(minRetainUntil))
-		default:
+		case t.predatesVersion3():
 			bounded = raiseRetention(requested, minRetainUntil)
+		case requested.RetainUntilUs < min(active.GetRetainUntilUs(), minRetainUntil):
+			return nil, object.NewError(object.AccessDenied,
+				"the bucket's default retention covers the version until %s, so its retention cannot be shortened to %s",
+				formatTime(minRetainUntil), formatTime(requested.RetainUntilUs))
 		}
 	}
 	if bounded.GetMode() == active.GetMode() && bounded.GetRetainUntilUs() <= active.GetRetainUntilUs() {

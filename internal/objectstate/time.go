@@ -19,6 +19,11 @@ type commandTime struct {
 	signedAt     int64
 }
 
+// getPeriodStart returns the date from which the default and the maximum retention count.
+func (c commandTime) getPeriodStart() int64 {
+	return roundUpToMillisecond(max(c.latestWall, c.signedAt))
+}
+
 // observeTime merges the sample of a command into state, whose uptime never decreases. A delayed
 // command is therefore judged by the range's time and not by its own.
 func observeTime(state *pb.ObjectRangeState, sample *pb.CommandTime) commandTime {
@@ -51,15 +56,27 @@ func (t *transaction) observeCommandTime() commandTime {
 // a key. If a wrong clock has put the key's time in the future, it still advances by a whole second,
 // the resolution of If-Modified-Since, for each write that is not within a second of the previous one.
 func (t *transaction) chooseLastModified(h *head) int64 {
-	previous, now := h.current.lastModified, t.now.latestWall/microsecondsPerMillisecond*microsecondsPerMillisecond
-	if t.isFormat1Command() || previous-now <= microsecondsPerSecond {
-		return max(previous, now)
+	previous := max(h.current.lastModified, h.removedDate)
+	getCreatedUptime := func() int64 { return t.getCreatedUptime(h) }
+	if t.isFormat1Command() || !t.isDateAhead(previous, getCreatedUptime) {
+		return max(previous, t.getLatestDate())
 	}
 	// Uptime omits stops of the cluster, but a new sample follows each of them.
-	if h.current.sequence > t.state.SampleSequence && t.now.latestUptime-t.getCreatedUptime(h) < microsecondsPerSecond {
+	if h.current.sequence > t.state.SampleSequence && t.now.latestUptime-getCreatedUptime() < microsecondsPerSecond {
 		return previous
 	}
 	return previous + microsecondsPerSecond
+}
+
+func (t *transaction) getLatestDate() int64 {
+	return t.now.latestWall / microsecondsPerMillisecond * microsecondsPerMillisecond
+}
+
+// isDateAhead reports whether lastModified is in the future, or in the current second although its version is older.
+func (t *transaction) isDateAhead(lastModified int64, getCreatedUptime func() int64) bool {
+	now := t.getLatestDate()
+	return lastModified-now > microsecondsPerSecond || !t.predatesVersion3() &&
+		lastModified/microsecondsPerSecond >= now/microsecondsPerSecond && t.now.latestUptime-getCreatedUptime() > 2*microsecondsPerSecond
 }
 
 func (t *transaction) getCreatedUptime(h *head) int64 {

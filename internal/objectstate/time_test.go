@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -105,5 +106,38 @@ func TestFutureLastModifiedKeepsAdvancing(t *testing.T) {
 		{makeTime(clockError + day), future + day},
 	} {
 		require.Equal(t, step.expected, putAtTime(t, store, step.now, nil).LastModifiedUs, "write %d", index)
+	}
+}
+
+// A client that holds a future LastModified must never see that date, or an earlier one, on newer content.
+func TestRewrittenKeyPassesItsFutureLastModified(t *testing.T) {
+	const lead = 600 * second
+	for name, test := range map[string]struct {
+		version                  clusterversion.Version
+		isDeleted, hasOldVersion bool
+		offset, expected         int64
+	}{
+		"deleted":                           {clusterversion.Third, true, false, second, lead + second},
+		"deleted above an older version":    {clusterversion.Third, true, true, second, lead + second},
+		"overwritten at that date":          {clusterversion.Third, false, false, lead, lead + second},
+		"deleted at that date":              {clusterversion.Third, true, false, lead, lead + second},
+		"deleted after that date":           {clusterversion.Third, true, false, 2 * lead, 2 * lead},
+		"deleted by the second release":     {clusterversion.Base, true, false, second, second},
+		"overwritten by the second release": {clusterversion.Base, false, false, lead, lead},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, ahead := newLockEnabledStore(t), makeTime(0)
+			if ahead.WallUs += lead; test.hasOldVersion {
+				putAtTime(t, store, makeTime(0), nil)
+			}
+			id, now := putAtTime(t, store, ahead, nil).Id, makeTime(test.offset)
+			if deletion := objectstatetest.NewDelete(now, id); test.isDeleted {
+				deletion.RequiredVersion = test.version
+				applySuccessfully(t, store, "image", deletion)
+			}
+			put := objectstatetest.NewPut(now, objectstatetest.NewPart(1, 1, now.UptimeUs, testVolumeID), nil)
+			put.RequiredVersion = test.version
+			require.Equal(t, startWall+test.expected, applySuccessfully(t, store, "image", put).Version.LastModifiedUs)
+		})
 	}
 }

@@ -3,6 +3,7 @@ package objectstate
 import (
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -39,6 +40,11 @@ func (t *transaction) endTransaction() error {
 // isFormat1Command reports whether the first release logged the command. Another replica may have
 // applied it with that release, so it must still have exactly the effect that it had there.
 func (t *transaction) isFormat1Command() bool { return t.command.RequiredVersion == 0 }
+
+// predatesVersion3 reports whether the command must have exactly the effect that it has in the second release.
+func (t *transaction) predatesVersion3() bool {
+	return t.command.RequiredVersion < clusterversion.Third
+}
 
 func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 	t.command = command

@@ -31,7 +31,7 @@ func (t *transaction) saveHead(h *head) {
 	var column keys.Column
 	if h.hasObject() {
 		column = keys.ColumnLive
-	} else if h.current.sequence != 0 || h.hasConsumedETags {
+	} else if h.current.sequence != 0 || h.hasConsumedETags || h.removedDate != 0 {
 		column, t.state.HasNonliveHeads = keys.ColumnETag, true
 	}
 	if h.column != 0 && h.column != column {
@@ -115,7 +115,7 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 	v.createdUptime = roundUpToMillisecond(t.now.latestUptime)
 	t.replaceConsumedETag(h, v)
 	t.saveVersion(h.key, v)
-	if h.current = v.summary; v.isNull {
+	if h.current, h.removedDate = v.summary, 0; v.isNull {
 		h.nullSequence = v.sequence
 	}
 	t.saveHead(h)
@@ -147,6 +147,9 @@ func (t *transaction) deleteVersion(h *head, v *version, bypassGovernance, consu
 	if v.sequence == h.current.sequence {
 		if consumesETag {
 			t.consumeETag(h)
+		}
+		if !t.predatesVersion3() && t.isDateAhead(v.lastModified, func() int64 { return v.createdUptime }) {
+			h.removedDate = max(h.removedDate, v.lastModified)
 		}
 		t.promoteOlderVersion(h)
 	} else if !v.isNull {

@@ -122,8 +122,11 @@ type TimeSample struct {
 	UnverifiedOffsetUs int64 `protobuf:"varint,3,opt,name=unverified_offset_us,json=unverifiedOffsetUs,proto3" json:"unverified_offset_us,omitempty"`
 	// Increases whenever wall_us is taken from wall clocks. 0 in format 1.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The highest wall_us before a step back. Clients may hold dates up to it.
+	// The highest wall_us before a step back at a cluster version below 3. Clients may hold dates up to it.
 	RetractedWallUs int64 `protobuf:"varint,5,opt,name=retracted_wall_us,json=retractedWallUs,proto3" json:"retracted_wall_us,omitempty"`
+	// From cluster version 3: the wall_us at which the current period began (0 if unknown), and the periods before it, oldest first.
+	PeriodStartWallUs int64         `protobuf:"varint,6,opt,name=period_start_wall_us,json=periodStartWallUs,proto3" json:"period_start_wall_us,omitempty"`
+	PastPeriods       []*DatePeriod `protobuf:"bytes,7,rep,name=past_periods,json=pastPeriods,proto3" json:"past_periods,omitempty"`
 	// Every write that began before this uptime has ended, and its range has had time to tell the witnesses.
 	SettledUptimeUs int64 `protobuf:"varint,50,opt,name=settled_uptime_us,json=settledUptimeUs,proto3" json:"settled_uptime_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -195,9 +198,85 @@ func (x *TimeSample) GetRetractedWallUs() int64 {
 	return 0
 }
 
+func (x *TimeSample) GetPeriodStartWallUs() int64 {
+	if x != nil {
+		return x.PeriodStartWallUs
+	}
+	return 0
+}
+
+func (x *TimeSample) GetPastPeriods() []*DatePeriod {
+	if x != nil {
+		return x.PastPeriods
+	}
+	return nil
+}
+
 func (x *TimeSample) GetSettledUptimeUs() int64 {
 	if x != nil {
 		return x.SettledUptimeUs
+	}
+	return 0
+}
+
+// DatePeriod holds the dates that clients may have received between two steps of the cluster time.
+type DatePeriod struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	FirstWallUs int64                  `protobuf:"varint,1,opt,name=first_wall_us,json=firstWallUs,proto3" json:"first_wall_us,omitempty"`
+	LastWallUs  int64                  `protobuf:"varint,2,opt,name=last_wall_us,json=lastWallUs,proto3" json:"last_wall_us,omitempty"`
+	// The uptime of the step that ended the period.
+	EndUptimeUs   int64 `protobuf:"varint,3,opt,name=end_uptime_us,json=endUptimeUs,proto3" json:"end_uptime_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DatePeriod) Reset() {
+	*x = DatePeriod{}
+	mi := &file_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DatePeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DatePeriod) ProtoMessage() {}
+
+func (x *DatePeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DatePeriod.ProtoReflect.Descriptor instead.
+func (*DatePeriod) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DatePeriod) GetFirstWallUs() int64 {
+	if x != nil {
+		return x.FirstWallUs
+	}
+	return 0
+}
+
+func (x *DatePeriod) GetLastWallUs() int64 {
+	if x != nil {
+		return x.LastWallUs
+	}
+	return 0
+}
+
+func (x *DatePeriod) GetEndUptimeUs() int64 {
+	if x != nil {
+		return x.EndUptimeUs
 	}
 	return 0
 }
@@ -211,9 +290,9 @@ type CommandTime struct {
 	ElapsedUs int64                  `protobuf:"varint,3,opt,name=elapsed_us,json=elapsedUs,proto3" json:"elapsed_us,omitempty"`
 	// The SigV4 date of the request; 0 for internal commands.
 	SignedAtUs int64 `protobuf:"varint,4,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
-	// The unverified offset of the sample if it is large enough to lengthen locks, and otherwise 0.
+	// The unverified offset of the sample if it is positive, and otherwise 0.
 	UnverifiedOffsetUs int64 `protobuf:"varint,5,opt,name=unverified_offset_us,json=unverifiedOffsetUs,proto3" json:"unverified_offset_us,omitempty"`
-	// That of the sample while it is in the future, and otherwise 0. Only reads use it.
+	// Unused, but present in commands that the second release logged.
 	RetractedWallUs int64 `protobuf:"varint,6,opt,name=retracted_wall_us,json=retractedWallUs,proto3" json:"retracted_wall_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -221,7 +300,7 @@ type CommandTime struct {
 
 func (x *CommandTime) Reset() {
 	*x = CommandTime{}
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +312,7 @@ func (x *CommandTime) String() string {
 func (*CommandTime) ProtoMessage() {}
 
 func (x *CommandTime) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +325,7 @@ func (x *CommandTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandTime.ProtoReflect.Descriptor instead.
 func (*CommandTime) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{3}
+	return file_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommandTime) GetWallUs() int64 {
@@ -302,7 +381,7 @@ type RedundancyCode struct {
 
 func (x *RedundancyCode) Reset() {
 	*x = RedundancyCode{}
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +393,7 @@ func (x *RedundancyCode) String() string {
 func (*RedundancyCode) ProtoMessage() {}
 
 func (x *RedundancyCode) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +406,7 @@ func (x *RedundancyCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedundancyCode.ProtoReflect.Descriptor instead.
 func (*RedundancyCode) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{4}
+	return file_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RedundancyCode) GetDataCount() uint32 {
@@ -367,7 +446,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +458,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +471,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{5}
+	return file_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetRegion() string {
@@ -481,15 +560,23 @@ const file_common_proto_rawDesc = "" +
 	"\x05Empty\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xe2\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xce\x02\n" +
 	"\n" +
 	"TimeSample\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x120\n" +
 	"\x14unverified_offset_us\x18\x03 \x01(\x03R\x12unverifiedOffsetUs\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12*\n" +
-	"\x11retracted_wall_us\x18\x05 \x01(\x03R\x0fretractedWallUs\x12*\n" +
-	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"\xe2\x01\n" +
+	"\x11retracted_wall_us\x18\x05 \x01(\x03R\x0fretractedWallUs\x12/\n" +
+	"\x14period_start_wall_us\x18\x06 \x01(\x03R\x11periodStartWallUs\x129\n" +
+	"\fpast_periods\x18\a \x03(\v2\x16.rangestore.DatePeriodR\vpastPeriods\x12*\n" +
+	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"v\n" +
+	"\n" +
+	"DatePeriod\x12\"\n" +
+	"\rfirst_wall_us\x18\x01 \x01(\x03R\vfirstWallUs\x12 \n" +
+	"\flast_wall_us\x18\x02 \x01(\x03R\n" +
+	"lastWallUs\x12\"\n" +
+	"\rend_uptime_us\x18\x03 \x01(\x03R\vendUptimeUs\"\xe2\x01\n" +
 	"\vCommandTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12\x1d\n" +
@@ -529,22 +616,24 @@ func file_common_proto_rawDescGZIP() []byte {
 	return file_common_proto_rawDescData
 }
 
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_common_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: rangestore.Empty
 	(*Error)(nil),          // 1: rangestore.Error
 	(*TimeSample)(nil),     // 2: rangestore.TimeSample
-	(*CommandTime)(nil),    // 3: rangestore.CommandTime
-	(*RedundancyCode)(nil), // 4: rangestore.RedundancyCode
-	(*Settings)(nil),       // 5: rangestore.Settings
+	(*DatePeriod)(nil),     // 3: rangestore.DatePeriod
+	(*CommandTime)(nil),    // 4: rangestore.CommandTime
+	(*RedundancyCode)(nil), // 5: rangestore.RedundancyCode
+	(*Settings)(nil),       // 6: rangestore.Settings
 }
 var file_common_proto_depIdxs = []int32{
-	4, // 0: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: rangestore.TimeSample.past_periods:type_name -> rangestore.DatePeriod
+	5, // 1: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -558,7 +647,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -63,7 +63,15 @@ func (m *TimeSample) CloneVT() *TimeSample {
 	r.UnverifiedOffsetUs = m.UnverifiedOffsetUs
 	r.Epoch = m.Epoch
 	r.RetractedWallUs = m.RetractedWallUs
+	r.PeriodStartWallUs = m.PeriodStartWallUs
 	r.SettledUptimeUs = m.SettledUptimeUs
+	if rhs := m.PastPeriods; rhs != nil {
+		tmpContainer := make([]*DatePeriod, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PastPeriods = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -72,6 +80,25 @@ func (m *TimeSample) CloneVT() *TimeSample {
 }
 
 func (m *TimeSample) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DatePeriod) CloneVT() *DatePeriod {
+	if m == nil {
+		return (*DatePeriod)(nil)
+	}
+	r := new(DatePeriod)
+	r.FirstWallUs = m.FirstWallUs
+	r.LastWallUs = m.LastWallUs
+	r.EndUptimeUs = m.EndUptimeUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DatePeriod) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -201,6 +228,26 @@ func (this *TimeSample) EqualVT(that *TimeSample) bool {
 	if this.RetractedWallUs != that.RetractedWallUs {
 		return false
 	}
+	if this.PeriodStartWallUs != that.PeriodStartWallUs {
+		return false
+	}
+	if len(this.PastPeriods) != len(that.PastPeriods) {
+		return false
+	}
+	for i, vx := range this.PastPeriods {
+		vy := that.PastPeriods[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DatePeriod{}
+			}
+			if q == nil {
+				q = &DatePeriod{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.SettledUptimeUs != that.SettledUptimeUs {
 		return false
 	}
@@ -209,6 +256,31 @@ func (this *TimeSample) EqualVT(that *TimeSample) bool {
 
 func (this *TimeSample) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*TimeSample)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DatePeriod) EqualVT(that *DatePeriod) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FirstWallUs != that.FirstWallUs {
+		return false
+	}
+	if this.LastWallUs != that.LastWallUs {
+		return false
+	}
+	if this.EndUptimeUs != that.EndUptimeUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DatePeriod) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DatePeriod)
 	if !ok {
 		return false
 	}
@@ -436,6 +508,23 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.PastPeriods) > 0 {
+		for iNdEx := len(m.PastPeriods) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PastPeriods[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if m.PeriodStartWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeriodStartWallUs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RetractedWallUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetractedWallUs))
 		i--
@@ -458,6 +547,54 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.WallUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallUs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DatePeriod) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DatePeriod) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DatePeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndUptimeUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.LastWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWallUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FirstWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstWallUs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -714,8 +851,36 @@ func (m *TimeSample) SizeVT() (n int) {
 	if m.RetractedWallUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetractedWallUs))
 	}
+	if m.PeriodStartWallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeriodStartWallUs))
+	}
+	if len(m.PastPeriods) > 0 {
+		for _, e := range m.PastPeriods {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.SettledUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledUptimeUs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DatePeriod) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FirstWallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstWallUs))
+	}
+	if m.LastWallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWallUs))
+	}
+	if m.EndUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndUptimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1100,6 +1265,59 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeriodStartWallUs", wireType)
+			}
+			m.PeriodStartWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeriodStartWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PastPeriods", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PastPeriods = append(m.PastPeriods, &DatePeriod{})
+			if err := m.PastPeriods[len(m.PastPeriods)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettledUptimeUs", wireType)
@@ -1115,6 +1333,114 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SettledUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DatePeriod) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DatePeriod: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DatePeriod: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstWallUs", wireType)
+			}
+			m.FirstWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWallUs", wireType)
+			}
+			m.LastWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndUptimeUs", wireType)
+			}
+			m.EndUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndUptimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

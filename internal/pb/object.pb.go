@@ -3518,11 +3518,13 @@ type QueryResult struct {
 	Versioning    Versioning             `protobuf:"varint,3,opt,name=versioning,proto3,enum=rangestore.Versioning" json:"versioning,omitempty"`
 	IsLockEnabled bool                   `protobuf:"varint,4,opt,name=is_lock_enabled,json=isLockEnabled,proto3" json:"is_lock_enabled,omitempty"`
 	// get_object: the selected bytes, and the offset in the version at which parts[0] starts.
-	Offset          int64        `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length          int64        `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
-	FirstPartOffset int64        `protobuf:"varint,7,opt,name=first_part_offset,json=firstPartOffset,proto3" json:"first_part_offset,omitempty"`
-	Parts           []*Part      `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
-	HasMoreParts    bool         `protobuf:"varint,9,opt,name=has_more_parts,json=hasMoreParts,proto3" json:"has_more_parts,omitempty"`
+	Offset          int64   `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length          int64   `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
+	FirstPartOffset int64   `protobuf:"varint,7,opt,name=first_part_offset,json=firstPartOffset,proto3" json:"first_part_offset,omitempty"`
+	Parts           []*Part `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
+	HasMoreParts    bool    `protobuf:"varint,9,opt,name=has_more_parts,json=hasMoreParts,proto3" json:"has_more_parts,omitempty"`
+	// get_object: when the version was committed. 0 from the second release.
+	CreatedUptimeUs int64        `protobuf:"varint,21,opt,name=created_uptime_us,json=createdUptimeUs,proto3" json:"created_uptime_us,omitempty"`
 	Upload          *Upload      `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
 	List            *ListResult  `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
 	ChunkStates     []ChunkState `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
@@ -3625,6 +3627,13 @@ func (x *QueryResult) GetHasMoreParts() bool {
 		return x.HasMoreParts
 	}
 	return false
+}
+
+func (x *QueryResult) GetCreatedUptimeUs() int64 {
+	if x != nil {
+		return x.CreatedUptimeUs
+	}
+	return 0
 }
 
 func (x *QueryResult) GetUpload() *Upload {
@@ -3934,7 +3943,7 @@ const file_object_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x122\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\x90\x05\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xbc\x05\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -3947,6 +3956,7 @@ const file_object_proto_rawDesc = "" +
 	"\x11first_part_offset\x18\a \x01(\x03R\x0ffirstPartOffset\x12&\n" +
 	"\x05parts\x18\b \x03(\v2\x10.rangestore.PartR\x05parts\x12$\n" +
 	"\x0ehas_more_parts\x18\t \x01(\bR\fhasMoreParts\x12*\n" +
+	"\x11created_uptime_us\x18\x15 \x01(\x03R\x0fcreatedUptimeUs\x12*\n" +
 	"\x06upload\x18\n" +
 	" \x01(\v2\x12.rangestore.UploadR\x06upload\x12*\n" +
 	"\x04list\x18\v \x01(\v2\x16.rangestore.ListResultR\x04list\x129\n" +

@@ -181,8 +181,10 @@ type VersionDetails struct {
 	Checksum   *Checksum              `protobuf:"bytes,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The uptime at which attributes.retention ends.
 	RetentionEndUptimeUs int64 `protobuf:"varint,3,opt,name=retention_end_uptime_us,json=retentionEndUptimeUs,proto3" json:"retention_end_uptime_us,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// What the client asked for, if the bucket's default has raised that to attributes.retention. From cluster version 3.
+	RequestedRetention *Retention `protobuf:"bytes,4,opt,name=requested_retention,json=requestedRetention,proto3" json:"requested_retention,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *VersionDetails) Reset() {
@@ -234,6 +236,13 @@ func (x *VersionDetails) GetRetentionEndUptimeUs() int64 {
 		return x.RetentionEndUptimeUs
 	}
 	return 0
+}
+
+func (x *VersionDetails) GetRequestedRetention() *Retention {
+	if x != nil {
+		return x.RequestedRetention
+	}
+	return nil
 }
 
 type UploadRecord struct {
@@ -450,13 +459,14 @@ const file_object_record_proto_rawDesc = "" +
 	"\x14latest_put_uptime_us\x18\t \x01(\x03R\x11latestPutUptimeUs\x12*\n" +
 	"\x11has_nonlive_heads\x18\n" +
 	" \x01(\bR\x0fhasNonliveHeads\x12<\n" +
-	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\"\xb7\x01\n" +
+	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\"\xff\x01\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
 	"attributes\x120\n" +
 	"\bchecksum\x18\x02 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\x125\n" +
-	"\x17retention_end_uptime_us\x18\x03 \x01(\x03R\x14retentionEndUptimeUs\"\xce\x01\n" +
+	"\x17retention_end_uptime_us\x18\x03 \x01(\x03R\x14retentionEndUptimeUs\x12F\n" +
+	"\x13requested_retention\x18\x04 \x01(\v2\x15.rangestore.RetentionR\x12requestedRetention\"\xce\x01\n" +
 	"\fUploadRecord\x12&\n" +
 	"\x0finitiated_at_us\x18\x01 \x01(\x03R\rinitiatedAtUs\x12.\n" +
 	"\x13initiated_uptime_us\x18\x02 \x01(\x03R\x11initiatedUptimeUs\x124\n" +
@@ -493,19 +503,21 @@ var file_object_record_proto_goTypes = []any{
 	(*UptimeInterval)(nil),   // 5: rangestore.UptimeInterval
 	(*ObjectAttributes)(nil), // 6: rangestore.ObjectAttributes
 	(*Checksum)(nil),         // 7: rangestore.Checksum
-	(*Outcome)(nil),          // 8: rangestore.Outcome
+	(*Retention)(nil),        // 8: rangestore.Retention
+	(*Outcome)(nil),          // 9: rangestore.Outcome
 }
 var file_object_record_proto_depIdxs = []int32{
 	5, // 0: rangestore.ObjectRangeState.quarantines:type_name -> rangestore.UptimeInterval
 	6, // 1: rangestore.VersionDetails.attributes:type_name -> rangestore.ObjectAttributes
 	7, // 2: rangestore.VersionDetails.checksum:type_name -> rangestore.Checksum
-	1, // 3: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
-	8, // 4: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 3: rangestore.VersionDetails.requested_retention:type_name -> rangestore.Retention
+	1, // 4: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
+	9, // 5: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_object_record_proto_init() }

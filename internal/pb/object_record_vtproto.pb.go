@@ -62,6 +62,7 @@ func (m *VersionDetails) CloneVT() *VersionDetails {
 	r.Attributes = m.Attributes.CloneVT()
 	r.Checksum = m.Checksum.CloneVT()
 	r.RetentionEndUptimeUs = m.RetentionEndUptimeUs
+	r.RequestedRetention = m.RequestedRetention.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -225,6 +226,9 @@ func (this *VersionDetails) EqualVT(that *VersionDetails) bool {
 		return false
 	}
 	if this.RetentionEndUptimeUs != that.RetentionEndUptimeUs {
+		return false
+	}
+	if !this.RequestedRetention.EqualVT(that.RequestedRetention) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -460,6 +464,16 @@ func (m *VersionDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestedRetention != nil {
+		size, err := m.RequestedRetention.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.RetentionEndUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionEndUptimeUs))
@@ -727,6 +741,10 @@ func (m *VersionDetails) SizeVT() (n int) {
 	}
 	if m.RetentionEndUptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionEndUptimeUs))
+	}
+	if m.RequestedRetention != nil {
+		l = m.RequestedRetention.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1231,6 +1249,42 @@ func (m *VersionDetails) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RequestedRetention == nil {
+				m.RequestedRetention = &Retention{}
+			}
+			if err := m.RequestedRetention.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1349,6 +1349,7 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.Length = m.Length
 	r.FirstPartOffset = m.FirstPartOffset
 	r.HasMoreParts = m.HasMoreParts
+	r.CreatedUptimeUs = m.CreatedUptimeUs
 	r.Upload = m.Upload.CloneVT()
 	r.List = m.List.CloneVT()
 	r.TokenPage = m.TokenPage.CloneVT()
@@ -3406,6 +3407,9 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 		return false
 	}
 	if !this.Outcome.EqualVT(that.Outcome) {
+		return false
+	}
+	if this.CreatedUptimeUs != that.CreatedUptimeUs {
 		return false
 	}
 	if len(this.GarbageDigests) != len(that.GarbageDigests) {
@@ -6565,6 +6569,13 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.CreatedUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedUptimeUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Outcome != nil {
 		size, err := m.Outcome.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8050,6 +8061,9 @@ func (m *QueryResult) SizeVT() (n int) {
 	if m.Outcome != nil {
 		l = m.Outcome.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CreatedUptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedUptimeUs))
 	}
 	if len(m.GarbageDigests) > 0 {
 		for _, b := range m.GarbageDigests {
@@ -15872,6 +15886,25 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedUptimeUs", wireType)
+			}
+			m.CreatedUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GarbageDigests", wireType)

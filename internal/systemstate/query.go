@@ -81,6 +81,22 @@ func ReadAccessKeys(view statemachine.View) ([]*pb.AccessKey, error) {
 	return scanKind[pb.AccessKey](view, kindAccessKey)
 }
 
+// ReadEarliestCreation returns the earliest creation date of an access key or bucket, or limit if that is earlier.
+func ReadEarliestCreation(view statemachine.View, limit int64) (int64, error) {
+	accessKeys, err := ReadAccessKeys(view)
+	if err != nil {
+		return 0, err
+	}
+	for _, key := range accessKeys {
+		limit = min(limit, key.CreatedAtUs)
+	}
+	buckets, err := scanKind[pb.Bucket](view, kindBucketHeader)
+	for _, bucket := range buckets {
+		limit = min(limit, bucket.CreatedAtUs)
+	}
+	return limit, err
+}
+
 // ReadNodes returns all node registrations in name order.
 func ReadNodes(view statemachine.View) ([]*pb.NodeRecord, error) {
 	return scanKind[pb.NodeRecord](view, kindNode)

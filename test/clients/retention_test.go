@@ -176,14 +176,35 @@ func TestPutObjectRetentionIsBound(t *testing.T) {
 		require.Equal(t, "OK", f.putObject(f.root, governance, 2))
 		require.Equal(t, "AccessDenied", f.putRetention(f.agent, "", 0, bypass))
 		require.Equal(t, "AccessDenied", f.putRetention(f.agent, governance, 11, bypass))
-		require.Equal(t, "OK", f.putRetention(f.agent, governance, map[bool]int{false: 3, true: 1}[bypass], bypass))
-		f.requireLock(compliance, 7)
+		require.Equal(t, "AccessDenied", f.putRetention(f.agent, governance, 1, bypass))
+		require.Equal(t, "OK", f.putRetention(f.agent, governance, 3, bypass))
+		f.requireLock(governance, 3)
 	}
+	require.Equal(t, "OK", f.putRetention(f.agent, governance, 9, false))
+	require.Equal(t, "AccessDenied", f.putRetention(f.agent, governance, 6, true))
+	require.Equal(t, "OK", f.putRetention(f.agent, governance, 8, true))
+	f.requireLock(governance, 8)
 	require.Equal(t, "OK", f.putObject(f.root, governance, 50))
 	f.setDefault(governance, 7)
 	require.Equal(t, "AccessDenied", f.putRetention(f.agent, compliance, 50, true))
 	require.Equal(t, "OK", f.putRetention(f.agent, governance, 40, true))
 	require.Equal(t, "OK", f.putRetention(f.agent, "", 0, true))
+}
+
+func TestAgentExtendsARaisedRetention(t *testing.T) {
+	f := newRetentionFixture(t)
+	for _, write := range []func(*s3.Client, types.ObjectLockMode, int) string{f.putObject, f.uploadInParts} {
+		require.Equal(t, "OK", write(f.agent, governance, 2))
+		require.Equal(t, "AccessDenied", f.putRetention(f.agent, governance, 1, true))
+		require.Equal(t, "OK", f.putRetention(f.agent, governance, 3, false))
+		require.Equal(t, "AccessDenied", f.putRetention(f.agent, governance, 2, true), "the extension has replaced the request")
+		f.requireLock(compliance, 7)
+		require.Equal(t, "OK", f.putRetention(f.agent, governance, 8, false))
+		require.Equal(t, "AccessDenied", f.putRetention(f.agent, governance, 11, false))
+		require.Equal(t, "OK", f.putRetention(f.agent, compliance, 8, false))
+		require.Equal(t, "AccessDenied", f.putRetention(f.agent, governance, 9, true))
+		f.requireLock(compliance, 8)
+	}
 }
 
 func TestMaximumRetentionIsABucketSetting(t *testing.T) {

@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func TestDefaultRaisesNoRetentionChange(t *testing.T) {
+	const governance, compliance = pb.RetentionMode_RETENTION_MODE_GOVERNANCE, pb.RetentionMode_RETENTION_MODE_COMPLIANCE
+	for _, isUpgrading := range []bool{false, true} {
+		c, g := newFakeCluster(t)
+		c.isUpgrading = isUpgrading
+		c.changeConfig(func(config *pb.BucketConfig) {
+			config.IsLockEnabled, config.DefaultRetention = true, &pb.DefaultRetention{Mode: compliance, Days: 30}
+		})
+		now := c.GetTime()
+		makeRetention := func(mode pb.RetentionMode, dayCount uint32) *pb.Retention {
+			return &pb.Retention{Mode: mode, RetainUntilUs: object.AddPeriod(now.WallUs, &pb.RetentionPeriod{Days: dayCount})}
+		}
+		expected, name := makeRetention(governance, 3), VersionName{ObjectName: testName}
+		put := objectstatetest.NewPut(now, objectstatetest.NewPart(1, 0, now.UptimeUs, 1), &pb.ObjectAttributes{Retention: expected})
+		require.Nil(t, c.store.ApplyCommand(c.makeKey(testName.Key), put).Error)
+		for _, step := range []struct {
+			mode              pb.RetentionMode
+			dayCount          uint32
+			bypass, isAllowed bool
+		}{
+			{governance, 4, false, true}, {governance, 3, true, false}, {governance, 5000, false, false}, {governance, 50, false, true},
+			{governance, 40, true, true}, {compliance, 5000, true, false}, {compliance, 40, true, true},
+		} {
+			requested := makeRetention(step.mode, step.dayCount)
+			if _, err := g.PutRetention(t.Context(), Caller{}, name, requested, step.bypass); step.isAllowed {
+				require.NoError(t, err, "%+v", step)
+				expected = requested
+			} else {
+				require.ErrorIs(t, err, object.AccessDenied, "%+v", step)
+			}
+			head, err := g.HeadObject(t.Context(), &GetObjectRequest{VersionName: name})
+			require.NoError(t, err)
+			require.True(t, expected.EqualVT(head.Version.Attributes.Retention), "isUpgrading %t, %+v", isUpgrading, step)
+		}
+	}
+}
+
+func TestDateConditionsAfterAStepBack(t *testing.T) {
+	const second = int64(time.Second / time.Microsecond)
+	// The cluster issued the dates from 600 s to 700 s, and stepped back at uptime 100 s.
+	stepped := &pb.TimeSample{WallUs: 9000 * second, PastPeriods: []*pb.DatePeriod{
+		{FirstWallUs: 600 * second, LastWallUs: 700 * second, EndUptimeUs: 100 * second},
+	}}
+	retracted := &pb.TimeSample{WallUs: 200 * second, RetractedWallUs: 700 * second}
+	for name, test := range map[string]struct {
+		sample                             *pb.TimeSample
+		lastModified, createdUptime, date  int64
+		expectsNotModified, expectsFailure bool
+	}{
+		"written after the step":            {stepped, 110, 110, 650, false, true},
+		"written at the same date again":    {stepped, 650, 650, 650, false, true},
+		"written before the step":           {stepped, 650, 50, 650, true, false},
+		"date before the period":            {stepped, 110, 110, 110, true, false},
+		"date after the period":             {stepped, 110, 110, 701, true, false},
+		"cluster version 2, future date":    {retracted, 110, 110, 650, false, true},
+		"cluster version 2, past date":      {retracted, 110, 110, 150, false, false},
+		"cluster version 2, version's date": {retracted, 650, 50, 650, true, false},
+	} {
+		version, date := &pb.Version{LastModifiedUs: test.lastModified * second}, test.date*second
+		isNotModified, err := (&ReadConditions{IfModifiedSince: date}).evaluateVersion(version, test.createdUptime*second, test.sample)
+		require.NoError(t, err)
+		require.Equal(t, test.expectsNotModified, isNotModified, name)
+		_, err = (&ReadConditions{IfUnmodifiedSince: date}).evaluateVersion(version, test.createdUptime*second, test.sample)
+		require.Equal(t, test.expectsFailure, err != nil, name)
+	}
+}
