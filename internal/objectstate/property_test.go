@@ -64,6 +64,30 @@ func TestRetentionChangesMatchModel(t *testing.T) {
 	}
 }
 
+// TestRaisedRetentionsMatchModel changes the retentions of versions that a COMPLIANCE default has raised.
+func TestRaisedRetentionsMatchModel(t *testing.T) {
+	s := newSimulation(t, propertySeedCount+1)
+	bucket := s.buckets[1]
+	bucket.config.DefaultRetention = &pb.DefaultRetention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, Days: 1}
+	bucket.config.MaxRetention = &pb.RetentionPeriod{Days: 1}
+	s.publishConfig(bucket)
+	for stepIndex := range propertyStepCount {
+		s.advanceTime(hour * s.random.Int64N(6))
+		name, isNewKey := fmt.Sprint(stepIndex/10), stepIndex%10 == 0
+		command := s.generateCommand(bucket.getKey(name))
+		for isNewKey && command.GetPutObject().GetAttributes().GetRetention() == nil || !isNewKey && command.GetPutRetention() == nil {
+			command = s.generateCommand(bucket.getKey(name))
+		}
+		if isNewKey {
+			command.IsRetentionBounded, command.Precondition = true, nil
+			command.GetPutObject().Attributes.Retention.RetainUntilUs = s.getWall() + hour*(1+s.random.Int64N(24))
+		} else {
+			command.GetPutRetention().Version = nil
+		}
+		s.deliverAttempt(s.addAttempt(bucket, name, command))
+	}
+}
+
 type simulation struct {
 	t               *testing.T
 	random          *rand.Rand
