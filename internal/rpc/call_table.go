@@ -9,8 +9,18 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// callback receives an encoded response that is valid until it returns.
-type callback func(encoded []byte, payload buffer.Slice, err error)
+// responseDecoder decodes a response, which is valid until it returns, and passes it to the typed function done.
+type responseDecoder func(done any, encoded []byte, payload buffer.Slice, err error)
+
+// callback is a closure that needs no allocation. It is zero for a one-way message.
+type callback struct {
+	deliverResponse responseDecoder
+	done            any
+}
+
+func (c callback) isSet() bool { return c.deliverResponse != nil }
+
+func (c callback) failCall(err error) { c.deliverResponse(c.done, nil, buffer.Slice{}, err) }
 
 // Pending is a call in progress.
 type Pending struct {
@@ -22,44 +32,62 @@ type Pending struct {
 
 // Cancel abandons the call, which the peer may still execute. It returns true if the callback has
 // not run and never will.
-func (p Pending) Cancel() bool { return p.table != nil && p.table.removeCall(p.callID) != nil }
+func (p Pending) Cancel() bool { return p.table != nil && p.table.removeCall(p.callID).isSet() }
 
-// callTable holds the callbacks of the calls in progress, by call ID.
+// callTable holds the callbacks of the calls in progress. A call ID is an index of slots in its low callIndexBits, and
+// a sequence number above them, so that a late response finds no later call.
 type callTable struct {
 	callCount atomic.Int64
 
-	mutex      sync.Mutex
-	lastCallID uint64
-	callbacks  map[uint64]callback
+	mutex        sync.Mutex
+	lastSequence uint64
+	slots        []callSlot
+	freeIndexes  []uint32
+}
+
+const callIndexBits = 24
+
+type callSlot struct {
+	// callID is 0 in a free slot.
+	callID uint64
+	done   callback
 }
 
 func (t *callTable) addCall(done callback) Pending {
-	if done == nil {
+	if !done.isSet() {
 		return Pending{}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.callbacks == nil {
-		t.callbacks = map[uint64]callback{}
+	index := uint32(len(t.slots))
+	if last := len(t.freeIndexes) - 1; last >= 0 {
+		index, t.freeIndexes = t.freeIndexes[last], t.freeIndexes[:last]
+	} else {
+		t.slots = append(t.slots, callSlot{})
 	}
-	t.lastCallID++
-	t.callbacks[t.lastCallID] = done
-	t.callCount.Store(int64(len(t.callbacks)))
-	return Pending{table: t, callID: t.lastCallID}
+	// The sequence wraps without becoming 0.
+	t.lastSequence = t.lastSequence%(1<<(64-callIndexBits)-1) + 1
+	callID := t.lastSequence<<callIndexBits | uint64(index)
+	t.slots[index] = callSlot{callID, done}
+	t.callCount.Add(1)
+	return Pending{table: t, callID: callID}
 }
 
-func (t *callTable) removeCall(callID uint64) callback {
+func (t *callTable) removeCall(callID uint64) (done callback) {
+	index := uint32(callID & (1<<callIndexBits - 1))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	done := t.callbacks[callID]
-	delete(t.callbacks, callID)
-	t.callCount.Store(int64(len(t.callbacks)))
+	if callID != 0 && int(index) < len(t.slots) && t.slots[index].callID == callID {
+		done, t.slots[index] = t.slots[index].done, callSlot{}
+		t.freeIndexes = append(t.freeIndexes, index)
+		t.callCount.Add(-1)
+	}
 	return done
 }
 
 func (t *callTable) finishCall(header frameHeader, message []byte, payload buffer.Slice) {
 	switch done := t.removeCall(header.callID); {
-	case done == nil:
+	case !done.isSet():
 		payload.Release()
 	case header.kind == frameError:
 		failure := new(pb.Error)
@@ -67,19 +95,21 @@ func (t *callTable) finishCall(header frameHeader, message []byte, payload buffe
 		if err == nil {
 			err = object.DecodeError(failure)
 		}
-		done(nil, buffer.Slice{}, err)
+		done.failCall(err)
 	default:
-		done(message, payload, nil)
+		done.deliverResponse(done.done, message, payload, nil)
 	}
 }
 
 func (t *callTable) failCalls(err error) {
 	t.mutex.Lock()
-	callbacks := t.callbacks
-	t.callbacks = nil
+	slots := t.slots
+	t.slots, t.freeIndexes = nil, nil
 	t.callCount.Store(0)
 	t.mutex.Unlock()
-	for _, done := range callbacks {
-		done(nil, buffer.Slice{}, err)
+	for _, slot := range slots {
+		if slot.done.isSet() {
+			slot.done.failCall(err)
+		}
 	}
 }

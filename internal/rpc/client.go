@@ -135,20 +135,20 @@ func (c *Client) monitorConnections() {
 }
 
 func (c *Client) startCall(
-	address string, method MethodID, lane Lane, label admission.Label, request Message, payload buffer.Slice, done callback,
+	address string, method MethodID, options *callOptions, request Message, payload buffer.Slice, done callback,
 ) Pending {
-	pending := c.sendRequest(address, method, lane, label, request, payload, done)
+	pending := c.sendRequest(address, method, options, request, payload, done)
 	if pending.err != nil && pending.Cancel() {
-		done(nil, buffer.Slice{}, pending.err)
+		done.failCall(pending.err)
 	}
 	return pending
 }
 
-// sendRequest registers done, unless it is nil, and queues or dispatches the request.
+// sendRequest registers done, unless it is zero, and queues or dispatches the request.
 func (c *Client) sendRequest(
-	address string, method MethodID, lane Lane, label admission.Label, request Message, payload buffer.Slice, done callback,
+	address string, method MethodID, options *callOptions, request Message, payload buffer.Slice, done callback,
 ) Pending {
-	header := makeRequestHeader(method, label, c.options.Credentials.GetClusterID())
+	header := makeRequestHeader(method, options, c.options.Credentials.GetClusterID())
 	if c.isLocal(address) {
 		pending := c.local.calls.addCall(done)
 		if header.callID = pending.callID; c.local.server.ctx.Err() != nil {
@@ -159,7 +159,7 @@ func (c *Client) sendRequest(
 		c.local.server.dispatchRequest(header, appendMessage(nil, request, request.SizeVT()), payload, &c.local)
 		return pending
 	}
-	connection := c.getConnection(address, lane, label.Class)
+	connection := c.getConnection(address, options.lane, options.label.Class)
 	if c.options.ChooseFault != nil {
 		if fault := c.options.ChooseFault(address, method); fault != (Fault{}) {
 			return connection.sendWithFault(fault, header, request, payload, done)

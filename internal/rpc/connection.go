@@ -90,8 +90,9 @@ func (c *clientConnection) exchangeFrames(ctx context.Context) error {
 	if err := secured.Handshake(); err != nil {
 		return err
 	}
-	go func() { c.stopConnection(c.queue.runWriter(secured, raw)) }()
-	reader := frameReader{source: secured}
+	c.queue.attachConnection(secured, raw)
+	go func() { c.stopConnection(c.queue.runWriter()) }()
+	reader := frameReader{secured: secured, raw: raw}
 	for {
 		header, message, payload, err := reader.readFrame()
 		if err == nil {

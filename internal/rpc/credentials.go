@@ -19,7 +19,9 @@ const (
 	adminTokenSize = 16
 	// protocolName makes the handshake refuse the first release, which would skip the commands that it does not know.
 	// Later releases share it, so that they can run side by side; package clusterversion separates them.
-	protocolName      = "rangestore/2"
+	protocolName = "rangestore/2"
+	// flagsProtocolName adds frameFlags, and is chosen if both sides offer it.
+	flagsProtocolName = "rangestore/3"
 	firstProtocolName = "rangestore/1"
 )
 
@@ -48,7 +50,7 @@ func NewCredentials(secretFileContent []byte) (*Credentials, error) {
 	return &Credentials{secret: secret, config: &tls.Config{
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{protocolName},
+		NextProtos:                  []string{flagsProtocolName, protocolName},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

@@ -34,6 +34,8 @@ func (encodedMessage) UnmarshalVT([]byte) error { return errors.ErrUnsupported }
 func (c *clientConnection) sendWithFault(fault Fault, header frameHeader, request Message, payload buffer.Slice, done callback) Pending {
 	encoded := encodedMessage(appendMessage(nil, request, request.SizeVT()))
 	payload = buffer.Slice{Bytes: slices.Clone(payload.Bytes)}
+	// The copies are sent on other goroutines, which cannot share an Authenticator.
+	header.flags &^= flagBypass | flagAuthenticator
 	pending := c.calls.addCall(done)
 	sendOneWay := func() { _ = c.sendFrame(header, encoded, payload) }
 	if fault.DuplicateDelay > 0 {
@@ -51,7 +53,7 @@ func (c *clientConnection) sendWithFault(fault Fault, header frameHeader, reques
 			err = c.sendFrame(callHeader, encoded, payload)
 		}
 		if err != nil && pending.Cancel() {
-			done(nil, buffer.Slice{}, err)
+			done.failCall(err)
 		}
 	})
 	return pending

@@ -31,20 +31,38 @@ const (
 	framePong
 )
 
+// frameFlags share the first byte with the kind. They are sent only on a connection of flagsProtocolName.
+type frameFlags uint8
+
+const (
+	frameKindMask = 0x0f
+	// flagBypass means that the payload follows the TLS record that ends the frame.
+	flagBypass frameFlags = 0x10
+	// flagAuthenticator means that an encoded Authenticator follows the message.
+	flagAuthenticator frameFlags = 0x20
+	// flagUnverifiedResponse asks for a response whose payload has flagBypass and no authenticator.
+	flagUnverifiedResponse frameFlags = 0x40
+)
+
 // frameHeader is sent with the message size and the payload size, 4 bytes each. callID is 0 for a
 // one-way message.
 type frameHeader struct {
 	kind              frameKind
+	flags             frameFlags
 	method            MethodID
 	callID, clusterID uint64
 	// The label of a request. timeoutMs replaces its deadline, because clocks differ; 0 means none.
 	tenant    admission.Tenant
 	class     admission.Class
 	timeoutMs uint32
+	// authenticator is set by the sender of a frame with flagAuthenticator.
+	authenticator *Authenticator
 }
 
-func makeRequestHeader(method MethodID, label admission.Label, clusterID uint64) frameHeader {
-	header := frameHeader{kind: frameRequest, method: method, clusterID: clusterID, tenant: label.Tenant, class: label.Class}
+func makeRequestHeader(method MethodID, options *callOptions, clusterID uint64) frameHeader {
+	label := &options.label
+	header := frameHeader{kind: frameRequest, flags: options.flags, method: method, clusterID: clusterID,
+		tenant: label.Tenant, class: label.Class, authenticator: options.authenticator}
 	if !label.Deadline.IsZero() {
 		header.timeoutMs = uint32(min(max(time.Until(label.Deadline).Milliseconds()+1, 1), math.MaxUint32))
 	}
@@ -62,7 +80,7 @@ func (h frameHeader) getLabel() admission.Label {
 
 // appendFrame appends the header and the message, which may be nil, but not the payload.
 func appendFrame(destination []byte, header frameHeader, message Message, messageSize, payloadSize int) []byte {
-	destination = append(slices.Grow(destination, headerSize+messageSize), byte(header.kind), byte(header.method))
+	destination = append(slices.Grow(destination, headerSize+messageSize), byte(header.kind)|byte(header.flags), byte(header.method))
 	destination = binary.LittleEndian.AppendUint64(destination, header.callID)
 	destination = binary.LittleEndian.AppendUint64(destination, header.clusterID)
 	destination = binary.LittleEndian.AppendUint32(destination, uint32(messageSize))
@@ -92,17 +110,21 @@ func getMessageSize(message Message) int {
 }
 
 type frameReader struct {
-	source  io.Reader
-	header  [headerSize]byte
-	scratch []byte
+	secured io.Reader
+	// raw is beneath secured.
+	raw           *socket
+	authenticator [authenticatorSize]byte
+	header        [headerSize]byte
+	scratch       []byte
 }
 
 // readFrame returns a message that is valid until the next call, and a payload that the caller owns.
 func (r *frameReader) readFrame() (header frameHeader, message []byte, payload buffer.Slice, err error) {
-	if _, err = io.ReadFull(r.source, r.header[:]); err != nil {
+	if _, err = io.ReadFull(r.secured, r.header[:]); err != nil {
 		return header, nil, payload, err
 	}
-	header = frameHeader{kind: frameKind(r.header[0]), method: MethodID(r.header[1]),
+	header = frameHeader{kind: frameKind(r.header[0] & frameKindMask), flags: frameFlags(r.header[0] &^ frameKindMask),
+		method: MethodID(r.header[1]),
 		callID: binary.LittleEndian.Uint64(r.header[2:]), clusterID: binary.LittleEndian.Uint64(r.header[10:]),
 		tenant:    admission.Tenant(binary.LittleEndian.Uint32(r.header[26:])),
 		timeoutMs: binary.LittleEndian.Uint32(r.header[30:]), class: admission.Class(r.header[34])}
@@ -114,13 +136,30 @@ func (r *frameReader) readFrame() (header frameHeader, message []byte, payload b
 	if messageSize <= maxRetainedSize {
 		r.scratch = message
 	}
-	if _, err = io.ReadFull(r.source, message); err != nil || payloadSize == 0 {
+	if _, err = io.ReadFull(r.secured, message); err != nil || payloadSize == 0 {
 		return header, message, payload, err
 	}
 	payload = buffer.Get(payloadSize).GetSlice()
-	if _, err = io.ReadFull(r.source, payload.Bytes); err != nil {
+	if err = r.readPayload(header.flags, payload.Bytes); err != nil {
 		payload.Release()
 		return header, nil, buffer.Slice{}, err
 	}
 	return header, message, payload, nil
+}
+
+func (r *frameReader) readPayload(flags frameFlags, destination []byte) error {
+	if flags&flagBypass == 0 {
+		_, err := io.ReadFull(r.secured, destination)
+		return err
+	}
+	if flags&flagAuthenticator == 0 {
+		return r.raw.readPayload(destination)
+	}
+	if _, err := io.ReadFull(r.secured, r.authenticator[:]); err != nil {
+		return err
+	}
+	if err := r.raw.readPayload(destination); err != nil {
+		return err
+	}
+	return verifyPayload(&r.authenticator, destination)
 }

@@ -16,6 +16,8 @@
 //  5. Callbacks and asynchronous handlers must not block. They run on a connection's reader or, for
 //     a call to the node's own address or one that fails at once, on the caller's goroutine before
 //     Start returns. So hold no lock across Start that the callback takes.
+//  6. Only a payload that the caller declares to be ciphertext travels outside TLS. An altered
+//     request payload closes the connection, and reaches no handler.
 package rpc
 
 import (
@@ -57,11 +59,17 @@ const (
 
 // Method is the typed name of a remote procedure.
 type Method[Request, Response Message] struct {
-	ID          MethodID
-	lane        Lane
-	label       admission.Label
-	newRequest  func() Request
-	newResponse func() Response
+	ID              MethodID
+	options         callOptions
+	newRequest      func() Request
+	deliverResponse responseDecoder
+}
+
+type callOptions struct {
+	lane          Lane
+	flags         frameFlags
+	label         admission.Label
+	authenticator *Authenticator
 }
 
 type messagePointer[Value any] interface {
@@ -74,21 +82,43 @@ func NewMethod[Request, Response any, RequestPointer messagePointer[Request], Re
 	id MethodID, lane Lane,
 ) Method[RequestPointer, ResponsePointer] {
 	return Method[RequestPointer, ResponsePointer]{
-		ID: id, lane: lane,
-		newRequest:  func() RequestPointer { return new(Request) },
-		newResponse: func() ResponsePointer { return new(Response) },
+		ID: id, options: callOptions{lane: lane},
+		newRequest: func() RequestPointer { return new(Request) },
+		deliverResponse: func(done any, encoded []byte, payload buffer.Slice, err error) {
+			var response ResponsePointer
+			if err == nil {
+				response = new(Response)
+				err = response.UnmarshalVT(encoded)
+			}
+			done.(func(ResponsePointer, buffer.Slice, error))(response, payload, err)
+		},
 	}
 }
 
 // WithLane returns the same method on another lane.
 func (m Method[Request, Response]) WithLane(lane Lane) Method[Request, Response] {
-	m.lane = lane
+	m.options.lane = lane
 	return m
 }
 
 // WithLabel returns the same method for work with label. Each class has its own connections.
 func (m Method[Request, Response]) WithLabel(label admission.Label) Method[Request, Response] {
-	m.label = label
+	m.options.label = label
+	return m
+}
+
+// WithCiphertext returns the same method for a request whose payload is ciphertext in every byte, and may therefore
+// bypass TLS. The handler receives it only if it is unaltered.
+func (m Method[Request, Response]) WithCiphertext(authenticator *Authenticator) Method[Request, Response] {
+	m.options.flags |= flagBypass | flagAuthenticator
+	m.options.authenticator = authenticator
+	return m
+}
+
+// WithUnverifiedResponse returns the same method for a caller that knows the response's payload to be ciphertext, and
+// authenticates it itself. That payload may bypass TLS, and arrive altered.
+func (m Method[Request, Response]) WithUnverifiedResponse() Method[Request, Response] {
+	m.options.flags |= flagUnverifiedResponse
 	return m
 }
 
@@ -97,21 +127,13 @@ func (m Method[Request, Response]) WithLabel(label admission.Label) Method[Reque
 func (m Method[Request, Response]) Start(client *Client, address string, request Request, payload buffer.Slice,
 	done func(Response, buffer.Slice, error),
 ) Pending {
-	newResponse := m.newResponse
-	return client.startCall(address, m.ID, m.lane, m.label, request, payload, func(encoded []byte, payload buffer.Slice, err error) {
-		var response Response
-		if err == nil {
-			response = newResponse()
-			err = response.UnmarshalVT(encoded)
-		}
-		done(response, payload, err)
-	})
+	return client.startCall(address, m.ID, &m.options, request, payload, callback{m.deliverResponse, done})
 }
 
 // Send sends a message that has no response. Delivery is not guaranteed; an error means that it was
 // not queued.
 func (m Method[Request, Response]) Send(client *Client, address string, request Request) error {
-	return client.sendRequest(address, m.ID, m.lane, m.label, request, buffer.Slice{}, nil).err
+	return client.sendRequest(address, m.ID, &m.options, request, buffer.Slice{}, callback{}).err
 }
 
 // Call performs a call and waits for its response.

@@ -103,8 +103,8 @@ func TestInlineWritesNeverBlockAndKeepTheirOrder(t *testing.T) {
 	require.True(t, raw.hasOutput(), "no write was partial")
 
 	defer queue.closeQueue(net.ErrClosed)
-	go func() { _ = queue.runWriter(queue.secured, raw) }()
-	reader := frameReader{source: receiver}
+	go func() { _ = queue.runWriter() }()
+	reader := frameReader{secured: receiver}
 	for index := range uint64(frameCount) {
 		header, _, payload, err := reader.readFrame()
 		require.NoError(t, err)

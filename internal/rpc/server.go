@@ -34,6 +34,8 @@ type replyTarget struct {
 	responder responder
 	callID    uint64
 	label     admission.Label
+	// flags are those of the response.
+	flags frameFlags
 }
 
 func (t replyTarget) sendResponse(response Message, payload buffer.Slice, err error) {
@@ -41,7 +43,7 @@ func (t replyTarget) sendResponse(response Message, payload buffer.Slice, err er
 		return
 	}
 	if err == nil {
-		err = t.responder.sendFrame(frameHeader{kind: frameResponse, callID: t.callID}, response, payload)
+		err = t.responder.sendFrame(frameHeader{kind: frameResponse, flags: t.flags, callID: t.callID}, response, payload)
 	}
 	if err != nil {
 		// If this fails too, the connection has closed, which fails the call.
@@ -126,7 +128,10 @@ func (s *Server) startTask(class admission.Class, task func()) error {
 }
 
 func (s *Server) dispatchRequest(header frameHeader, message []byte, payload buffer.Slice, source responder) {
-	target, handler := replyTarget{source, header.callID, header.getLabel()}, s.handlers[header.method].Load()
+	target, handler := replyTarget{responder: source, callID: header.callID, label: header.getLabel()}, s.handlers[header.method].Load()
+	if header.flags&flagUnverifiedResponse != 0 {
+		target.flags = flagBypass
+	}
 	err := s.credentials.checkClusterID(header.clusterID)
 	if err == nil && handler == nil {
 		err = object.NewError(object.ServiceUnavailable, "node %s does not serve method %d", s.address, header.method)
@@ -176,15 +181,19 @@ func (s *Server) serveConnection(accepted net.Conn) {
 		s.logger.Debug("internal TLS handshake failed", "peer", accepted.RemoteAddr().String(), "error", err)
 		return
 	}
+	connection.queue.attachConnection(secured, raw)
 	go func() {
-		_ = connection.queue.runWriter(secured, raw)
+		_ = connection.queue.runWriter()
 		cancel()
 	}()
 	host, _, _ := net.SplitHostPort(accepted.RemoteAddr().String())
-	reader := frameReader{source: secured}
+	reader := frameReader{secured: secured, raw: raw}
 	for {
 		header, message, payload, err := reader.readFrame()
 		switch {
+		case errors.Is(err, errPayloadAltered):
+			s.logger.Warn("close internal connection", "peer", host, "error", err)
+			return
 		case err != nil:
 			return
 		case header.kind == framePing:

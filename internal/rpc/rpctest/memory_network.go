@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 )
@@ -118,6 +119,10 @@ func (c *memoryConnection) Write(source []byte) (int, error) {
 }
 
 func (c *memoryConnection) TryWrite(source []byte) (int, error) { return c.Write(source) }
+
+func (c *memoryConnection) WritePair(head, tail []byte) (int, error) {
+	return c.Write(slices.Concat(head, tail))
+}
 
 func (c *memoryConnection) Close() error {
 	for _, stream := range []*memoryStream{c.input, c.output} {
