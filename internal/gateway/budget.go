@@ -298,6 +298,14 @@ func (r *reservation) shrinkReservation(size int64) {
 	r.size = size
 }
 
+// isScarce extends that of the pool to a reservation so large that a second one of its bucket would have to wait.
+func (r *reservation) isScarce() bool {
+	r.pool.mutex.Lock()
+	blocksBucket := !r.pool.canGrant(r.share, r.size)
+	r.pool.mutex.Unlock()
+	return blocksBucket || r.pool.isScarce()
+}
+
 func (r *reservation) releaseMemory() { r.shrinkReservation(0) }
 
 // reservedBuffer is a buffer with its reservation. The zero value has neither.

@@ -69,7 +69,7 @@ func (r *chunkReceiver) checkPace() {
 		return
 	}
 	isSlow := r.size-r.checkedSize < r.request.size/maxFillIntervalCount
-	if r.checkedSize = r.size; !isSlow || !r.data.memory.pool.isScarce() {
+	if r.checkedSize = r.size; !isSlow || !r.data.memory.isScarce() {
 		r.timer.Reset(paceInterval)
 	} else if r.file = r.createFile(r.data.Bytes[:r.size]); r.file != nil {
 		r.data.releaseBuffer()
