@@ -18,6 +18,9 @@ const (
 	windowsPerSecond = int(ticksPerSecond / loadWindowTicks)
 	// hotWindowLoad is the load of one window at loadSplitRate.
 	hotWindowLoad = loadSplitRate / windowsPerSecond
+	// Ranges never merge, so a split needs this much load above loadSplitRate: 2 s at twice that rate, or 10 s at 1.2 times.
+	// A window adds at most hotWindowLoad, so no shorter burst is enough.
+	splitExcessLoad = 2 * loadSplitRate
 )
 
 // loadState measures a leader's request rate in short windows, and looks for a split key.
@@ -26,6 +29,8 @@ type loadState struct {
 	requestCount    int
 	// load and previousLoad count the commands and weighted reads of a window.
 	load, previousLoad int
+	// excessLoad sums the load above loadSplitRate, less the load that was missing since.
+	excessLoad int
 	// rate is the requests per second, averaged over about a second.
 	rate uint32
 
@@ -72,6 +77,8 @@ func (l *loadState) advanceWindow(tick uint64) {
 	earlierTicks := ticksPerSecond - min(elapsedTicks, ticksPerSecond)
 	l.rate = uint32((uint64(l.rate)*earlierTicks + uint64(l.requestCount)*ticksPerSecond) / (earlierTicks + elapsedTicks))
 	l.previousLoad = l.load * loadWindowTicks / int(elapsedTicks)
+	excess := min(l.load, 2*hotWindowLoad) - hotWindowLoad*int(elapsedTicks)/loadWindowTicks
+	l.excessLoad = min(max(l.excessLoad+excess, 0), splitExcessLoad)
 	l.windowStartTick, l.requestCount, l.load, l.samples = tick, 0, 0, nil
 	if l.previousLoad < hotWindowLoad || len(samples) < loadSampleCount/2 {
 		l.candidate = nil
@@ -85,7 +92,7 @@ func (l *loadState) advanceWindow(tick uint64) {
 	}
 	if getSmallerSide(l.candidate) < len(samples)/4 {
 		l.candidate = slices.MaxFunc(samples, func(left, right keys.RangeKey) int { return getSmallerSide(left) - getSmallerSide(right) })
-	} else {
+	} else if l.excessLoad == splitExcessLoad {
 		l.splitKey = l.candidate
 	}
 }

@@ -204,9 +204,34 @@ func TestLoadSplitNeedsStableBalancedKey(t *testing.T) {
 	}
 }
 
+func TestLoadSplitNeedsSustainedLoad(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		rate, busyTicks, idleTicks uint64
+		shouldSplit                bool
+	}{
+		"bursts of 1 s":      {20 * loadSplitRate, ticksPerSecond, 2 * ticksPerSecond, false},
+		"3 s at twice":       {2 * loadSplitRate, 3 * ticksPerSecond, 60 * ticksPerSecond, true},
+		"5 s slightly above": {loadSplitRate * 6 / 5, 5 * ticksPerSecond, 5 * ticksPerSecond, false},
+		"always above":       {loadSplitRate * 6 / 5, 1, 0, true},
+	} {
+		var load loadState
+		random := rand.New(rand.NewPCG(1, 0))
+		for tick := range 30 * ticksPerSecond {
+			if tick%(testCase.busyTicks+testCase.idleTicks) >= testCase.busyTicks {
+				continue
+			}
+			load.advanceWindow(1 + tick)
+			for range testCase.rate / ticksPerSecond {
+				load.recordKey(makeTestKey(random.IntN(1000)))
+			}
+		}
+		require.Equal(t, testCase.shouldSplit, load.splitKey != nil, name)
+	}
+}
+
 func TestHotRangeSplitsByLoad(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, _ keys.RangeKey) {
-		for range ticksPerSecond {
+		for range 5 * ticksPerSecond {
 			for range 3 * loadSplitRate * readsPerCommand / 2 / ticksPerSecond {
 				s.nodes[1].startRead(makeTestKey(s.random.IntN(1000)))
 			}

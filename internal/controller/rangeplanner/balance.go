@@ -12,6 +12,10 @@ const (
 	countTolerance = 0.10
 	// minLoadGap is the least difference between two stores, in requests per second, that is evened out.
 	minLoadGap = 200
+	// A balancer has its own load tolerance until the ranges' loads are settleDuration old on average. From then on, only
+	// a store that exceeds the mean by settledTolerance is relieved. The margin between the two absorbs noise.
+	settleDuration   = 30 * time.Second
+	settledTolerance = 0.30
 	// A change for load shifts between these shares of the difference. Shifting half evens it out.
 	minLoadShare, maxLoadShare = 0.02, 0.8
 	// maxTargetCount bounds the stores that are considered for one replica, and maxExchangeCount the
@@ -73,7 +77,7 @@ type balancer struct {
 	listTargets func(placed *placement, leastAssigned []*store) []*store
 	canMove     func(placed *placement, source, target *store) bool
 	move        func(placed *placement, source, target *store, reason string)
-	// loadTolerance is how far a store's load may be from the mean, and loadCooldown the least time
+	// loadTolerance is how far a store's new load may be from the mean, and loadCooldown the least time
 	// between two changes of one range for load.
 	loadTolerance float64
 	loadCooldown  time.Duration
@@ -81,9 +85,15 @@ type balancer struct {
 	stableStores       []*store
 	minCount, maxCount int
 	meanLoad           float64
+	isLoadSettled      bool
 }
 
 func (p *pass) planBalancing() {
+	weightedAge := 0.0
+	for index := range p.placements {
+		placed := &p.placements[index]
+		weightedAge += placed.load * float64(placed.averageDuration-settleDuration)
+	}
 	for _, b := range []*balancer{{
 		name: "replica", loadTolerance: 0.25, loadCooldown: 5 * time.Minute,
 		getAssignment: func(s *store) *assignment { return &s.replicas },
@@ -101,7 +111,7 @@ func (p *pass) planBalancing() {
 		},
 		move: func(placed *placement, _, target *store, reason string) { p.startTransfer(placed, target, reason) },
 	}} {
-		b.pass = p
+		b.pass, b.isLoadSettled = p, weightedAge >= 0
 		b.balanceStores()
 	}
 }
@@ -207,7 +217,7 @@ func (b *balancer) canMoveForLoad(placed *placement, source, target *store) bool
 // alone is too busy, it exchanges it for a less busy range of the target.
 func (b *balancer) balanceLoad(source *store, leastAssigned []*store) bool {
 	from := b.getAssignment(source)
-	if from.load < b.meanLoad || from.load < minLoadGap {
+	if from.load < b.meanLoad || from.load < minLoadGap || b.isLoadSettled && from.load <= b.meanLoad*(1+settledTolerance) {
 		return false
 	}
 	var candidates []candidate

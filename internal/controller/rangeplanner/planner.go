@@ -17,7 +17,6 @@ package rangeplanner
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -31,10 +30,6 @@ const (
 	reportDelay   = 1500 * time.Millisecond
 	minRetryDelay = 500 * time.Millisecond
 	maxRetryDelay = 16 * time.Second
-	// loadTimeConstant smooths request rates. After a change of leader the rate is held for
-	// loadHoldDuration, because the new leader's own measurement starts at zero.
-	loadTimeConstant = 3 * time.Second
-	loadHoldDuration = 5 * time.Second
 
 	// electionDuration is how long a range with a quorum may have no leader before that is a failure.
 	electionDuration = 3 * time.Second
@@ -72,9 +67,7 @@ type history struct {
 	// loadMovedAt is the time of the last change for load; 0 if there was none.
 	loadMovedAt time.Duration
 
-	load          float64
-	leaderStoreID uint64
-	loadHeldUntil time.Duration
+	loadEstimate
 	// seenAt is the time of the last pass, and ledAt that of the first or of the last one with a leader.
 	seenAt, ledAt time.Duration
 }
@@ -197,22 +190,16 @@ func (t *Topology) canLead(report *pb.RangeReport, replica *pb.ReplicaDescriptor
 
 // observeRange returns the history of a range, updated with its report.
 func (p *Planner) observeRange(report *pb.RangeReport, now time.Duration) *history {
-	rate, leaderStoreID := float64(report.RequestsPerSecond), report.Location.LeaderStoreId
 	known := p.histories[report.Location.Range.RangeId]
 	if known == nil {
-		known = &history{load: rate, leaderStoreID: leaderStoreID, seenAt: now, ledAt: now}
+		known = &history{seenAt: now, ledAt: now}
 		p.histories[report.Location.Range.RangeId] = known
 	}
-	if known.leaderStoreID != leaderStoreID {
-		known.leaderStoreID, known.loadHeldUntil = leaderStoreID, now+loadHoldDuration
-	}
-	if rate != known.load && (now >= known.loadHeldUntil || rate > known.load) {
-		known.load = rate + (known.load-rate)*math.Exp(-float64(now-known.seenAt)/float64(loadTimeConstant))
-	}
+	known.recordRate(report, now-known.seenAt)
 	if known.change != nil && !known.change.isRunning && now >= known.idleAt {
 		known.change = nil
 	}
-	if known.seenAt = now; leaderStoreID != 0 {
+	if known.seenAt = now; report.Location.LeaderStoreId != 0 {
 		known.ledAt = now
 	}
 	return known

@@ -2,6 +2,7 @@ package rangeplanner
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -141,6 +142,40 @@ func TestLoadIsEvenedOutWithoutThrashing(t *testing.T) {
 		changeCount := s.moveCount + s.transferCount
 		runWithNoise(200)
 		require.LessOrEqual(t, s.moveCount+s.transferCount-changeCount, 2, "size %v", size)
+	}
+}
+
+// Each of 1,000 clients stays on one range for 10 s on average, so the rates have slow noise around constant means.
+func TestConstantLoadSpreadsQuicklyAndSettles(t *testing.T) {
+	for seed := range uint64(4) {
+		const rangeCount, clientCount, clientRate = 60, 1000, 100
+		s := newSimulation(t, seed, 15, rangeCount+1)
+		s.runUntilIdle()
+		zipf := rand.NewZipf(s.random, 1.1, 20, rangeCount-1)
+		rangeIndexes := make([]uint64, clientCount)
+		runWithLoad := func(seconds int) {
+			for range seconds {
+				rates := make([]uint32, rangeCount+1)
+				for client := range rangeIndexes {
+					if rangeIndexes[client] == 0 || s.random.IntN(10) == 0 {
+						rangeIndexes[client] = 1 + zipf.Uint64()
+					}
+					rates[rangeIndexes[client]] += clientRate
+				}
+				for index, rate := range rates {
+					s.updateRange(index, func(report *pb.RangeReport) { report.RequestsPerSecond = rate })
+				}
+				s.runFor(time.Second)
+			}
+		}
+		runWithLoad(5)
+		for _, node := range s.nodes {
+			require.Less(t, s.getTotals(node).leaderLoad, 1.5*clientCount*clientRate/15, "seed %d", seed)
+		}
+		runWithLoad(115)
+		changeCount := s.moveCount + s.transferCount
+		runWithLoad(180)
+		require.LessOrEqual(t, s.moveCount+s.transferCount-changeCount, 6, "seed %d", seed)
 	}
 }
 

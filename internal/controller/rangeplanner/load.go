@@ -1,0 +1,50 @@
+package rangeplanner
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// A leader averages its request rate over about a second, from zero after an election or a split.
+	rateWarmupDuration = 2 * time.Second
+	maxAverageDuration = time.Minute
+	// An average restarts when the rate has exceeded loadStepFactor times its value, plus minLoadGap.
+	loadStepFactor = 4
+)
+
+// loadEstimate averages a range's request rate since its last step up or split, over at most maxAverageDuration. A new load
+// thus shows within seconds, and a constant one has ever less noise.
+type loadEstimate struct {
+	load            float64
+	averageDuration time.Duration
+
+	leaderStoreID uint64
+	endKey        []byte
+	// remainingWarmup is the time for which the leader still reports too low a rate.
+	remainingWarmup time.Duration
+}
+
+// recordRate takes report as the rate of the last elapsed duration.
+func (e *loadEstimate) recordRate(report *pb.RangeReport, elapsed time.Duration) {
+	rate, location := float64(report.RequestsPerSecond), report.Location
+	e.remainingWarmup = max(0, e.remainingWarmup-elapsed)
+	if !bytes.Equal(e.endKey, location.Range.EndKey) {
+		e.endKey, e.load, e.averageDuration, e.remainingWarmup = location.Range.EndKey, e.load/2, 0, rateWarmupDuration
+	}
+	if e.leaderStoreID != location.LeaderStoreId {
+		e.leaderStoreID, e.remainingWarmup = location.LeaderStoreId, rateWarmupDuration
+	}
+	if rate > loadStepFactor*e.load+minLoadGap {
+		e.averageDuration, e.remainingWarmup = 0, rateWarmupDuration
+	}
+	switch {
+	case e.remainingWarmup > 0 && e.averageDuration == 0:
+		e.load = max(e.load, rate)
+	case e.remainingWarmup == 0 && elapsed > 0:
+		e.averageDuration = min(e.averageDuration, maxAverageDuration) + elapsed
+		e.load += (rate - e.load) * float64(elapsed) / float64(e.averageDuration)
+	}
+}
