@@ -49,7 +49,7 @@ func (g *Gateway) putObject(
 func (g *Gateway) checkPrecondition(ctx context.Context, request *PutObjectRequest, token *pb.RequestToken) error {
 	command := &pb.Command{Token: token, Precondition: request.Precondition, Operation: &pb.Command_CheckPrecondition{CheckPrecondition: &pb.Empty{}}}
 	return g.runInBucket(ctx, request.Bucket, func(bucketID uint64) error {
-		if err := g.stampCommand(&request.Caller, command); err != nil {
+		if err := g.stampCommand(&request.Caller, command, nil); err != nil {
 			return err
 		}
 		_, err := g.metadata.CheckPrecondition(ctx, keys.MakeObjectKey(bucketID, request.Key), command)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const testWriteDuration = 10 * time.Millisecond
@@ -121,4 +122,45 @@ func TestStalledBatchesDelayALaterWriteOnlyBriefly(t *testing.T) {
 		require.Equal(t, maxBatchDelay, time.Since(start))
 		writes.Wait()
 	})
+}
+
+func TestPanicOfALeaderFailsOnlyItsBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 200
+		cluster, g, _ := newLimitedGateway(t)
+		var hasPanicked atomic.Bool
+		cluster.beforeWrite = func(size int) {
+			if time.Sleep(testWriteDuration); size > getEncryptedSize(100) && hasPanicked.CompareAndSwap(false, true) {
+				panic("test")
+			}
+		}
+		var writes sync.WaitGroup
+		var successCount, failureCount atomic.Int32
+		for index := range writeCount {
+			writes.Go(func() {
+				defer func() { _ = recover() }()
+				if err := putBulkObject(t.Context(), g, index, makeBody(generateBytes(100))); err == nil {
+					successCount.Add(1)
+				} else if assert.ErrorIs(t, err, object.InternalError) {
+					failureCount.Add(1)
+				}
+			})
+		}
+		writes.Wait()
+		require.Positive(t, failureCount.Load())
+		require.EqualValues(t, writeCount-1, successCount.Load()+failureCount.Load())
+		require.EqualValues(t, successCount.Load(), countVersions(t, g))
+		require.Zero(t, g.writeQueues[admission.ClassBulk].runningCount)
+	})
+}
+
+func TestCommandsOfABatchKeepTheirSignedDates(t *testing.T) {
+	_, g := newFakeCluster(t)
+	var recent *pb.CommandTime
+	for _, signedAt := range []int64{1, 1, 2, 0, 1} {
+		command := &pb.Command{}
+		require.NoError(t, g.stampCommand(&Caller{SignedAt: signedAt}, command, recent))
+		require.Equal(t, signedAt, command.Time.SignedAtUs)
+		recent = command.Time
+	}
 }
