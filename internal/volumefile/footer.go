@@ -99,7 +99,7 @@ func (f *memberFile) findFooterEntry(id ChunkID) (entry, bool, error) {
 func (f *memberFile) isFooterDue() bool {
 	footerSize, logSize := f.footer.end-f.footer.start, f.end-f.footer.end
 	return f.footer.offset == 0 || f.isTailTorn ||
-		int64(f.delta.Len()) > min(max(1024, f.totals.ShardCount/8), 65536) ||
+		int64(f.delta.entryCount) > min(max(1024, f.totals.ShardCount/8), 65536) ||
 		logSize > max(64<<20, 16*footerSize) || f.isSettled && logSize > max(2*maxReadSize, footerSize)
 }
 
@@ -116,7 +116,7 @@ func (f *memberFile) appendFooter() (footer, error) {
 		return footer{}, err
 	}
 	next := footer{start: f.end, pagesOffset: tableEnd, offset: tableEnd}
-	pages := AllocateBlocks(min(256, len(f.footer.firstIDs)+f.delta.Len()/entriesPerPage+1) * BlockSize)[:0]
+	pages := AllocateBlocks(min(256, len(f.footer.firstIDs)+f.delta.entryCount/entriesPerPage+1) * BlockSize)[:0]
 	var pending []entry
 	for position := (cursor{}); !position.isDone; {
 		entries, err := f.readEntries(&position)

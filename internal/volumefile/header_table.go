@@ -46,8 +46,8 @@ func (t headerTable) listRows() iter.Seq2[int64, []byte] {
 // cacheDescriptor remembers the descriptor of a synced shard record until the next footer stores it.
 func (f *memberFile) cacheDescriptor(record layout, descriptor []byte) {
 	if record.payloadSize >= minTabledPayloadSize {
-		f.deltaMutex.Lock()
-		defer f.deltaMutex.Unlock()
+		f.deltaHeadersMutex.Lock()
+		defer f.deltaHeadersMutex.Unlock()
 		f.deltaHeaders = f.deltaHeaders.appendRow(record.offset, descriptor)
 	}
 }
@@ -67,8 +67,8 @@ func (f *memberFile) readHeaderTable() headerTable {
 			}
 		}
 	}
-	f.deltaMutex.Lock()
-	defer f.deltaMutex.Unlock()
+	f.deltaHeadersMutex.Lock()
+	defer f.deltaHeadersMutex.Unlock()
 	return append(stored, f.deltaHeaders...)
 }
 

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/tidwall/btree"
 )
 
 // entry is the index entry of one shard. It contains no pointers.
@@ -62,10 +60,10 @@ type memberFile struct {
 	// unsavedMarks are applied to the index, but the disk had no space for their records.
 	unsavedMarks map[recordKind][]ChunkID
 
-	deltaMutex sync.Mutex
-	delta      *btree.BTreeG[entry]
+	delta *delta
 	// deltaHeaders has the rows of the records after the footer.
-	deltaHeaders headerTable
+	deltaHeaders      headerTable
+	deltaHeadersMutex sync.Mutex
 }
 
 func newMemberFile(file File, seed checksumSeed) *memberFile {
@@ -80,16 +78,8 @@ func (f *memberFile) setEnd(end int64) {
 	f.size.Store(end)
 }
 
-func newDelta() *btree.BTreeG[entry] {
-	isLess := func(left, right entry) bool { return compareIDs(left.id, right.id) < 0 }
-	return btree.NewBTreeGOptions(isLess, btree.Options{Degree: 64, NoLocks: true})
-}
-
 func (f *memberFile) findEntry(id ChunkID) (entry, bool, error) {
-	f.deltaMutex.Lock()
-	found, ok := f.delta.Get(entry{id: id})
-	f.deltaMutex.Unlock()
-	if ok {
+	if found, ok := f.delta.findEntry(id); ok {
 		return found, !found.isDeleted(), nil
 	}
 	return f.findFooterEntry(id)
@@ -97,15 +87,7 @@ func (f *memberFile) findEntry(id ChunkID) (entry, bool, error) {
 
 // putEntry adds or replaces an entry, or with flagDeleted removes one.
 func (f *memberFile) putEntry(next entry) error {
-	var previous entry
-	var exists bool
-	f.deltaMutex.Lock()
-	if next.isDeleted() && len(f.footer.firstIDs) == 0 {
-		previous, exists = f.delta.Delete(next)
-	} else {
-		previous, exists = f.delta.Set(next)
-	}
-	f.deltaMutex.Unlock()
+	previous, exists := f.delta.putEntry(next)
 	if !exists {
 		var err error
 		if previous, exists, err = f.findFooterEntry(next.id); err != nil {
@@ -158,24 +140,21 @@ func (f *memberFile) readEntries(position *cursor) (entries []entry, err error) 
 	isOutside := func(e entry) bool {
 		return compareIDs(e.id, position.next) < 0 || !limit.isDone && compareIDs(e.id, limit.next) >= 0
 	}
-	remaining := 8 * entriesPerPage
-	f.deltaMutex.Lock()
-	f.delta.Ascend(entry{id: position.next}, func(changed entry) bool {
-		if isOutside(changed) {
-			return false
-		}
-		if remaining--; remaining < 0 {
-			limit = cursor{next: changed.id}
-			return false
-		}
+	const maxChangeCount = 8 * entriesPerPage
+	changes := f.delta.listEntries(position.next, limit, maxChangeCount+1)
+	if len(changes) > maxChangeCount {
+		changes, limit = changes[:maxChangeCount], cursor{next: changes[maxChangeCount].id}
+	}
+	if len(entries) == 0 {
+		entries, changes = changes, nil
+	}
+	for _, changed := range changes {
 		if index, exists := slices.BinarySearchFunc(entries, changed.id, compareEntryToID); exists {
 			entries[index] = changed
 		} else {
 			entries = slices.Insert(entries, index, changed)
 		}
-		return true
-	})
-	f.deltaMutex.Unlock()
+	}
 	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.isDeleted() || isOutside(e) })
 	*position = limit
 	return entries, nil
