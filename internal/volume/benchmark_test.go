@@ -47,7 +47,8 @@ func (w workload) startClients(b *testing.B) (clients []*volume.Client) {
 		cluster.openVolume(w.dataCount, nodeIndexes...)
 	}
 	for _, node := range cluster.nodes {
-		client := volume.NewClient(volume.Options{Client: node.Client, Metadata: cluster, LocalAddress: node.Address, Logger: slog.New(slog.DiscardHandler)})
+		client := volume.NewClient(volume.Options{Client: node.Client, Metadata: cluster, LocalAddress: node.Address,
+			GetClusterVersion: cluster.getClusterVersion, Logger: slog.New(slog.DiscardHandler)})
 		b.Cleanup(client.Close)
 		clients = append(clients, client)
 	}

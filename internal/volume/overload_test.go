@@ -14,14 +14,20 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
 // replaceWriteHandler makes a node discard shards and answer with the result of handle, which may block.
 func (c *testCluster) replaceWriteHandler(nodeIndex int, handle func() error) {
-	rpc.WriteShard.HandleAsync(c.nodes[nodeIndex].Server, func(_ *pb.WriteShardRequest, payload buffer.Slice, reply rpc.Reply[*pb.Empty]) {
+	answer := func(payload buffer.Slice, reply rpc.Reply[*pb.Empty]) {
 		payload.Release()
 		go func() { reply.Send(&pb.Empty{}, handle()) }()
+	}
+	server := c.nodes[nodeIndex].Server
+	rpc.WriteShard.HandleAsync(server, func(_ *pb.WriteShardRequest, payload buffer.Slice, reply rpc.Reply[*pb.Empty]) {
+		answer(payload, reply)
 	})
+	volume.WriteShardBatch.HandleAsync(server, func(_ *volume.ShardBatch, payload buffer.Slice, reply rpc.Reply[*pb.Empty]) { answer(payload, reply) })
 }
 
 // If a refusal moved the chunk, the other members would write their shards again on every retry,
@@ -42,7 +48,7 @@ func TestFullQueueCausesAResendOfOnlyTheRefusedShard(t *testing.T) {
 			})
 			chunk := writeChunk(t, cluster.newClient(0), size)
 			require.EqualValues(t, 4, requestCount.Load())
-			require.EqualValues(t, 2+4, cluster.requestCounts[rpc.WriteShard.ID].Load())
+			require.EqualValues(t, 2+4, cluster.countWriteRequests())
 			require.Equal(t, 1, cluster.countShards(records[chunk.address.VolumeID-1], 0))
 		})
 	}
@@ -90,7 +96,7 @@ func TestCanceledWritesCountAsInFlightUntilAnswered(t *testing.T) {
 		defer cancel()
 		_, err := tryWriteChunk(ctx, client, 1<<20)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-		require.EqualValues(t, 2*windowChunkCount, cluster.requestCounts[rpc.WriteShard.ID].Load())
+		require.EqualValues(t, 2*windowChunkCount, cluster.countWriteRequests())
 		close(answer)
 		writeChunk(t, client, 1<<20)
 	})

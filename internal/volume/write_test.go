@@ -130,13 +130,13 @@ func TestBusyNodeCausesNoHedging(t *testing.T) {
 		cluster.openVolume(1, 1, 2, 3)
 		local := cluster.openVolume(1, 0, 1, 2)
 		cluster.chooseFault = func(address string, method rpc.MethodID) (fault rpc.Fault) {
-			if address == cluster.nodes[0].Address && method == rpc.WriteShard.ID {
+			if address == cluster.nodes[0].Address && method == volume.WriteShardBatch.ID {
 				fault.Delay = 2 * time.Second
 			}
 			return fault
 		}
 		require.Equal(t, local.Id, writeChunk(t, cluster.newClient(0), 10).address.VolumeID)
-		require.EqualValues(t, 3, cluster.requestCounts[rpc.WriteShard.ID].Load())
+		require.EqualValues(t, 3, cluster.countWriteRequests())
 	})
 }
 
@@ -158,7 +158,7 @@ func TestStallOfEveryDiskCausesBoundedHedging(t *testing.T) {
 			})
 		}
 		writers.Wait()
-		require.LessOrEqual(t, cluster.requestCounts[rpc.WriteShard.ID].Load(), int64(3*3*50))
+		require.LessOrEqual(t, cluster.countWriteRequests(), int64(3*3*50))
 	})
 }
 

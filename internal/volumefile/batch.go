@@ -6,6 +6,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/crc32c"
+	"github.com/rangestore/rangestore/internal/packed"
 )
 
 // batch collects records for one write call, before their file offset is known. It copies headers
@@ -93,6 +94,16 @@ func (b *batch) addRecord(kind recordKind, id ChunkID, descriptor, checksums []b
 	}
 	b.staging = append(b.staging, payload.Bytes[splicedSize:]...)
 	b.size = record.getEnd()
+}
+
+// addShards adds the shards of headers, which countShards has accepted for payload.
+func (b *batch) addShards(headers ShardHeaders, payload buffer.Slice) {
+	remaining := payload.Bytes
+	for input := (packed.Decoder{Data: headers}); len(input.Data) > 0; {
+		shard := decodeNextShard(&input)
+		payload.Bytes, remaining = remaining[:shard.payloadSize], remaining[shard.payloadSize:]
+		b.addRecord(kindShard, shard.id, shard.descriptor, shard.checksums, payload)
+	}
 }
 
 // addIDs adds a record whose payload is ids.

@@ -95,6 +95,29 @@ func writeShards(member *Member, isRepair bool, shards ...testShard) (firstErr e
 	return firstErr
 }
 
+func encodeShards(t testing.TB, shards []testShard) (ShardHeaders, buffer.Slice) {
+	var headers []*pb.ShardHeader
+	var payload []byte
+	for _, shard := range shards {
+		headers, payload = append(headers, shard.getHeader()), append(payload, shard.getContent().Bytes...)
+	}
+	encoded, err := EncodeShardHeaders(headers, payload)
+	require.NoError(t, err)
+	return encoded, buffer.Slice{Bytes: payload}
+}
+
+func writeEncodedShards(member *Member, headers ShardHeaders, payload buffer.Slice) error {
+	result := make(chan error, 1)
+	member.WriteShards(headers, payload, false, func(err error) { result <- err })
+	return <-result
+}
+
+// writeShardsTogether writes shards with one call of WriteShards.
+func writeShardsTogether(t testing.TB, member *Member, shards ...testShard) error {
+	headers, payload := encodeShards(t, shards)
+	return writeEncodedShards(member, headers, payload)
+}
+
 // readShard fails the test if the member returns wrong bytes.
 func readShard(t testing.TB, member *Member, shard testShard) error {
 	t.Helper()

@@ -109,7 +109,12 @@ func TestCrashAtEveryOperationKeepsAcknowledgedState(t *testing.T) {
 					shards[0].size = alignedPayloadSize + 100
 				}
 				written := slices.Concat(shards, live[:min(1, len(live))])
-				recorder.runChange(t, written, statePresent, func() error { return writeShards(member, isRepair, written...) })
+				recorder.runChange(t, written, statePresent, func() error {
+					if !isRepair && round%2 == 0 {
+						return writeShardsTogether(t, member, written...)
+					}
+					return writeShards(member, isRepair, written...)
+				})
 				live = append(live, shards...)
 			}
 			for round := range 12 {
