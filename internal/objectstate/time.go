@@ -44,14 +44,6 @@ func observeTime(state *pb.ObjectRangeState, sample *pb.CommandTime) commandTime
 	return now
 }
 
-// observeCommandTime is observeTime for the command that t applies.
-func (t *transaction) observeCommandTime() commandTime {
-	if !t.isFormat1Command() && t.command.Time.GetUptimeUs() > t.state.UptimeUs {
-		t.state.SampleSequence = t.state.Sequence
-	}
-	return observeTime(t.state, t.command.Time)
-}
-
 // chooseLastModified returns the time of the version that follows h.current. It never decreases within
 // a key. If a wrong clock has put the key's time in the future, it still advances by a whole second,
 // the resolution of If-Modified-Since, for each write that is not within a second of the previous one.

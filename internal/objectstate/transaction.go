@@ -16,7 +16,9 @@ type transaction struct {
 	tombstones *tombstoneTracker
 	key        keys.RangeKey
 	command    *pb.Command
-	now        commandTime
+	// version is the cluster version that the command requires.
+	version clusterversion.Version
+	now     commandTime
 	// writeBuffer holds the value that is being encoded.
 	writeBuffer []byte
 }
@@ -39,16 +41,32 @@ func (t *transaction) endTransaction() error {
 
 // isFormat1Command reports whether the first release logged the command. Another replica may have
 // applied it with that release, so it must still have exactly the effect that it had there.
-func (t *transaction) isFormat1Command() bool { return t.command.RequiredVersion == 0 }
+func (t *transaction) isFormat1Command() bool { return t.version == 0 }
 
 // predatesVersion3 reports whether the command must have exactly the effect that it has in the second release.
-func (t *transaction) predatesVersion3() bool {
-	return t.command.RequiredVersion < clusterversion.Third
+func (t *transaction) predatesVersion3() bool { return t.version < clusterversion.Third }
+
+// beginCommand merges the version and the time of a command into the range state.
+func (t *transaction) beginCommand(version clusterversion.Version, sample *pb.CommandTime) {
+	t.version, t.state.FormatVersion = version, max(t.state.FormatVersion, version)
+	if !t.isFormat1Command() && sample.GetUptimeUs() > t.state.UptimeUs {
+		t.state.SampleSequence = t.state.Sequence
+	}
+	t.now = observeTime(t.state, sample)
+}
+
+// applyEncodedCommand returns nil after a failure.
+func (t *transaction) applyEncodedCommand(encoded []byte) *pb.Outcome {
+	command := &pb.Command{}
+	if t.recordFailure(CommandSchema.DecodeCommand(encoded, command)); t.err != nil {
+		return nil
+	}
+	return t.applyCommand(command)
 }
 
 func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 	t.command = command
-	t.now = t.observeCommandTime()
+	t.beginCommand(command.RequiredVersion, command.Time)
 	switch operation := command.Operation.(type) {
 	case *pb.Command_CommitPart:
 		return t.commitPart(operation.CommitPart)
