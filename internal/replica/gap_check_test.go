@@ -130,7 +130,7 @@ func buildImages(t *testing.T) (images []*vfs.MemFS) {
 // listDamages returns damaged forms of content. nil stands for a deleted file.
 func listDamages(content []byte, older [][]byte) map[string][]byte {
 	damages := map[string][]byte{"deleted": nil, "emptied": {}, "zeroed": make([]byte, len(content))}
-	// A WAL ends in zeros.
+	// A WAL may end in zeros.
 	size := len(strings.TrimRight(string(content), "\x00"))
 	for _, offset := range []int{0, size / 3, size / 65536 * 32768, size - 12, size - 10} {
 		if offset >= 0 && offset < size {
