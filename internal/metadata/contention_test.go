@@ -56,22 +56,6 @@ func TestBackoffGrowsWithTheContendersUpToTheTimeout(t *testing.T) {
 	require.Empty(t, table.contests)
 }
 
-func TestRejectionsOfOneKeyAreProposedTogether(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var table contentionTable
-		table.addContender(testKey)
-		start, delays := time.Now(), make(chan time.Duration, 2)
-		propose := func() { delays <- time.Since(start) }
-		table.queueRejection(testKey, 10*time.Millisecond, propose)
-		time.Sleep(4 * time.Millisecond)
-		table.queueRejection(testKey, 20*time.Millisecond, propose)
-		require.Equal(t, 10*time.Millisecond, <-delays)
-		require.Equal(t, 10*time.Millisecond, <-delays)
-		table.queueRejection(testKey, 20*time.Millisecond, propose)
-		require.Equal(t, 30*time.Millisecond, <-delays)
-	})
-}
-
 func TestEndingTheTurnOfAnUncontestedKeyAllocatesNothing(t *testing.T) {
 	var table contentionTable
 	table.addContender(otherKey)

@@ -29,7 +29,7 @@ func (s *service) checkPrecondition(ctx context.Context, key keys.RangeKey, body
 		case err != nil:
 			return nil, err
 		case !wouldProceed:
-			result, err := s.logRejection(ctx, key, body, backoff/2)
+			result, err := s.logRejection(ctx, key, body)
 			if err == nil {
 				// The jitter keeps the losers of one round from returning together.
 				time.Sleep(backoff - rand.N(backoff/4+1) - time.Since(start))
@@ -59,16 +59,14 @@ func (s *service) previewPrecondition(key keys.RangeKey, command *pb.Command) (w
 	return wouldProceed, errors.Join(err, view.Iterator.Close())
 }
 
-// logRejection proposes a check that is expected to fail, through queueRejection, and returns its outcome.
-func (s *service) logRejection(ctx context.Context, key keys.RangeKey, command []byte, delay time.Duration) ([]byte, error) {
+// logRejection proposes a check that is expected to fail, and returns its outcome.
+func (s *service) logRejection(ctx context.Context, key keys.RangeKey, command []byte) ([]byte, error) {
 	type outcome struct {
 		result []byte
 		err    error
 	}
 	outcomes := make(chan outcome, 1)
-	s.contention.queueRejection(key, delay, func() {
-		s.Store.Propose(key, command, func(result []byte, err error) { outcomes <- outcome{result, err} })
-	})
+	s.Store.Propose(key, command, func(result []byte, err error) { outcomes <- outcome{result, err} })
 	select {
 	case applied := <-outcomes:
 		return applied.result, applied.err

@@ -7,9 +7,8 @@
 //     is durable. Applied state is not synced: the log replays it.
 //  2. A range boundary falls only between range keys, and a split is one atomic batch.
 //  3. The spans of a store's replicas are disjoint, and the store has no record outside them.
-//  4. A read is confirmed by a quorum after it arrived, in a round of heartbeats or by the commit of
-//     a command. Its bounds check and the opening of its iterator are atomic with respect to
-//     splits, snapshots and removal.
+//  4. A read is confirmed by a quorum after it arrived. Its bounds check and the opening of its
+//     iterator are atomic with respect to splits, snapshots and removal.
 //  5. A replica that can have existed in an earlier boot handles no Raft message until it has
 //     recovered, because its disk may have been restored from an old image. Replicas that have not
 //     recovered do not vouch for each other.

@@ -278,25 +278,6 @@ func TestOneResetConnectionDeposesNoLeader(t *testing.T) {
 	})
 }
 
-func TestCommittedCommandConfirmsTheReadsThatPrecedeIt(t *testing.T) {
-	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
-		messageCount := s.messageCount
-		outcome := s.nodes[1].startWriteAndRead(key)
-		s.deliverAll(0, 1, 2)
-		require.Equal(t, listResult{length: 1}, outcome.listResult)
-		require.Equal(t, messageCount+4, s.messageCount, "one append and one response per follower")
-
-		s.electLeader(key, 2, 0)
-		require.True(t, s.writeAmong(key, 2, 0).isSuccess())
-		outcome = s.nodes[1].startWriteAndRead(key)
-		s.deliverAll(1)
-		require.False(t, outcome.isAnswered, "a deposed leader commits nothing")
-		s.runTicks(2*checkQuorumTicks, 0, 1, 2)
-		require.True(t, outcome.isAnswered)
-		require.Zero(t, s.nodes[1].requestSize.Load())
-	})
-}
-
 func TestHandOverWaitsForASuccessorThatIsBrieflySuspect(t *testing.T) {
 	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
 		s.resetConnections(0, 1)

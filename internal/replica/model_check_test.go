@@ -137,10 +137,8 @@ func (m *modelRun) chooseGroup(first int) []int {
 }
 
 func (m *modelRun) writeKey(node *simulatedNode, key keys.RangeKey) {
-	if m.commandCount%2 == 0 {
-		node.startWrite(key)
-	} else {
-		node.startWriteAndRead(key)
+	if node.startWrite(key); m.commandCount%2 == 0 {
+		node.startRead(key)
 	}
 }
 

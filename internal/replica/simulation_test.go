@@ -436,16 +436,6 @@ func (n *simulatedNode) startRead(key keys.RangeKey) *requestOutcome {
 	return outcome
 }
 
-// startWriteAndRead checks both requests, and returns the outcome of the read.
-func (n *simulatedNode) startWriteAndRead(key keys.RangeKey) *requestOutcome {
-	s := n.simulation
-	s.commandCount++
-	outcome, length := &requestOutcome{}, s.acknowledged[string(key)]
-	n.ProposeAndRead(key, fmt.Append(nil, s.commandCount), []Reader{makeReader(key, s.makeResultCheck(key, length, outcome))},
-		makeProposalCallback(s.makeResultCheck(key, length+1, &requestOutcome{})))
-	return outcome
-}
-
 func (s *simulation) makeResultCheck(key keys.RangeKey, minLength uint64, outcome *requestOutcome) func(listResult) {
 	return func(result listResult) {
 		if outcome.isAnswered {
