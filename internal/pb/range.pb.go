@@ -578,6 +578,167 @@ func (x *RangeResponse) GetIsDiverged() bool {
 	return false
 }
 
+// CommandBatch is the commands of one class that a caller has for one node. It requires cluster version 3.
+type CommandBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each command: its tenant and its timeout in milliseconds as varints, then its key and its body, each with a varint length.
+	Commands      []byte `protobuf:"bytes,1,opt,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommandBatch) Reset() {
+	*x = CommandBatch{}
+	mi := &file_range_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandBatch) ProtoMessage() {}
+
+func (x *CommandBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_range_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandBatch.ProtoReflect.Descriptor instead.
+func (*CommandBatch) Descriptor() ([]byte, []int) {
+	return file_range_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CommandBatch) GetCommands() []byte {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
+// CommandResults answers some commands of a CommandBatch. Each command is answered once.
+type CommandResults struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each command with a result: its index as a varint, then the result with a varint length.
+	Results       []byte            `protobuf:"bytes,1,opt,name=results,proto3" json:"results,omitempty"`
+	Failures      []*CommandFailure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommandResults) Reset() {
+	*x = CommandResults{}
+	mi := &file_range_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandResults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandResults) ProtoMessage() {}
+
+func (x *CommandResults) ProtoReflect() protoreflect.Message {
+	mi := &file_range_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandResults.ProtoReflect.Descriptor instead.
+func (*CommandResults) Descriptor() ([]byte, []int) {
+	return file_range_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CommandResults) GetResults() []byte {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *CommandResults) GetFailures() []*CommandFailure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+// CommandFailure has a redirect or an error.
+type CommandFailure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Redirect      *RangeResponse         `protobuf:"bytes,2,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	Error         *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommandFailure) Reset() {
+	*x = CommandFailure{}
+	mi := &file_range_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandFailure) ProtoMessage() {}
+
+func (x *CommandFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_range_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandFailure.ProtoReflect.Descriptor instead.
+func (*CommandFailure) Descriptor() ([]byte, []int) {
+	return file_range_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CommandFailure) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CommandFailure) GetRedirect() *RangeResponse {
+	if x != nil {
+		return x.Redirect
+	}
+	return nil
+}
+
+func (x *CommandFailure) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 // ChangeRangeRequest goes to a range's leader, which answers when the change has finished.
 type ChangeRangeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -596,7 +757,7 @@ type ChangeRangeRequest struct {
 
 func (x *ChangeRangeRequest) Reset() {
 	*x = ChangeRangeRequest{}
-	mi := &file_range_proto_msgTypes[6]
+	mi := &file_range_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +769,7 @@ func (x *ChangeRangeRequest) String() string {
 func (*ChangeRangeRequest) ProtoMessage() {}
 
 func (x *ChangeRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[6]
+	mi := &file_range_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +782,7 @@ func (x *ChangeRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRangeRequest) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{6}
+	return file_range_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeRangeRequest) GetRangeId() uint64 {
@@ -677,7 +838,7 @@ type BootstrapPlan struct {
 
 func (x *BootstrapPlan) Reset() {
 	*x = BootstrapPlan{}
-	mi := &file_range_proto_msgTypes[7]
+	mi := &file_range_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +850,7 @@ func (x *BootstrapPlan) String() string {
 func (*BootstrapPlan) ProtoMessage() {}
 
 func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[7]
+	mi := &file_range_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +863,7 @@ func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPlan.ProtoReflect.Descriptor instead.
 func (*BootstrapPlan) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{7}
+	return file_range_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BootstrapPlan) GetClusterId() uint64 {
@@ -733,7 +894,7 @@ type StoreIdentity struct {
 
 func (x *StoreIdentity) Reset() {
 	*x = StoreIdentity{}
-	mi := &file_range_proto_msgTypes[8]
+	mi := &file_range_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +906,7 @@ func (x *StoreIdentity) String() string {
 func (*StoreIdentity) ProtoMessage() {}
 
 func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[8]
+	mi := &file_range_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +919,7 @@ func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreIdentity.ProtoReflect.Descriptor instead.
 func (*StoreIdentity) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{8}
+	return file_range_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreIdentity) GetStoreId() uint64 {
@@ -808,7 +969,7 @@ type StoreRequest struct {
 
 func (x *StoreRequest) Reset() {
 	*x = StoreRequest{}
-	mi := &file_range_proto_msgTypes[9]
+	mi := &file_range_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +981,7 @@ func (x *StoreRequest) String() string {
 func (*StoreRequest) ProtoMessage() {}
 
 func (x *StoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_range_proto_msgTypes[9]
+	mi := &file_range_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +994,7 @@ func (x *StoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRequest.ProtoReflect.Descriptor instead.
 func (*StoreRequest) Descriptor() ([]byte, []int) {
-	return file_range_proto_rawDescGZIP(), []int{9}
+	return file_range_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreRequest) GetBootstrap() *BootstrapPlan {
@@ -855,7 +1016,7 @@ var File_range_proto protoreflect.FileDescriptor
 const file_range_proto_rawDesc = "" +
 	"\n" +
 	"\vrange.proto\x12\n" +
-	"rangestore\x1a\rwitness.proto\"\x94\x01\n" +
+	"rangestore\x1a\fcommon.proto\x1a\rwitness.proto\"\x94\x01\n" +
 	"\x11ReplicaDescriptor\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x19\n" +
@@ -894,7 +1055,16 @@ const file_range_proto_rawDesc = "" +
 	"isRedirect\x12/\n" +
 	"\x05hints\x18\x03 \x03(\v2\x19.rangestore.RangeLocationR\x05hints\x12\x1f\n" +
 	"\vis_diverged\x18\x0f \x01(\bR\n" +
-	"isDiverged\"\xf3\x01\n" +
+	"isDiverged\"*\n" +
+	"\fCommandBatch\x12\x1a\n" +
+	"\bcommands\x18\x01 \x01(\fR\bcommands\"b\n" +
+	"\x0eCommandResults\x12\x18\n" +
+	"\aresults\x18\x01 \x01(\fR\aresults\x126\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1a.rangestore.CommandFailureR\bfailures\"\x86\x01\n" +
+	"\x0eCommandFailure\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x125\n" +
+	"\bredirect\x18\x02 \x01(\v2\x19.rangestore.RangeResponseR\bredirect\x12'\n" +
+	"\x05error\x18\x03 \x01(\v2\x11.rangestore.ErrorR\x05error\"\xf3\x01\n" +
 	"\x12ChangeRangeRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +
@@ -945,7 +1115,7 @@ func file_range_proto_rawDescGZIP() []byte {
 }
 
 var file_range_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_range_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_range_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_range_proto_goTypes = []any{
 	(ReplicaRole)(0),           // 0: rangestore.ReplicaRole
 	(RequestKind)(0),           // 1: rangestore.RequestKind
@@ -955,29 +1125,36 @@ var file_range_proto_goTypes = []any{
 	(*RangeReport)(nil),        // 5: rangestore.RangeReport
 	(*RangeRequest)(nil),       // 6: rangestore.RangeRequest
 	(*RangeResponse)(nil),      // 7: rangestore.RangeResponse
-	(*ChangeRangeRequest)(nil), // 8: rangestore.ChangeRangeRequest
-	(*BootstrapPlan)(nil),      // 9: rangestore.BootstrapPlan
-	(*StoreIdentity)(nil),      // 10: rangestore.StoreIdentity
-	(*StoreRequest)(nil),       // 11: rangestore.StoreRequest
-	(Suspension)(0),            // 12: rangestore.Suspension
+	(*CommandBatch)(nil),       // 8: rangestore.CommandBatch
+	(*CommandResults)(nil),     // 9: rangestore.CommandResults
+	(*CommandFailure)(nil),     // 10: rangestore.CommandFailure
+	(*ChangeRangeRequest)(nil), // 11: rangestore.ChangeRangeRequest
+	(*BootstrapPlan)(nil),      // 12: rangestore.BootstrapPlan
+	(*StoreIdentity)(nil),      // 13: rangestore.StoreIdentity
+	(*StoreRequest)(nil),       // 14: rangestore.StoreRequest
+	(Suspension)(0),            // 15: rangestore.Suspension
+	(*Error)(nil),              // 16: rangestore.Error
 }
 var file_range_proto_depIdxs = []int32{
 	0,  // 0: rangestore.ReplicaDescriptor.role:type_name -> rangestore.ReplicaRole
 	2,  // 1: rangestore.RangeDescriptor.replicas:type_name -> rangestore.ReplicaDescriptor
 	3,  // 2: rangestore.RangeLocation.range:type_name -> rangestore.RangeDescriptor
 	4,  // 3: rangestore.RangeReport.location:type_name -> rangestore.RangeLocation
-	12, // 4: rangestore.RangeReport.suspension:type_name -> rangestore.Suspension
+	15, // 4: rangestore.RangeReport.suspension:type_name -> rangestore.Suspension
 	1,  // 5: rangestore.RangeRequest.kind:type_name -> rangestore.RequestKind
 	4,  // 6: rangestore.RangeResponse.hints:type_name -> rangestore.RangeLocation
-	2,  // 7: rangestore.ChangeRangeRequest.voters:type_name -> rangestore.ReplicaDescriptor
-	3,  // 8: rangestore.BootstrapPlan.ranges:type_name -> rangestore.RangeDescriptor
-	9,  // 9: rangestore.StoreIdentity.plan:type_name -> rangestore.BootstrapPlan
-	9,  // 10: rangestore.StoreRequest.bootstrap:type_name -> rangestore.BootstrapPlan
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 7: rangestore.CommandResults.failures:type_name -> rangestore.CommandFailure
+	7,  // 8: rangestore.CommandFailure.redirect:type_name -> rangestore.RangeResponse
+	16, // 9: rangestore.CommandFailure.error:type_name -> rangestore.Error
+	2,  // 10: rangestore.ChangeRangeRequest.voters:type_name -> rangestore.ReplicaDescriptor
+	3,  // 11: rangestore.BootstrapPlan.ranges:type_name -> rangestore.RangeDescriptor
+	12, // 12: rangestore.StoreIdentity.plan:type_name -> rangestore.BootstrapPlan
+	12, // 13: rangestore.StoreRequest.bootstrap:type_name -> rangestore.BootstrapPlan
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_range_proto_init() }
@@ -985,6 +1162,7 @@ func file_range_proto_init() {
 	if File_range_proto != nil {
 		return
 	}
+	file_common_proto_init()
 	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -992,7 +1170,7 @@ func file_range_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_range_proto_rawDesc), len(file_range_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

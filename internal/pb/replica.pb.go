@@ -750,8 +750,11 @@ type RaftBatch struct {
 	// received from the recipient, plus the time since.
 	SentAtUs       int64 `protobuf:"varint,122,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sent_at_us,omitempty"`
 	EchoedSentAtUs int64 `protobuf:"varint,123,opt,name=echoed_sent_at_us,json=echoedSentAtUs,proto3" json:"echoed_sent_at_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 3. A batch with these has no other content, and no liveness information.
+	TermProbes    []*TermProbe `protobuf:"bytes,40,rep,name=term_probes,json=termProbes,proto3" json:"term_probes,omitempty"`
+	TermAnswers   []*TermProbe `protobuf:"bytes,41,rep,name=term_answers,json=termAnswers,proto3" json:"term_answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -938,6 +941,97 @@ func (x *RaftBatch) GetEchoedSentAtUs() int64 {
 	return 0
 }
 
+func (x *RaftBatch) GetTermProbes() []*TermProbe {
+	if x != nil {
+		return x.TermProbes
+	}
+	return nil
+}
+
+func (x *RaftBatch) GetTermAnswers() []*TermProbe {
+	if x != nil {
+		return x.TermAnswers
+	}
+	return nil
+}
+
+// TermProbe asks whether a replica is in a term. The answer repeats it.
+type TermProbe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	RoundId       uint64                 `protobuf:"fixed64,4,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
+	IsConfirmed   bool                   `protobuf:"varint,5,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermProbe) Reset() {
+	*x = TermProbe{}
+	mi := &file_replica_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermProbe) ProtoMessage() {}
+
+func (x *TermProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermProbe.ProtoReflect.Descriptor instead.
+func (*TermProbe) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TermProbe) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *TermProbe) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *TermProbe) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermProbe) GetRoundId() uint64 {
+	if x != nil {
+		return x.RoundId
+	}
+	return 0
+}
+
+func (x *TermProbe) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
 type SnapshotHeader struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Record     *RangeRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -952,7 +1046,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1058,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1071,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotHeader) GetRecord() *RangeRecord {
@@ -1032,7 +1126,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1138,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1151,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotRequest) GetToStoreId() uint64 {
@@ -1119,7 +1213,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1225,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1238,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotResponse) GetIsComplete() bool {
@@ -1165,7 +1259,7 @@ type ForwardedChangeResponse struct {
 
 func (x *ForwardedChangeResponse) Reset() {
 	*x = ForwardedChangeResponse{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1271,7 @@ func (x *ForwardedChangeResponse) String() string {
 func (*ForwardedChangeResponse) ProtoMessage() {}
 
 func (x *ForwardedChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1284,7 @@ func (x *ForwardedChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedChangeResponse.ProtoReflect.Descriptor instead.
 func (*ForwardedChangeResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForwardedChangeResponse) GetLocation() *RangeLocation {
@@ -1220,7 +1314,7 @@ type TombstoneRecord struct {
 
 func (x *TombstoneRecord) Reset() {
 	*x = TombstoneRecord{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1326,7 @@ func (x *TombstoneRecord) String() string {
 func (*TombstoneRecord) ProtoMessage() {}
 
 func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1339,7 @@ func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
 func (*TombstoneRecord) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TombstoneRecord) GetReplicaId() uint64 {
@@ -1335,7 +1429,7 @@ const file_replica_proto_rawDesc = "" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xc6\a\n" +
+	"generation\"\xb8\b\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1364,7 +1458,17 @@ const file_replica_proto_rawDesc = "" +
 	"apply_rate\x18y \x01(\x03R\tapplyRate\x12\x1c\n" +
 	"\n" +
 	"sent_at_us\x18z \x01(\x03R\bsentAtUs\x12)\n" +
-	"\x11echoed_sent_at_us\x18{ \x01(\x03R\x0eechoedSentAtUs\"\xde\x01\n" +
+	"\x11echoed_sent_at_us\x18{ \x01(\x03R\x0eechoedSentAtUs\x126\n" +
+	"\vterm_probes\x18( \x03(\v2\x15.rangestore.TermProbeR\n" +
+	"termProbes\x128\n" +
+	"\fterm_answers\x18) \x03(\v2\x15.rangestore.TermProbeR\vtermAnswers\"\x97\x01\n" +
+	"\tTermProbe\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x19\n" +
+	"\bround_id\x18\x04 \x01(\x06R\aroundId\x12!\n" +
+	"\fis_confirmed\x18\x05 \x01(\bR\visConfirmed\"\xde\x01\n" +
 	"\x0eSnapshotHeader\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.rangestore.RangeRecordR\x06record\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.rangestore.AppliedRecordR\aapplied\x12\x1d\n" +
@@ -1407,7 +1511,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_replica_proto_goTypes = []any{
 	(*StoreRecord)(nil),             // 0: rangestore.StoreRecord
 	(*RangeRecord)(nil),             // 1: rangestore.RangeRecord
@@ -1418,39 +1522,42 @@ var file_replica_proto_goTypes = []any{
 	(*RecoveryReport)(nil),          // 6: rangestore.RecoveryReport
 	(*DescriptorQuery)(nil),         // 7: rangestore.DescriptorQuery
 	(*RaftBatch)(nil),               // 8: rangestore.RaftBatch
-	(*SnapshotHeader)(nil),          // 9: rangestore.SnapshotHeader
-	(*SnapshotRequest)(nil),         // 10: rangestore.SnapshotRequest
-	(*SnapshotResponse)(nil),        // 11: rangestore.SnapshotResponse
-	(*ForwardedChangeResponse)(nil), // 12: rangestore.ForwardedChangeResponse
-	(*TombstoneRecord)(nil),         // 13: rangestore.TombstoneRecord
-	(*StoreIdentity)(nil),           // 14: rangestore.StoreIdentity
-	(*RangeDescriptor)(nil),         // 15: rangestore.RangeDescriptor
-	(*History)(nil),                 // 16: rangestore.History
-	(*IntegrityReport)(nil),         // 17: rangestore.IntegrityReport
-	(*RangeLocation)(nil),           // 18: rangestore.RangeLocation
+	(*TermProbe)(nil),               // 9: rangestore.TermProbe
+	(*SnapshotHeader)(nil),          // 10: rangestore.SnapshotHeader
+	(*SnapshotRequest)(nil),         // 11: rangestore.SnapshotRequest
+	(*SnapshotResponse)(nil),        // 12: rangestore.SnapshotResponse
+	(*ForwardedChangeResponse)(nil), // 13: rangestore.ForwardedChangeResponse
+	(*TombstoneRecord)(nil),         // 14: rangestore.TombstoneRecord
+	(*StoreIdentity)(nil),           // 15: rangestore.StoreIdentity
+	(*RangeDescriptor)(nil),         // 16: rangestore.RangeDescriptor
+	(*History)(nil),                 // 17: rangestore.History
+	(*IntegrityReport)(nil),         // 18: rangestore.IntegrityReport
+	(*RangeLocation)(nil),           // 19: rangestore.RangeLocation
 }
 var file_replica_proto_depIdxs = []int32{
-	14, // 0: rangestore.StoreRecord.identity:type_name -> rangestore.StoreIdentity
-	15, // 1: rangestore.RangeRecord.range:type_name -> rangestore.RangeDescriptor
-	16, // 2: rangestore.AppliedRecord.history:type_name -> rangestore.History
+	15, // 0: rangestore.StoreRecord.identity:type_name -> rangestore.StoreIdentity
+	16, // 1: rangestore.RangeRecord.range:type_name -> rangestore.RangeDescriptor
+	17, // 2: rangestore.AppliedRecord.history:type_name -> rangestore.History
 	2,  // 3: rangestore.AppliedRecord.intact:type_name -> rangestore.AppliedRecord
 	1,  // 4: rangestore.RangeControl.record:type_name -> rangestore.RangeRecord
-	15, // 5: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
+	16, // 5: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
 	5,  // 6: rangestore.RaftBatch.recovery_requests:type_name -> rangestore.RecoveryRequest
 	6,  // 7: rangestore.RaftBatch.recovery_reports:type_name -> rangestore.RecoveryReport
 	7,  // 8: rangestore.RaftBatch.descriptor_queries:type_name -> rangestore.DescriptorQuery
-	15, // 9: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
-	17, // 10: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
-	1,  // 11: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
-	2,  // 12: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
-	9,  // 13: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
-	18, // 14: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
-	15, // 15: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 9: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
+	18, // 10: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
+	9,  // 11: rangestore.RaftBatch.term_probes:type_name -> rangestore.TermProbe
+	9,  // 12: rangestore.RaftBatch.term_answers:type_name -> rangestore.TermProbe
+	1,  // 13: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
+	2,  // 14: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
+	10, // 15: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
+	19, // 16: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
+	16, // 17: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1467,7 +1574,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

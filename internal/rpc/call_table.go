@@ -32,7 +32,7 @@ type Pending struct {
 
 // Cancel abandons the call, which the peer may still execute. It returns true if the callback has
 // not run and never will.
-func (p Pending) Cancel() bool { return p.table != nil && p.table.removeCall(p.callID).isSet() }
+func (p Pending) Cancel() bool { return p.table != nil && p.table.findCall(p.callID, true).isSet() }
 
 // callTable holds the callbacks of the calls in progress. A call ID is an index of slots in its low callIndexBits, and
 // a sequence number above them, so that a late response finds no later call.
@@ -73,12 +73,15 @@ func (t *callTable) addCall(done callback) Pending {
 	return Pending{table: t, callID: callID}
 }
 
-func (t *callTable) removeCall(callID uint64) (done callback) {
+func (t *callTable) findCall(callID uint64, shouldRemove bool) (done callback) {
 	index := uint32(callID & (1<<callIndexBits - 1))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if callID != 0 && int(index) < len(t.slots) && t.slots[index].callID == callID {
-		done, t.slots[index] = t.slots[index].done, callSlot{}
+	if callID == 0 || int(index) >= len(t.slots) || t.slots[index].callID != callID {
+		return done
+	}
+	if done = t.slots[index].done; shouldRemove {
+		t.slots[index] = callSlot{}
 		t.freeIndexes = append(t.freeIndexes, index)
 		t.callCount.Add(-1)
 	}
@@ -86,7 +89,7 @@ func (t *callTable) removeCall(callID uint64) (done callback) {
 }
 
 func (t *callTable) finishCall(header frameHeader, message []byte, payload buffer.Slice) {
-	switch done := t.removeCall(header.callID); {
+	switch done := t.findCall(header.callID, header.kind != framePartialResponse); {
 	case !done.isSet():
 		payload.Release()
 	case header.kind == frameError:

@@ -29,6 +29,8 @@ const (
 	frameError
 	framePing
 	framePong
+	// framePartialResponse leaves its call in progress.
+	framePartialResponse
 )
 
 // frameFlags share the first byte with the kind. They are sent only on a connection of flagsProtocolName.

@@ -7,8 +7,8 @@
 //
 // Invariants:
 //
-//  1. The callback of a call runs exactly once, unless Cancel returns true. A peer that is dead,
-//     paused or partitioned fails its calls within about 5 seconds.
+//  1. The callback of a call runs exactly once, partial responses aside, unless Cancel returns true.
+//     A peer that is dead, paused or partitioned fails its calls within about 5 seconds.
 //  2. Frames of one class on one lane, except LaneBulk, arrive in order, but any of them may be lost.
 //  3. A frame from another cluster is never dispatched.
 //  4. Senders keep their payload reference, and rpc takes its own. Receivers own the payload that
@@ -197,6 +197,14 @@ func (r Reply[Response]) GetLabel() admission.Label { return r.target.label }
 // Send answers with response or, if it is not nil, with err. It does not block.
 func (r Reply[Response]) Send(response Response, err error) {
 	r.target.sendResponse(response, buffer.Slice{}, err)
+}
+
+// SendPartial passes response to the callback of Start, and leaves the call in progress. It must return before the final
+// answer is sent. A response that does not fit in the send queue is lost, and Cancel does not wait for one that is being delivered.
+func (r Reply[Response]) SendPartial(response Response) {
+	if r.target.callID != 0 {
+		_ = r.target.responder.sendFrame(frameHeader{kind: framePartialResponse, callID: r.target.callID}, response, buffer.Slice{})
+	}
 }
 
 // SendWithPayload answers with response and payload. The caller keeps its payload reference.

@@ -158,3 +158,20 @@ func BenchmarkConcurrentCalls(b *testing.B) {
 		}
 	})
 }
+
+func TestPartialResponsesPrecedeTheFinalOne(t *testing.T) {
+	server := rpctest.Start(t, "", nil)
+	echoMethod.HandleAsync(server.Server, func(_ *pb.Attribute, _ buffer.Slice, reply rpc.Reply[*pb.Attribute]) {
+		reply.SendPartial(&pb.Attribute{Name: "first"})
+		reply.SendPartial(&pb.Attribute{Name: "second"})
+		reply.Send(&pb.Attribute{Name: "final"}, nil)
+	})
+	for _, client := range []*rpc.Client{rpctest.Start(t, "", nil).Client, server.Client} {
+		names := make(chan string, 3)
+		pending := echoMethod.Start(client, server.Address, &pb.Attribute{}, buffer.Slice{}, func(response *pb.Attribute, _ buffer.Slice, _ error) {
+			names <- response.GetName()
+		})
+		require.Equal(t, []string{"first", "second", "final"}, []string{<-names, <-names, <-names})
+		require.False(t, pending.Cancel(), "the call is still in progress")
+	}
+}

@@ -157,7 +157,7 @@ func (c *serverConnection) getContext() context.Context { return c.ctx }
 func (c *serverConnection) sendFrame(header frameHeader, message Message, payload buffer.Slice) error {
 	header.clusterID = c.credentials.GetClusterID()
 	err := c.queue.enqueueFrame(header, message, payload)
-	if err == nil && header.callID != 0 {
+	if err == nil && header.callID != 0 && header.kind != framePartialResponse {
 		c.callCount.Add(-1)
 	}
 	return err
