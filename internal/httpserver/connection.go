@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,24 +10,27 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/buffer"
 )
 
-// readBufferSize lets one system call read a header together with a 4 KiB body.
-const readBufferSize = 8 << 10
+// tlsSource is the inputSource of a connection with TLS.
+type tlsSource struct{ *tls.Conn }
+
+func (s tlsSource) readBuffer() (*buffer.Buffer, error) { return readIntoBuffer(s.Conn) }
 
 type connection struct {
 	server *Server
 	// socket is the TCP connection, and stream is either the same or TLS over it.
 	socket *socket
 	stream net.Conn
-	reader *bufio.Reader
+	input  input
 	cancel context.CancelFunc
 	// isIdle is true from a response until the next request. Whoever resets it owns the connection: a request, or Shutdown.
 	isIdle atomic.Bool
 
 	probe probeState
 
-	parser   headerParser
 	request  Request
 	body     requestBody
 	response response
@@ -36,11 +38,11 @@ type connection struct {
 
 func newConnection(server *Server, accepted net.Conn) *connection {
 	socket := newSocket(accepted, server.options.Timeouts.Header)
-	c := &connection{server: server, socket: socket, stream: socket}
+	c := &connection{server: server, socket: socket, stream: socket, input: input{source: socket}}
 	if server.options.TLS != nil {
-		c.stream = tls.Server(socket, server.options.TLS)
+		stream := tls.Server(socket, server.options.TLS)
+		c.stream, c.input.source = stream, tlsSource{stream}
 	}
-	c.reader = bufio.NewReaderSize(c.stream, readBufferSize)
 	c.request.Context, c.cancel = context.WithCancel(context.Background())
 	c.request.RemoteAddress, c.request.Body = socket.RemoteAddr().String(), &c.body
 	c.response.connection = c
@@ -68,8 +70,10 @@ func (c *connection) serveRequests() {
 func (c *connection) waitForRequest(timeout time.Duration) bool {
 	c.isIdle.Store(true)
 	c.socket.limitAllReads(timeout)
-	_, err := c.reader.Peek(1)
-	if err != nil {
+	if len(c.input.unread) > 0 {
+		return c.isIdle.CompareAndSwap(true, false)
+	}
+	if err := c.input.readMore(); err != nil {
 		if failure, ok := errors.AsType[tls.RecordHeaderError](err); ok && failure.Conn != nil {
 			c.stream = c.socket
 			c.refuseRequest(newSyntaxError("this port requires HTTPS"))
@@ -83,7 +87,7 @@ func (c *connection) waitForRequest(timeout time.Duration) bool {
 func (c *connection) serveRequest() bool {
 	timeouts := &c.server.options.Timeouts
 	c.socket.limitAllReads(timeouts.Header)
-	framing, err := c.parser.readHeader(c.reader, &c.request)
+	framing, err := readHeader(&c.input, &c.request)
 	if err != nil {
 		if errors.Is(err, ErrHeaderTooLarge) || errors.Is(err, ErrMalformedRequest) {
 			c.refuseRequest(err)

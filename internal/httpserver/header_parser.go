@@ -1,16 +1,13 @@
 package httpserver
 
 import (
-	"bufio"
-	"errors"
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
 )
-
-// headerParser holds the buffer in which a connection assembles its request headers.
-type headerParser struct{ block []byte }
 
 // framing is what a request header says about the connection.
 type framing struct{ expectsContinue, closesConnection bool }
@@ -20,57 +17,67 @@ func newSyntaxError(format string, arguments ...any) error {
 }
 
 // readHeader reads the request line and the header fields into request, with one allocation.
-func (p *headerParser) readHeader(reader *bufio.Reader, request *Request) (framing, error) {
-	if err := p.readBlock(reader); err != nil {
-		return framing{}, err
-	}
-	requestLine, fieldLines, _ := strings.Cut(string(p.block), "\n")
-	isHTTP10, err := parseRequestLine(requestLine, request)
+func readHeader(source *input, request *Request) (framing, error) {
+	block, err := readBlock(source)
 	if err != nil {
 		return framing{}, err
 	}
-	request.Header = request.Header[:0]
-	for line := range strings.Lines(fieldLines) {
-		if len(request.Header) == MaxFieldCount {
+	line, block := cutLine(block)
+	isHTTP10, err := parseRequestLine(line, request)
+	if err != nil {
+		return framing{}, err
+	}
+	header := request.Header[:0]
+	for block != "" {
+		if len(header) == MaxFieldCount {
 			return framing{}, fmt.Errorf("%w: more than %d fields", ErrHeaderTooLarge, MaxFieldCount)
 		}
-		name, value, _ := strings.Cut(line[:len(line)-1], ":")
-		request.Header = append(request.Header, Field{name, trimSpace(value)})
+		line, block = cutLine(block)
+		colonIndex := strings.IndexByte(line, ':')
+		header = append(header, Field{line[:colonIndex], trimSpace(line[colonIndex+1:])})
 	}
+	request.Header = header
 	return parseFraming(request, isHTTP10)
 }
 
-// readBlock reads up to the blank line. It leaves validated lines in p.block, each ended by "\n",
-// with field names in lower case.
-func (p *headerParser) readBlock(reader *bufio.Reader) error {
-	p.block = p.block[:0]
-	for lineStart, totalSize := 0, 0; ; {
-		fragment, err := reader.ReadSlice('\n')
-		if totalSize += len(fragment); totalSize > MaxHeaderSize {
-			return fmt.Errorf("%w: more than %d bytes", ErrHeaderTooLarge, MaxHeaderSize)
-		}
-		p.block = append(p.block, fragment...)
-		if errors.Is(err, bufio.ErrBufferFull) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		line := p.block[lineStart : len(p.block)-1]
-		if len(line) > 0 && line[len(line)-1] == '\r' {
-			line = line[:len(line)-1]
-		}
-		if len(line) == 0 {
-			// Blank lines before the request line are skipped.
-			if p.block = p.block[:lineStart]; lineStart > 0 {
-				return nil
+func cutLine(block string) (line, rest string) {
+	end := strings.IndexByte(block, '\n')
+	return strings.TrimSuffix(block[:end], "\r"), block[end+1:]
+}
+
+// readBlock consumes a header, and returns its validated lines before the blank one, with field names in lower case.
+func readBlock(source *input) (string, error) {
+	for blockStart, lineStart, scannedSize := 0, 0, 0; ; {
+		data := source.unread[:min(len(source.unread), MaxHeaderSize)]
+		index := bytes.IndexByte(data[scannedSize:], '\n')
+		if index < 0 {
+			if scannedSize = len(data); scannedSize == MaxHeaderSize {
+				return "", fmt.Errorf("%w: more than %d bytes", ErrHeaderTooLarge, MaxHeaderSize)
+			}
+			if err := source.readMore(); err != nil {
+				return "", err
 			}
 			continue
 		}
-		if err := normalizeLine(line, lineStart > 0); err != nil {
-			return err
+		scannedSize += index + 1
+		line := data[lineStart : scannedSize-1]
+		if len(line) > 0 && line[len(line)-1] == '\r' {
+			line = line[:len(line)-1]
 		}
-		p.block = append(p.block[:lineStart+len(line)], '\n')
-		lineStart = len(p.block)
+		switch {
+		case len(line) > 0:
+			if err := normalizeLine(line, lineStart > blockStart); err != nil {
+				return "", err
+			}
+		case lineStart == blockStart:
+			// Blank lines before the request line are skipped.
+			blockStart = scannedSize
+		default:
+			block := string(data[blockStart:lineStart])
+			source.discardBytes(scannedSize)
+			return block, nil
+		}
+		lineStart = scannedSize
 	}
 }
 
@@ -84,12 +91,29 @@ func normalizeLine(line []byte, isField bool) error {
 			return newSyntaxError("a header line does not start with a name and a colon")
 		}
 	}
-	for _, character := range line[index:] {
-		if character < ' ' && character != '\t' || character == 0x7F {
-			return newSyntaxError("the header contains the control character %#x", character)
-		}
+	if index = findControlCharacter(line); index >= 0 {
+		return newSyntaxError("the header contains the control character %#x", line[index])
 	}
 	return nil
+}
+
+// findControlCharacter returns the index of the first control character other than a tab, or -1.
+func findControlCharacter(text []byte) int {
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	index := 0
+	for ; index+8 <= len(text); index += 8 {
+		// Subtraction sets the high bit of an ASCII byte below a space, and addition that of 0x7F. A false match is harmless.
+		word := binary.LittleEndian.Uint64(text[index:])
+		if ((word-' '*lowBits)|(word+lowBits)|word)&highBits != 0 {
+			break
+		}
+	}
+	for ; index < len(text); index++ {
+		if character := text[index]; character < ' ' && character != '\t' || character == 0x7F {
+			return index
+		}
+	}
+	return -1
 }
 
 func trimSpace(text string) string {

@@ -78,6 +78,7 @@ func (f Fields) Join(name string) string {
 
 // AppendQuery decodes the parameters of rawQuery and appends them in their original order.
 func AppendQuery(parameters Fields, rawQuery string) (Fields, error) {
+	isEncoded := strings.IndexByte(rawQuery, '%') >= 0 || strings.IndexByte(rawQuery, '+') >= 0
 	for pair := range strings.SplitSeq(rawQuery, "&") {
 		if pair == "" {
 			continue
@@ -86,6 +87,10 @@ func AppendQuery(parameters Fields, rawQuery string) (Fields, error) {
 			return parameters, fmt.Errorf("more than %d parameters", MaxFieldCount)
 		}
 		rawName, rawValue, _ := strings.Cut(pair, "=")
+		if !isEncoded {
+			parameters = append(parameters, Field{rawName, rawValue})
+			continue
+		}
 		name, err := url.QueryUnescape(rawName)
 		if err != nil {
 			return parameters, err
@@ -120,6 +125,8 @@ type Request struct {
 type ResponseWriter interface {
 	// AddHeader keeps the letter case of name. Control characters in value become spaces.
 	AddHeader(name, value string)
+	// AddFields adds complete lines, which must not contain text from a client.
+	AddFields(lines []byte)
 	// WriteHeader ends the header. The body of a response to HEAD is discarded. With UnknownLength, each Write is sent at once.
 	WriteHeader(status int, contentLength int64)
 	io.Writer

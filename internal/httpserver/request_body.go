@@ -1,10 +1,12 @@
 package httpserver
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"net/http/httputil"
 	"os"
+	"slices"
 )
 
 const (
@@ -15,8 +17,9 @@ const (
 
 type requestBody struct {
 	connection *connection
-	// chunks is nil unless the body has chunked transfer encoding.
+	// chunks is nil unless the body has chunked transfer encoding, and reads from encoded.
 	chunks        io.Reader
+	encoded       *bufio.Reader
 	remainingSize int64
 	// awaitsContinue means that the client does not send the body before it gets 100 Continue.
 	awaitsContinue bool
@@ -29,7 +32,8 @@ func (b *requestBody) startBody(c *connection, expectsContinue bool) {
 	if b.remainingSize == 0 {
 		b.err = io.EOF
 	} else if b.remainingSize < 0 {
-		b.chunks = httputil.NewChunkedReader(c.reader)
+		b.encoded = bufio.NewReader(&c.input)
+		b.chunks = httputil.NewChunkedReader(b.encoded)
 	}
 }
 
@@ -49,14 +53,14 @@ func (b *requestBody) Read(destination []byte) (count int, err error) {
 			err = b.skipTrailer()
 		}
 	} else {
-		count, err = b.connection.reader.Read(destination[:min(int64(len(destination)), b.remainingSize)])
+		count, err = b.connection.input.Read(destination[:min(int64(len(destination)), b.remainingSize)])
 		if b.remainingSize -= int64(count); b.remainingSize == 0 {
 			err = io.EOF
 		} else if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
 	}
-	if b.err = err; err != nil && isTimeout(err) {
+	if b.err = err; err != nil && err != io.EOF && isTimeout(err) {
 		b.err = ErrBodyTimeout
 	}
 	return count, b.err
@@ -65,7 +69,7 @@ func (b *requestBody) Read(destination []byte) (count int, err error) {
 // skipTrailer reads the blank line that ends a chunked body, and returns io.EOF. S3 has its trailers
 // inside the body, so a field here is refused rather than ignored.
 func (b *requestBody) skipTrailer() error {
-	line, err := b.connection.reader.ReadSlice('\n')
+	line, err := b.encoded.ReadSlice('\n')
 	switch {
 	case errors.Is(err, io.EOF):
 		return io.ErrUnexpectedEOF
@@ -73,6 +77,10 @@ func (b *requestBody) skipTrailer() error {
 		return err
 	case string(line) != "\r\n":
 		return newSyntaxError("HTTP trailer fields are not supported")
+	}
+	// These bytes belong to the next request.
+	if excess, _ := b.encoded.Peek(b.encoded.Buffered()); len(excess) > 0 {
+		b.connection.input.replaceUnread(slices.Concat(excess, b.connection.input.unread))
 	}
 	return io.EOF
 }

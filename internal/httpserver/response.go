@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -19,12 +20,20 @@ var (
 	errAborted     = errors.New("the handler aborted the response")
 )
 
-// response implements ResponseWriter. A connection reuses it and its buffers.
-type response struct {
-	connection *connection
-	fields     []byte
+// responseBuffers are held only from the first field of a response to its end, so they stay in the CPU cache.
+type responseBuffers struct {
+	fields []byte
 	// output holds bytes that are not sent yet.
 	output []byte
+}
+
+var responseBufferPool = sync.Pool{New: func() any { return new(responseBuffers) }}
+
+// response implements ResponseWriter. A connection reuses it.
+type response struct {
+	connection *connection
+	// responseBuffers is nil before acquireBuffers.
+	*responseBuffers
 	// remainingSize is the number of body bytes still to be written, or -1 before WriteHeader.
 	remainingSize int64
 	// A body of unknown length is chunked, or ends with the connection, since the client may speak HTTP/1.0.
@@ -35,24 +44,38 @@ type response struct {
 }
 
 func (r *response) startResponse(discardsBody, closesConnection bool) {
-	r.fields, r.output, r.remainingSize, r.err = r.fields[:0], r.output[:0], -1, nil
+	r.remainingSize, r.err = -1, nil
 	r.discardsBody, r.closesConnection, r.hasUnknownLength = discardsBody, closesConnection, false
 	// Only a successful request, which is authenticated, gets the download timeout.
 	r.connection.socket.limitWrites(r.connection.server.options.Timeouts.Header)
 }
 
-func (r *response) AddHeader(name, value string) {
-	r.fields = append(append(r.fields, name...), ": "...)
-	start := len(r.fields)
-	r.fields = append(append(r.fields, value...), "\r\n"...)
-	for index := range len(value) {
-		if character := value[index]; character < ' ' && character != '\t' || character == 0x7F {
-			r.fields[start+index] = ' '
-		}
+func (r *response) acquireBuffers() {
+	if r.responseBuffers == nil {
+		r.responseBuffers = responseBufferPool.Get().(*responseBuffers)
 	}
 }
 
+func (r *response) AddHeader(name, value string) {
+	r.acquireBuffers()
+	fields := append(append(append(r.fields, name...), ": "...), value...)
+	for rest := fields[len(fields)-len(value):]; ; {
+		index := findControlCharacter(rest)
+		if index < 0 {
+			break
+		}
+		rest[index], rest = ' ', rest[index+1:]
+	}
+	r.fields = append(fields, "\r\n"...)
+}
+
+func (r *response) AddFields(lines []byte) {
+	r.acquireBuffers()
+	r.fields = append(r.fields, lines...)
+}
+
 func (r *response) WriteHeader(status int, contentLength int64) {
+	r.acquireBuffers()
 	c := r.connection
 	if status < http.StatusBadRequest {
 		c.socket.limitWrites(c.server.options.Timeouts.Download)
@@ -61,8 +84,12 @@ func (r *response) WriteHeader(status int, contentLength int64) {
 		// Some versions of botocore misread the next response if an empty upload gets no 100 Continue.
 		r.output = append(r.output, continueResponse...)
 	}
-	r.output = strconv.AppendInt(append(r.output, "HTTP/1.1 "...), int64(status), 10)
-	r.output = append(append(append(r.output, ' '), http.StatusText(status)...), "\r\n"...)
+	if status == http.StatusOK {
+		r.output = append(r.output, "HTTP/1.1 200 OK\r\n"...)
+	} else {
+		r.output = strconv.AppendInt(append(r.output, "HTTP/1.1 "...), int64(status), 10)
+		r.output = append(append(append(r.output, ' '), http.StatusText(status)...), "\r\n"...)
+	}
 	r.output = append(r.output, r.fields...)
 	if r.closesConnection = r.closesConnection || !c.body.canDiscardRest() || c.server.isStopping.Load(); r.closesConnection {
 		r.output = append(r.output, "Connection: close\r\n"...)
@@ -137,11 +164,15 @@ func (r *response) flushOutput() {
 
 // finishResponse sends the buffered bytes, and reports whether the client got a complete response.
 func (r *response) finishResponse() bool {
+	r.acquireBuffers()
 	if r.hasUnknownLength && !r.closesConnection {
 		r.output = append(r.output, "0\r\n\r\n"...)
 	} else if r.hasUnknownLength && r.err == nil {
 		r.connection.socket.setResetOnClose(false)
 	}
 	r.flushOutput()
+	r.fields = r.fields[:0]
+	responseBufferPool.Put(r.responseBuffers)
+	r.responseBuffers = nil
 	return r.err == nil && r.remainingSize == 0
 }

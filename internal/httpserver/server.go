@@ -19,7 +19,7 @@ const (
 	MaxHeaderSize = 32 << 10
 	// MaxFieldCount limits the header fields, and the query parameters.
 	MaxFieldCount = 256
-	// DefaultMaxConnectionCount bounds the memory of connections, about 30 KiB each.
+	// DefaultMaxConnectionCount bounds the memory of connections, at most about 30 KiB each.
 	DefaultMaxConnectionCount = 16384
 	idleTimeout               = admission.ClientIdleTimeout
 	acceptRetryDelay          = 50 * time.Millisecond

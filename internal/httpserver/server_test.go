@@ -344,8 +344,8 @@ func FuzzHeaderParser(f *testing.F) {
 	f.Add("GET http://h HTTP/1.0\r\n\r\nGET")
 	f.Fuzz(func(t *testing.T, text string) {
 		var request Request
-		reader, referenceReader := bufio.NewReaderSize(strings.NewReader(text), 16), bufio.NewReader(strings.NewReader(text))
-		if _, err := new(headerParser).readHeader(reader, &request); err != nil {
+		reader, referenceReader := newTestInput(text, 16), bufio.NewReader(strings.NewReader(text))
+		if _, err := readHeader(reader, &request); err != nil {
 			return
 		}
 		reference, err := http.ReadRequest(referenceReader)

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/rawsocket"
 )
 
@@ -17,13 +18,20 @@ const (
 	maxUnsentSize = 1 << 20
 )
 
+// clockOrigin lets a read take the monotonic time alone, which costs half as much as time.Now.
+var clockOrigin = time.Now()
+
 // socket is the TCP connection, below TLS, so its timeouts see progress within a record. The progress of a response is the
 // bytes that the client has acknowledged: the kernel wakes a writer only once much of the send buffer is free.
+// A write deadline is set only while a write waits.
 type socket struct {
 	*rawsocket.Conn
 	// readTimeout applies to each read if renewsReadDeadline is set, and otherwise to all together.
 	readTimeout                         time.Duration
 	renewsReadDeadline, hasReadDeadline bool
+	// A read fails at readDeadline. The runtime's timer is set to timerDeadline, which is moved only if it is too late
+	// or has passed, so most requests do not touch it. Both count from clockOrigin.
+	readDeadline, timerDeadline time.Duration
 
 	// controlTimeout limits the writes that are not part of a response, such as those of the TLS handshake.
 	controlTimeout time.Duration
@@ -65,12 +73,44 @@ func (s *socket) limitEachRead(timeout time.Duration) {
 
 func (s *socket) limitWrites(timeout time.Duration) { s.writeTimeout, s.stalledDuration = timeout, 0 }
 
-func (s *socket) Read(destination []byte) (int, error) {
+// startRead sets readDeadline.
+func (s *socket) startRead() {
 	if s.renewsReadDeadline || !s.hasReadDeadline {
-		_ = s.SetReadDeadline(time.Now().Add(s.readTimeout))
-		s.hasReadDeadline = true
+		s.readDeadline, s.hasReadDeadline = time.Since(clockOrigin)+s.readTimeout, true
 	}
-	return s.Conn.Read(destination)
+	if s.timerDeadline == 0 || s.timerDeadline > s.readDeadline {
+		s.setReadTimer()
+	}
+}
+
+func (s *socket) setReadTimer() {
+	s.timerDeadline = s.readDeadline
+	_ = s.SetReadDeadline(clockOrigin.Add(s.readDeadline))
+}
+
+// resumeRead reports whether err is the timeout of an earlier read, and then sets the timer for this one.
+func (s *socket) resumeRead(err error) bool {
+	if err == nil || s.timerDeadline == s.readDeadline || !isTimeout(err) {
+		return false
+	}
+	s.setReadTimer()
+	return true
+}
+
+func (s *socket) Read(destination []byte) (int, error) {
+	for s.startRead(); ; {
+		if count, err := s.Conn.Read(destination); !s.resumeRead(err) {
+			return count, err
+		}
+	}
+}
+
+func (s *socket) readBuffer() (*buffer.Buffer, error) {
+	for s.startRead(); ; {
+		if received, err := s.ReadBuffer(readBufferSize); !s.resumeRead(err) {
+			return received, err
+		}
+	}
 }
 
 // Write serves TLS and probes.
@@ -82,6 +122,7 @@ func (s *socket) Write(data []byte) (count int, err error) {
 	default:
 		_ = s.SetWriteDeadline(time.Now().Add(s.controlTimeout))
 		count, err = s.Conn.Write(data)
+		_ = s.SetWriteDeadline(time.Time{})
 	}
 	if s.writtenSize += int64(count); err != nil {
 		return count, err
@@ -90,13 +131,12 @@ func (s *socket) Write(data []byte) (count int, err error) {
 	return len(data), nil
 }
 
-// flushUntil sends unsent as writeUntil does, and leaves no write deadline.
+// flushUntil sends unsent as writeUntil does.
 func (s *socket) flushUntil(deadline time.Time) error {
 	count, err := s.writeUntil(s.unsent, nil, deadline)
 	if s.unsent = s.unsent[count:]; len(s.unsent) == 0 {
 		s.unsent = nil
 	}
-	_ = s.SetWriteDeadline(time.Time{})
 	return err
 }
 
@@ -105,13 +145,15 @@ func (s *socket) writeUntil(head, tail []byte, deadline time.Time) (sentCount in
 	if len(head)+len(tail) == 0 {
 		return 0, nil
 	}
-	err = s.retryUntil(deadline, func() error {
-		count, err := s.WritePair(head, tail)
+	recordWrite := func(count int, err error) error {
 		headCount := min(count, len(head))
 		head, tail = head[headCount:], tail[count-headCount:]
 		sentCount, s.writtenSize = sentCount+count, s.writtenSize+int64(count)
 		return err
-	})
+	}
+	if err = recordWrite(s.TryWritePair(head, tail)); err == nil && len(head)+len(tail) > 0 {
+		err = s.retryUntil(deadline, func() error { return recordWrite(s.WritePair(head, tail)) })
+	}
 	return sentCount, err
 }
 
@@ -147,6 +189,7 @@ func (s *socket) retryUntil(deadline time.Time, operation func() error) error {
 		}
 		_ = s.SetWriteDeadline(checkAt)
 		err := operation()
+		_ = s.SetWriteDeadline(time.Time{})
 		if !isTimeout(err) {
 			return err
 		}

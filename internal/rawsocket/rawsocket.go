@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"github.com/rangestore/rangestore/internal/buffer"
 )
 
 // Conn is a net.Conn that is safe for concurrent use.
@@ -30,19 +32,37 @@ type transfer struct {
 	shouldWait bool
 	count      int
 	errno      syscall.Errno
+	// A read without head takes a buffer of bufferSize bytes, and leaves it in received.
+	bufferSize int
+	received   *buffer.Buffer
 }
 
 // Wrap takes over a TCP connection.
 func Wrap(connection net.Conn) *Conn {
 	c := &Conn{TCPConn: connection.(*net.TCPConn)}
 	c.descriptor, _ = c.SyscallConn() // It fails only for a nil connection.
-	c.reading.run, c.writing.run = c.reading.readOnce, c.writing.writeRest
+	c.reading.run, c.writing.run = c.reading.tryRead, c.writing.writeRest
 	return c
 }
 
-func (t *transfer) readOnce(descriptor uintptr) (isDone bool) {
+func (t *transfer) tryRead(descriptor uintptr) (isDone bool) {
+	if t.head != nil {
+		return t.readOnce(descriptor, t.head)
+	}
+	received := buffer.Get(t.bufferSize)
+	if isDone = t.readOnce(descriptor, received.Bytes); t.count > 0 {
+		t.received = received
+	} else {
+		received.Release()
+	}
+	return isDone
+}
+
+// readOnce and writeOnce prefer the socket calls, which bypass the kernel's file layer.
+func (t *transfer) readOnce(descriptor uintptr, destination []byte) (isDone bool) {
 	for {
-		count, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&t.head[0])), uintptr(len(t.head)))
+		count, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, descriptor,
+			uintptr(unsafe.Pointer(&destination[0])), uintptr(len(destination)), 0, 0, 0)
 		switch errno {
 		case 0:
 			t.count = int(count)
@@ -56,12 +76,22 @@ func (t *transfer) readOnce(descriptor uintptr) (isDone bool) {
 	}
 }
 
+func (t *transfer) writeOnce(descriptor uintptr) (count uintptr, errno syscall.Errno) {
+	if len(t.tail) == 0 {
+		count, _, errno = syscall.RawSyscall6(syscall.SYS_SENDTO, descriptor,
+			uintptr(unsafe.Pointer(&t.head[0])), uintptr(len(t.head)), syscall.MSG_NOSIGNAL, 0, 0)
+		return count, errno
+	}
+	vectors := [2]syscall.Iovec{{Base: unsafe.SliceData(t.head)}, {Base: unsafe.SliceData(t.tail)}}
+	vectors[0].SetLen(len(t.head))
+	vectors[1].SetLen(len(t.tail))
+	count, _, errno = syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors)), uintptr(len(vectors)))
+	return count, errno
+}
+
 func (t *transfer) writeRest(descriptor uintptr) (isDone bool) {
 	for len(t.head)+len(t.tail) > 0 {
-		vectors := [2]syscall.Iovec{{Base: unsafe.SliceData(t.head)}, {Base: unsafe.SliceData(t.tail)}}
-		vectors[0].SetLen(len(t.head))
-		vectors[1].SetLen(len(t.tail))
-		count, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors)), uintptr(len(vectors)))
+		count, errno := t.writeOnce(descriptor)
 		switch errno {
 		case 0:
 			headCount := min(int(count), len(t.head))
@@ -96,7 +126,24 @@ func (c *Conn) Read(destination []byte) (int, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.head = destination
-	count, err := t.takeResult("read", c.descriptor.Read(t.run))
+	return c.readLocked()
+}
+
+// ReadBuffer returns between 1 and size bytes in a buffer that the caller releases, or an error. It holds no buffer while it waits.
+func (c *Conn) ReadBuffer(size int) (received *buffer.Buffer, _ error) {
+	t := &c.reading
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.bufferSize = size
+	count, err := c.readLocked()
+	if received, t.received = t.received, nil; received != nil {
+		received.Bytes = received.Bytes[:count]
+	}
+	return received, err
+}
+
+func (c *Conn) readLocked() (int, error) {
+	count, err := c.reading.takeResult("read", c.descriptor.Read(c.reading.run))
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -111,6 +158,9 @@ func (c *Conn) WritePair(head, tail []byte) (int, error) { return c.writeBuffers
 
 // TryWrite writes as much of source as the socket takes without waiting.
 func (c *Conn) TryWrite(source []byte) (int, error) { return c.writeBuffers(source, nil, false) }
+
+// TryWritePair is WritePair that does not wait.
+func (c *Conn) TryWritePair(head, tail []byte) (int, error) { return c.writeBuffers(head, tail, false) }
 
 func (c *Conn) writeBuffers(head, tail []byte, shouldWait bool) (int, error) {
 	t := &c.writing
