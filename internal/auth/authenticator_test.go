@@ -235,3 +235,17 @@ func BenchmarkAuthenticateUploadPart(b *testing.B) {
 		}
 	}
 }
+
+func FuzzParseTimestamp(f *testing.F) {
+	for _, text := range []string{"20240229T235959Z", "20230229T000000Z", "20240100T000000Z", "20241301T000000Z", "20240001T000000Z",
+		"20240101T240000Z", "20240101T006000Z", "20240101T000060Z", "2024010aT000000Z", "20240101T+00000Z", "20240101 000000Z", ""} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var signature signatureV4
+		expected, err := time.Parse(timestampLayout, text)
+		isValid := err == nil && expected.Format(timestampLayout) == text
+		require.Equal(t, isValid, signature.parseTimestamp(text))
+		require.True(t, !isValid || expected.Equal(signature.signedAt))
+	})
+}

@@ -37,7 +37,13 @@ func appendCanonicalQuery(text []byte, query httpserver.Fields, isPresigned bool
 			encoded = append(encoded, httpserver.Field{Name: encodeURI(parameter.Name, false), Value: encodeURI(parameter.Value, false)})
 		}
 	}
-	slices.SortFunc(encoded, compareFields)
+	for index := 1; index < len(encoded); index++ {
+		// Most clients send the parameters in order.
+		if encoded[index-1].Name >= encoded[index].Name {
+			slices.SortFunc(encoded, compareFields)
+			break
+		}
+	}
 	for index, parameter := range encoded {
 		if index > 0 {
 			text = append(text, '&')
@@ -90,11 +96,12 @@ func appendEncoded[Text string | []byte](destination []byte, text Text, keepsSla
 }
 
 func needsEncoding(character byte, keepsSlash bool) bool {
-	switch {
-	case 'a' <= character && character <= 'z', '0' <= character && character <= '9', 'A' <= character && character <= 'Z':
-		return false
-	case character == '/':
-		return !keepsSlash
-	}
-	return character != '-' && character != '_' && character != '.' && character != '~'
+	return !isUnreserved[character] && (character != '/' || !keepsSlash)
 }
+
+var isUnreserved = func() (table [256]bool) {
+	for _, character := range []byte("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_.~") {
+		table[character] = true
+	}
+	return table
+}()

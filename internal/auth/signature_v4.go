@@ -109,10 +109,30 @@ func (s *signatureV4) parseQuery(request *Request, now time.Time) error {
 	return nil
 }
 
+// parseTimestamp accepts exactly timestampLayout. time.Parse would cost more than hashing the request.
 func (s *signatureV4) parseTimestamp(text string) bool {
-	signedAt, err := time.Parse(timestampLayout, text)
-	s.timestamp, s.signedAt = text, signedAt
-	return err == nil && len(text) == len(timestampLayout)
+	if len(text) != len(timestampLayout) || text[dateSize] != 'T' || text[len(text)-1] != 'Z' {
+		return false
+	}
+	date, clock := parseDigits(text[:dateSize]), parseDigits(text[dateSize+1:len(text)-1])
+	month, day, hour, minute, second := date/100%100, date%100, clock/10000, clock/100%100, clock%100
+	if date < 0 || clock < 0 || month < 1 || month > 12 || hour > 23 || minute > 59 || second > 59 {
+		return false
+	}
+	s.timestamp, s.signedAt = text, time.Date(date/10000, time.Month(month), day, hour, minute, second, 0, time.UTC)
+	return s.signedAt.Day() == day
+}
+
+// parseDigits returns -1 if text has another character.
+func parseDigits(text string) (value int) {
+	for index := range len(text) {
+		digit := text[index] - '0'
+		if digit > 9 {
+			return -1
+		}
+		value = 10*value + int(digit)
+	}
+	return value
 }
 
 func (s *signatureV4) parseCredential(credential string, code object.Code) error {

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -24,8 +23,8 @@ type call struct {
 	response  httpserver.ResponseWriter
 	operation *operation
 	identity  auth.Identity
-	requestID string
-	// now is the cluster's wall time when the request arrived.
+	requestID requestID
+	// now is the cluster's wall time when the request arrived, or zero if that is unknown.
 	now time.Time
 	// bucket is empty for the service, and key is empty for a bucket.
 	bucket, key        string
@@ -41,24 +40,30 @@ type call struct {
 	// hasStartedDocument means that keepAlive has sent status 200 and the XML declaration.
 	hasStartedDocument bool
 	queryStorage       [8]httpserver.Field
+	// fieldStorage holds a response field while it is formatted.
+	fieldStorage [96]byte
 }
 
 func (c *call) startCall(server *Server, response httpserver.ResponseWriter, request *httpserver.Request) {
 	c.server, c.response, c.Request.Request, c.operation = server, response, request, server.router.unknown
-	c.requestID = strconv.FormatUint(rand.Uint64()|1<<63, 16)
-	response.AddHeader("x-amz-request-id", c.requestID)
+	c.requestID = requestID(rand.Uint64())
 }
 
-func (c *call) resetCall() {
+func (c *call) releaseCall() {
 	c.releaseDocumentSlot()
 	c.document.releaseBuffer()
+	server := c.server
 	*c = call{}
+	server.calls.Put(c)
 }
 
 // parseTarget decodes the path and query once, and finds the bucket and key.
 func (c *call) parseTarget() error {
 	var err error
-	if c.DecodedPath, err = url.PathUnescape(c.Path); err != nil || !utf8.ValidString(c.DecodedPath) || !strings.HasPrefix(c.Path, "/") {
+	if c.DecodedPath = c.Path; strings.IndexByte(c.Path, '%') >= 0 {
+		c.DecodedPath, err = url.PathUnescape(c.Path)
+	}
+	if err != nil || !utf8.ValidString(c.DecodedPath) || !strings.HasPrefix(c.Path, "/") {
 		return object.NewError(invalidURI, "The path must be absolute, percent-encoded UTF-8.")
 	}
 	if c.Query, err = httpserver.AppendQuery(c.queryStorage[:0], c.RawQuery); err != nil {
@@ -127,7 +132,7 @@ func (c *call) addOptionalHeader(name, value string) {
 func (c *call) sendHeader(status int, contentLength int64) {
 	c.releaseDocumentSlot()
 	c.hasResponded = true
-	c.response.WriteHeader(status, contentLength)
+	c.writeHeader(status, contentLength)
 }
 
 // sendStatus sends a response without a body if err is nil, and returns err.
@@ -165,7 +170,7 @@ func (c *call) sendDocumentWithStatus(status int) {
 // writeAuditRecord logs the outcome of the call for one object version, or for the bucket.
 func (c *call) writeAuditRecord(key, versionID string, err error) {
 	attributes := []any{
-		"request_id", c.requestID, "access_key", c.identity.AccessKey.GetId(), "remote_address", c.RemoteAddress,
+		"request_id", c.requestID.String(), "access_key", c.identity.AccessKey.GetId(), "remote_address", c.RemoteAddress,
 		"bucket", c.bucket, "key", key, "version_id", versionID, "bypass_governance", c.bypassesGovernance, "result", getResultName(err),
 	}
 	if coded, ok := errors.AsType[*object.Error](err); ok {

@@ -98,7 +98,7 @@ func (c *call) writeErrorFields(err error) {
 }
 
 func (c *call) logFailure(message string, err error) {
-	c.server.logger.Error(message, "request_id", c.requestID, "operation", c.operation.name, "bucket", c.bucket, "key", c.key, "error", err)
+	c.server.logger.Error(message, "request_id", c.requestID.String(), "operation", c.operation.name, "bucket", c.bucket, "key", c.key, "error", err)
 }
 
 func (c *call) sendError(err error) {
@@ -119,7 +119,7 @@ func (c *call) sendError(err error) {
 	c.writeErrorFields(err)
 	c.document.writeOptionalText("BucketName", replaceControlCharacters(c.bucket))
 	c.document.writeOptionalText("Key", replaceControlCharacters(c.key))
-	c.document.writeText("RequestId", c.requestID)
+	c.document.writeText("RequestId", c.requestID.String())
 	status := getStatus(getClientCode(err))
 	if status == http.StatusServiceUnavailable {
 		c.response.AddHeader("Retry-After", "1")

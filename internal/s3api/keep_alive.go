@@ -42,7 +42,7 @@ func (k *keepAlive) startSending(sourceVersionID string) {
 			if !c.hasStartedDocument {
 				c.addOptionalHeader("x-amz-copy-source-version-id", sourceVersionID)
 				c.response.AddHeader("Content-Type", "application/xml")
-				c.response.WriteHeader(http.StatusOK, httpserver.UnknownLength)
+				c.writeHeader(http.StatusOK, httpserver.UnknownLength)
 				c.hasStartedDocument = true
 			}
 			// If the client is gone, the copy continues for its retry.

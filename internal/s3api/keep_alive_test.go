@@ -31,6 +31,7 @@ func (r *recordedResponse) AddHeader(name, value string) {
 	}
 }
 
+func (r *recordedResponse) AddFields([]byte)                {}
 func (r *recordedResponse) WriteHeader(status int, _ int64) { r.status = status }
 func (r *recordedResponse) Write(data []byte) (int, error)  { return r.body.Write(data) }
 func (r *recordedResponse) AbortResponse()                  { r.isAborted = true }

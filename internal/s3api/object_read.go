@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
@@ -36,7 +37,7 @@ func (c *call) getObject() error {
 		return c.describeReadError(result, err)
 	}
 	defer result.Body.Close()
-	c.response.AddHeader("ETag", formatVersionETag(result.Version))
+	c.addVersionETagHeader(result.Version)
 	c.addVersionHeaders(result.VersionResult)
 	c.addStoredHeaders(result.Version.GetAttributes().GetHeaders())
 	if result.IsNotModified {
@@ -72,7 +73,8 @@ func (c *call) headVersion() (gateway.ObjectResult, error) {
 }
 
 func (c *call) addVersionHeaders(result gateway.VersionResult) {
-	c.response.AddHeader("Last-Modified", formatHTTPTime(result.Version.LastModifiedUs))
+	field := appendHTTPTime(append(c.fieldStorage[:0], "Last-Modified: "...), time.UnixMicro(result.Version.LastModifiedUs))
+	c.response.AddFields(append(field, "\r\n"...))
 	c.addOptionalHeader("x-amz-version-id", result.VersionID)
 }
 

@@ -28,7 +28,7 @@ func (c *call) putObject() error {
 		return err
 	}
 	c.server.metrics.receivedBytes.Add(float64(result.Version.Size))
-	c.response.AddHeader("ETag", formatVersionETag(result.Version))
+	c.addVersionETagHeader(result.Version)
 	c.addVersionChecksumHeaders(result.Version)
 	return c.sendVersionStatus(http.StatusOK, result, nil)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -243,6 +244,12 @@ func TestWriteTimeMatchesTheStandardLibrary(t *testing.T) {
 		w.bytes = w.bytes[:0]
 		w.writeTime("a", microseconds)
 		require.Equal(t, time.UnixMicro(microseconds).UTC().Format("<a>2006-01-02T15:04:05.000Z</a>"), string(w.bytes))
+	}
+}
+
+func TestHTTPTimeMatchesTheStandardLibrary(t *testing.T) {
+	for value := time.Unix(0, 0).In(time.FixedZone("", 3600)); value.Year() < 9999; value = value.Add(10007*time.Hour + 61*time.Second) {
+		require.Equal(t, value.UTC().Format(http.TimeFormat), string(appendHTTPTime(nil, value)))
 	}
 }
 

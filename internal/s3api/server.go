@@ -18,7 +18,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -71,14 +70,15 @@ type Server struct {
 	// largeDocumentSlots bounds the memory of the received XML bodies above smallDocumentSize. No wait for a client holds one.
 	largeDocumentSlots *admission.Semaphore
 	calls              sync.Pool
-	lastDate           atomic.Pointer[formattedDate]
+	// startedAt lets a request take the monotonic time alone.
+	startedAt time.Time
 }
 
 // NewServer returns a server that is ready for Serve.
 func NewServer(options Options) (*Server, error) {
 	s := &Server{
 		gateway: options.Gateway, limiter: options.Limiter,
-		cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster), scheme: "http",
+		cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster), scheme: "http", startedAt: time.Now(),
 		logger: options.Logger, auditLogger: options.AuditLogger,
 		largeDocumentSlots: admission.NewSemaphore(admission.CauseDocumentMemory, maxLargeDocumentCount, options.Admission),
 	}
@@ -116,10 +116,9 @@ func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listen
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
 
 func (s *Server) serveRequest(response httpserver.ResponseWriter, request *httpserver.Request) {
-	start := time.Now()
+	start := time.Since(s.startedAt)
 	c := s.calls.Get().(*call)
-	defer s.calls.Put(c)
-	defer c.resetCall()
+	defer c.releaseCall()
 	c.startCall(s, response, request)
 	c.Context = request.Context
 	err := c.executeOperation()
@@ -129,7 +128,7 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 	if c.operation.isAudited || c.operation.isDeletion && (c.bypassesGovernance || errors.Is(err, object.AccessDenied)) {
 		c.writeAuditRecord(c.key, c.Query.Get("versionId"), err)
 	}
-	s.metrics.recordRequest(c.operation, err, time.Since(start))
+	s.metrics.recordRequest(c.operation, err, time.Since(s.startedAt)-start)
 }
 
 func (c *call) executeOperation() error {
@@ -138,8 +137,6 @@ func (c *call) executeOperation() error {
 		return object.NewError(object.ServiceUnavailable, "This node has not joined an initialized cluster yet.")
 	}
 	c.now = time.UnixMicro(clusterTime.WallUs + clusterTime.ElapsedUs)
-	// SDKs correct their signing time from this header, so it carries the time that they are checked against.
-	c.response.AddHeader("Date", c.server.formatDate(c.now))
 	if err := c.parseTarget(); err != nil {
 		return err
 	}
@@ -156,18 +153,4 @@ func (c *call) executeOperation() error {
 		return err
 	}
 	return c.operation.handle(c)
-}
-
-type formattedDate struct {
-	second int64
-	text   string
-}
-
-func (s *Server) formatDate(now time.Time) string {
-	date := s.lastDate.Load()
-	if date == nil || date.second != now.Unix() {
-		date = &formattedDate{now.Unix(), formatHTTPTime(now.UnixMicro())}
-		s.lastDate.Store(date)
-	}
-	return date.text
 }

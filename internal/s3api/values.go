@@ -49,16 +49,23 @@ func parseHTTPTime(text string) int64 {
 	return max(parsed.UnixMicro(), 1)
 }
 
-func formatHTTPTime(microseconds int64) string {
-	return time.UnixMicro(microseconds).UTC().Format(http.TimeFormat)
+// appendHTTPTime appends http.TimeFormat, several times faster than time.AppendFormat.
+func appendHTTPTime(destination []byte, value time.Time) []byte {
+	value = value.UTC()
+	year, month, day := value.Date()
+	hour, minute, second := value.Clock()
+	digit := func(number int) byte { return '0' + byte(number%10) }
+	destination = append(append(destination, value.Weekday().String()[:3]...), ',', ' ', digit(day/10), digit(day), ' ')
+	return append(append(destination, month.String()[:3]...), ' ', digit(year/1000), digit(year/100), digit(year/10), digit(year), ' ',
+		digit(hour/10), digit(hour), ':', digit(minute/10), digit(minute), ':', digit(second/10), digit(second), ' ', 'G', 'M', 'T')
 }
 
-func formatETag(digest []byte, partCount uint32) string {
-	return string(append(object.AppendETag(append(make([]byte, 0, 48), '"'), digest, partCount), '"'))
+func appendQuotedETag(destination, digest []byte, partCount uint32) []byte {
+	return append(object.AppendETag(append(destination, '"'), digest, partCount), '"')
 }
 
 func formatVersionETag(version *pb.Version) string {
-	return formatETag(version.GetEtag().GetDigest(), version.GetEtag().GetPartCount())
+	return string(appendQuotedETag(make([]byte, 0, 48), version.GetEtag().GetDigest(), version.GetEtag().GetPartCount()))
 }
 
 // etagComparison is a comparison function of RFC 9110, section 8.8.3.2.
