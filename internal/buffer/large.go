@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -18,6 +20,8 @@ var largeBuffers freeList
 
 // freeList reuses the most recent buffer first, and drops those that stay unused for trimInterval.
 type freeList struct {
+	allocationMutex sync.Mutex
+
 	mutex sync.Mutex
 	// stacks is indexed by class. The first unusedCounts[class] were not taken since the last trim.
 	stacks       [maxClassBits + 1][]*Buffer
@@ -26,14 +30,32 @@ type freeList struct {
 	hasTimer     bool
 }
 
+// takeBuffer allocates one buffer at a time, and maps its pages in system calls. In a burst of new transfers, page faults
+// would otherwise occupy every core, each without releasing its processor to other goroutines.
 func (l *freeList) takeBuffer(class int) *Buffer {
+	if taken := l.takeFreeBuffer(class); taken != nil {
+		return taken
+	}
+	l.allocationMutex.Lock()
+	defer l.allocationMutex.Unlock()
+	if taken := l.takeFreeBuffer(class); taken != nil {
+		return taken
+	}
+	memory := make([]byte, getClassSize(class))
+	for block := range slices.Chunk(memory, 1<<minLargeClassBits) {
+		_ = unix.Madvise(block, unix.MADV_POPULATE_WRITE) // After an error, the first write maps the pages.
+	}
+	return &Buffer{memory: memory}
+}
+
+// takeFreeBuffer returns nil if there is none.
+func (l *freeList) takeFreeBuffer(class int) *Buffer {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	last := len(l.stacks[class]) - 1
 	if last < 0 {
-		l.mutex.Unlock()
-		return &Buffer{memory: make([]byte, getClassSize(class))}
+		return nil
 	}
-	defer l.mutex.Unlock()
 	taken := l.stacks[class][last]
 	l.stacks[class] = slices.Delete(l.stacks[class], last, last+1)
 	l.unusedCounts[class] = min(l.unusedCounts[class], last)
