@@ -288,13 +288,22 @@ func (r *ObjectReader) reserveMemory(pool *memoryPool, request memoryRequest) (m
 	return memory, err == nil, err
 }
 
-// runFetch reads and decrypts the bytes.
+// runFetch reads and decrypts the bytes. Decryption authenticates them, so a large chunk needs TLS only after a failure.
 func (f *fetch) runFetch(ctx context.Context, volumes Volumes) {
-	storedOffset, storedLength := f.codec.mapRange(f.offset, f.length)
-	if f.slices, f.err = volumes.ReadChunk(ctx, f.address, storedOffset, storedLength); f.err == nil {
-		f.slices, f.err = f.codec.decodeRange(f.slices, f.offset, f.length)
+	if f.codec.aead == nil || object.IsSmallChunk(f.address.Size) || !f.tryRead(volume.WithUnverifiedReads(ctx), volumes) {
+		f.tryRead(ctx, volumes)
 	}
 	f.memory.shrinkReservation(f.memory.size / 2)
+}
+
+// tryRead returns false if the bytes arrive, but fail authentication.
+func (f *fetch) tryRead(ctx context.Context, volumes Volumes) bool {
+	storedOffset, storedLength := f.codec.mapRange(f.offset, f.length)
+	if f.slices, f.err = volumes.ReadChunk(ctx, f.address, storedOffset, storedLength); f.err != nil {
+		return true
+	}
+	f.slices, f.err = f.codec.decodeRange(f.slices, f.offset, f.length)
+	return f.err == nil
 }
 
 func (f *fetch) waitUntilDone() {

@@ -43,8 +43,8 @@ type shardFetch struct {
 	isRepair bool
 	label    admission.Label
 	// prefersLocal is false if the fetch should use the copy that other gateways use too.
-	prefersLocal bool
-	isSequential bool
+	prefersLocal               bool
+	isSequential, isUnverified bool
 
 	pieces                 []shardRange
 	columnStart, columnEnd int
@@ -135,6 +135,9 @@ func (f *shardFetch) startCall(target shardRange) {
 	}
 	disk.reads.started.Add(1)
 	method := rpc.ReadShard.WithLane(lane).WithLabel(f.label)
+	if f.isUnverified {
+		method = method.WithUnverifiedResponse()
+	}
 	method.Start(f.client.options.Client, disk.address, request, buffer.Slice{}, func(_ *pb.Empty, content buffer.Slice, err error) {
 		disk.reads.finished.Add(1)
 		if isNodeFailure(err) {

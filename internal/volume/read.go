@@ -27,6 +27,14 @@ func WithSequentialReads(ctx context.Context) context.Context {
 	return context.WithValue(ctx, sequentialKey{}, true)
 }
 
+type unverifiedKey struct{}
+
+// WithUnverifiedReads is for a caller that knows a chunk to be ciphertext, and authenticates it. The bytes of a large
+// chunk then bypass TLS, and may be altered on the network.
+func WithUnverifiedReads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unverifiedKey{}, true)
+}
+
 // ReadChunk returns length bytes of a chunk from offset, in order. The caller releases the slices
 // and must not change their bytes. A chunk that is lost or reclaimed is object.InternalError.
 func (c *Client) ReadChunk(ctx context.Context, address ChunkAddress, offset, length int) ([]buffer.Slice, error) {
@@ -37,11 +45,11 @@ func (c *Client) ReadChunk(ctx context.Context, address ChunkAddress, offset, le
 		return nil, nil
 	}
 	if !object.IsSmallChunk(address.Size) || c.options.CacheSize == 0 {
-		return c.reads.joinRead(ctx, readKey{address, offset, length}, c.readRange)
+		return c.reads.joinRead(ctx, readKey{address, offset, length, ctx.Value(unverifiedKey{}) != nil}, c.readRange)
 	}
 	content, ok := c.chunks.getValue(address)
 	if !ok {
-		whole, err := c.reads.joinRead(ctx, readKey{address, 0, address.Size}, c.readIntoCache)
+		whole, err := c.reads.joinRead(ctx, readKey{address: address, length: address.Size}, c.readIntoCache)
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +90,7 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 	prefersLocal := object.IsSmallChunk(key.address.Size) || record.Code.DataCount == 1 && c.recordLargeRead(key)
 	for startedAt := time.Now(); ; {
 		fetch := c.newFetch(record, chunk, false)
-		fetch.prefersLocal, fetch.isSequential = prefersLocal, ctx.Value(sequentialKey{}) != nil
+		fetch.prefersLocal, fetch.isSequential, fetch.isUnverified = prefersLocal, ctx.Value(sequentialKey{}) != nil, key.isUnverified
 		fetch.label = admission.GetLabel(ctx).ForRead(key.length).WithDeadline(time.Now().Add(fetchTimeout))
 		fetch.addChunkRange(key.address.Size, key.offset, key.length)
 		pieces, readErr := fetch.runFetch(ctx)
@@ -143,6 +151,7 @@ func (c *Client) RebuildShard(ctx context.Context, volume *pb.Volume, chunk *pb.
 type readKey struct {
 	address        ChunkAddress
 	offset, length int
+	isUnverified   bool
 }
 
 // readCoalescer lets concurrent identical reads share one.
