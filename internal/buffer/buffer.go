@@ -68,6 +68,9 @@ func (b *Buffer) Retain() {
 	}
 }
 
+// IsExclusive reports whether the caller's reference is the only one, so that it may change the bytes. It is false on nil.
+func (b *Buffer) IsExclusive() bool { return b != nil && b.referenceCount.Load() == 1 }
+
 // Release drops a reference, and pools the buffer after the last. It does nothing on nil.
 func (b *Buffer) Release() {
 	if b == nil {
