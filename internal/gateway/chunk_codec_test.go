@@ -122,4 +122,29 @@ func TestPartWithoutEncryptionStaysReadable(t *testing.T) {
 	requireContent(t, g, nil, content)
 	first, last := int64(object.ChunkSize-3), int64(object.ChunkSize+9)
 	requireContent(t, g, &pb.ByteRange{First: &first, Last: &last}, content[first:last+1])
+	require.Zero(t, cluster.unverifiedReadCount, "plaintext left TLS")
+}
+
+func TestBytesThatTheNetworkAltersAreReadAgainInsideTLS(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	content := generateBytes(3 * maxFetchSize)
+	putBytes(t, g, testName.Key, content)
+	cluster.altersBytes = true
+	requireContent(t, g, nil, content)
+	require.Equal(t, 3, cluster.unverifiedReadCount)
+}
+
+func TestCodecDecodesInPlaceOnlyWithoutOtherHolders(t *testing.T) {
+	const offset, length = object.CipherBlockSize + 7, 150_000
+	content, codec := generateBytes(200_000), chunkCodec{aead: testKey.NewPartCipher(object.WriteID{1}), size: 200_000}
+	stored := codec.encodeChunk(content)
+	storedOffset, storedLength := codec.mapRange(offset, length)
+	piece := buffer.Slice{Bytes: stored.Bytes[storedOffset:][:storedLength], Owner: stored}
+	stored.Retain()
+	for _, expectsInPlace := range []bool{false, true} {
+		decoded, err := codec.decodeRange([]buffer.Slice{piece}, offset, length)
+		require.NoError(t, err)
+		require.Equal(t, expectsInPlace, decoded[0].Owner == stored)
+		require.True(t, bytes.Equal(content[offset:][:length], decoded[0].Bytes))
+	}
 }

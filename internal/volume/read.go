@@ -35,6 +35,9 @@ func WithUnverifiedReads(ctx context.Context) context.Context {
 	return context.WithValue(ctx, unverifiedKey{}, true)
 }
 
+// HasUnverifiedReads reports whether ctx derives from WithUnverifiedReads.
+func HasUnverifiedReads(ctx context.Context) bool { return ctx.Value(unverifiedKey{}) != nil }
+
 // ReadChunk returns length bytes of a chunk from offset, in order. The caller releases the slices
 // and must not change their bytes. A chunk that is lost or reclaimed is object.InternalError.
 func (c *Client) ReadChunk(ctx context.Context, address ChunkAddress, offset, length int) ([]buffer.Slice, error) {
@@ -45,7 +48,7 @@ func (c *Client) ReadChunk(ctx context.Context, address ChunkAddress, offset, le
 		return nil, nil
 	}
 	if !object.IsSmallChunk(address.Size) || c.options.CacheSize == 0 {
-		return c.reads.joinRead(ctx, readKey{address, offset, length, ctx.Value(unverifiedKey{}) != nil}, c.readRange)
+		return c.reads.joinRead(ctx, readKey{address, offset, length, HasUnverifiedReads(ctx)}, c.readRange)
 	}
 	content, ok := c.chunks.getValue(address)
 	if !ok {

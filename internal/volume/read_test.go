@@ -1,8 +1,10 @@
 package volume_test
 
 import (
+	"bytes"
 	"context"
 	"math/bits"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -276,4 +278,19 @@ func TestLargeChunkIsReadFromOneCopyUntilItIsHot(t *testing.T) {
 		}
 		require.Greater(t, len(coldAddresses), 1)
 	})
+}
+
+func TestUnverifiedReadsReturnTheChunkAlsoByReconstruction(t *testing.T) {
+	cluster := startCluster(t, 4)
+	record, client := cluster.openVolume(2, 0, 1, 2, 3), cluster.newClient(0)
+	chunk := writeChunk(t, client, 1<<20)
+	for _, isDegraded := range []bool{false, true} {
+		if isDegraded {
+			cluster.deleteShard(record, 1, chunk)
+		}
+		pieces, err := client.ReadChunk(volume.WithUnverifiedReads(t.Context()), chunk.address, 0, chunk.address.Size)
+		require.NoError(t, err)
+		require.Len(t, pieces, 2)
+		require.True(t, bytes.Equal(chunk.content, slices.Concat(pieces[0].Bytes, pieces[1].Bytes)))
+	}
 }
