@@ -81,6 +81,13 @@ func appendZeros(destination []byte, count int64) []byte {
 // its reference to payload, whose bytes must not change until resetBatch.
 func (b *batch) addRecord(kind recordKind, id ChunkID, descriptor, checksums []byte, payload buffer.Slice) {
 	record, splicedSize := newLayout(b.size, len(descriptor), len(payload.Bytes), 0), 0
+	if len(payload.Bytes) >= alignedPayloadSize && getAddress(payload.Bytes)%BlockSize != 0 {
+		// A pooled copy keeps the staging buffers of all members small.
+		aligned := buffer.Get(len(payload.Bytes))
+		defer aligned.Release()
+		copy(aligned.Bytes, payload.Bytes)
+		payload = aligned.GetSlice()
+	}
 	if len(payload.Bytes) >= alignedPayloadSize && getAddress(payload.Bytes)%BlockSize == 0 {
 		splicedSize = alignDown(len(payload.Bytes))
 	}
