@@ -46,3 +46,19 @@ func TestHashingKeepsChunkOrderAndAddsNoWait(t *testing.T) {
 		})
 	}
 }
+
+func TestChunksOfALoneBodyStopWaitingForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasher chunkHasher
+		hasher.writeTime.Store(int64(time.Hour))
+		digests, data := newDigester(checksum.CRC32), buffer.Get(256<<10)
+		var previous *hashTask
+		for range maxChunksInFlight {
+			previous = hasher.startTask(digests, data, previous)
+			previous.waitUntilDone()
+		}
+		startedAt := time.Now()
+		<-hasher.startTask(digests, data, previous).done
+		require.Zero(t, time.Since(startedAt))
+	})
+}
