@@ -12,7 +12,9 @@ const (
 	targetDelay = 25 * time.Millisecond
 	// Reads wait for no sync and gain little from large batches, so their target is lower.
 	readTargetDelay = 15 * time.Millisecond
-	delayPerCost    = 200 * time.Microsecond
+	// A chunk and its command each wait for a batch at two hops, and the batches shrink with the calls in flight.
+	commitTargetDelay = 75 * time.Millisecond
+	delayPerCost      = 200 * time.Microsecond
 	// A round lasts at least minRoundDuration, and until calls of the limit's cost have both begun and ended in it.
 	minRoundDuration = 50 * time.Millisecond
 	// The baseline is the shortest call of each baselineInterval, up to maxBaseline.
@@ -55,6 +57,17 @@ func (b *baseline) recordDuration(duration time.Duration, isUnloaded bool, now t
 	}
 }
 
+func (o Operation) getTargetDelay() time.Duration {
+	switch o {
+	case OperationQuery, OperationChunkRead:
+		return readTargetDelay
+	case OperationChunkCommit:
+		return commitTargetDelay
+	default:
+		return targetDelay
+	}
+}
+
 // recordCall reports whether it ended a round.
 func (c *delayController) recordCall(p Permit, now time.Time) bool {
 	duration, sizeDelay := now.Sub(p.grantedAt), time.Duration(p.cost-1)*delayPerCost
@@ -64,10 +77,7 @@ func (c *delayController) recordCall(p Permit, now time.Time) bool {
 		return false
 	}
 	c.totalCost += p.cost
-	target := 2*b.duration + targetDelay + sizeDelay
-	if p.operation == OperationQuery || p.operation == OperationChunkRead {
-		target += readTargetDelay - targetDelay
-	}
+	target := 2*b.duration + p.operation.getTargetDelay() + sizeDelay
 	if duration > target {
 		c.lateCost += p.cost
 	} else if duration < target/2 {
