@@ -75,33 +75,42 @@ func AppendEncodedPath[Text string | []byte](destination []byte, path Text) []by
 }
 
 func encodeURI(text string, keepsSlash bool) string {
-	for index := range len(text) {
-		if needsEncoding(text[index], keepsSlash) {
-			return string(appendEncoded(make([]byte, 0, 256), text, keepsSlash))
-		}
+	if countLiterals(text, keepsSlash) == len(text) {
+		return text
 	}
-	return text
+	return string(appendEncoded(make([]byte, 0, 256), text, keepsSlash))
 }
 
 func appendEncoded[Text string | []byte](destination []byte, text Text, keepsSlash bool) []byte {
 	const digits = "0123456789ABCDEF"
-	for index := range len(text) {
-		if character := text[index]; needsEncoding(character, keepsSlash) {
-			destination = append(destination, '%', digits[character>>4], digits[character&15])
-		} else {
-			destination = append(destination, character)
+	for {
+		count := countLiterals(text, keepsSlash)
+		if destination = append(destination, text[:count]...); count == len(text) {
+			return destination
 		}
+		destination, text = append(destination, '%', digits[text[count]>>4], digits[text[count]&15]), text[count+1:]
 	}
-	return destination
 }
 
-func needsEncoding(character byte, keepsSlash bool) bool {
-	return !isUnreserved[character] && (character != '/' || !keepsSlash)
+// countLiterals returns the length of the prefix that needs no encoding.
+func countLiterals[Text string | []byte](text Text, keepsSlash bool) (count int) {
+	isLiteral := &isQueryLiteral
+	if keepsSlash {
+		isLiteral = &isPathLiteral
+	}
+	for count < len(text) && isLiteral[text[count]] {
+		count++
+	}
+	return count
 }
 
-var isUnreserved = func() (table [256]bool) {
-	for _, character := range []byte("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_.~") {
-		table[character] = true
+const unreservedCharacters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_.~"
+
+var isQueryLiteral, isPathLiteral = makeCharacterSet(unreservedCharacters), makeCharacterSet(unreservedCharacters + "/")
+
+func makeCharacterSet(characters string) (isMember [256]bool) {
+	for _, character := range []byte(characters) {
+		isMember[character] = true
 	}
-	return table
-}()
+	return isMember
+}

@@ -120,7 +120,7 @@ func (s *signatureV4) parseTimestamp(text string) bool {
 		return false
 	}
 	s.timestamp, s.signedAt = text, time.Date(date/10000, time.Month(month), day, hour, minute, second, 0, time.UTC)
-	return s.signedAt.Day() == day
+	return day >= 1 && day <= 28 || s.signedAt.Day() == day
 }
 
 // parseDigits returns -1 if text has another character.

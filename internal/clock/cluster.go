@@ -77,7 +77,20 @@ func (c *Cluster) GetTime() *pb.CommandTime {
 	if latest == nil {
 		return nil
 	}
-	return MakeCommandTime(latest.sample, (c.local.GetMonotonic() - latest.requestedAt.Monotonic + latest.age).Microseconds())
+	return MakeCommandTime(latest.sample, c.getElapsed(latest))
+}
+
+func (c *Cluster) getElapsed(latest *receivedSample) (microseconds int64) {
+	return (c.local.GetMonotonic() - latest.requestedAt.Monotonic + latest.age).Microseconds()
+}
+
+// GetWall returns the sum of the wall time and the elapsed time of GetTime, without an allocation.
+func (c *Cluster) GetWall() (microseconds int64, isKnown bool) {
+	latest := c.latest.Load()
+	if latest == nil {
+		return 0, false
+	}
+	return latest.sample.GetWallUs() + c.getElapsed(latest), true
 }
 
 // GetSample returns the latest sample, which is read-only, or nil before the first.

@@ -8,18 +8,34 @@ import (
 )
 
 // namedGrantKey is the context key of WithNamedGrant.
-type namedGrantKey struct{ bucket string }
+type namedGrantKey struct{}
+
+// namedGrants is a list, so that a lookup, which every request makes several times, allocates no key.
+type namedGrants struct {
+	bucket string
+	grant  object.NamedGrant
+	next   *namedGrants
+}
+
+func getNamedGrants(ctx context.Context) *namedGrants {
+	grants, _ := ctx.Value(namedGrantKey{}).(*namedGrants)
+	return grants
+}
 
 // WithNamedGrant returns a context for a request that relies on a grant on the name of a bucket. Every lookup of that name
 // under the context refuses a bucket that the grant does not cover, however old the gateway's copy of the access key is.
 func WithNamedGrant(ctx context.Context, bucket string, grant object.NamedGrant) context.Context {
-	return context.WithValue(ctx, namedGrantKey{bucket}, grant)
+	return context.WithValue(ctx, namedGrantKey{}, &namedGrants{bucket, grant, getNamedGrants(ctx)})
 }
 
 // FindNamedGrant returns the grant that WithNamedGrant stored for bucket.
 func FindNamedGrant(ctx context.Context, bucket string) (grant object.NamedGrant, found bool) {
-	grant, found = ctx.Value(namedGrantKey{bucket}).(object.NamedGrant)
-	return grant, found
+	for entry := getNamedGrants(ctx); entry != nil; entry = entry.next {
+		if entry.bucket == bucket {
+			return entry.grant, true
+		}
+	}
+	return grant, false
 }
 
 func checkNamedGrant(ctx context.Context, name string, bucket *pb.Bucket) error {

@@ -283,6 +283,9 @@ func (m *Member) IsReady() bool {
 // GetTime returns the time for a new command, or nil until the Member is ready.
 func (m *Member) GetTime() *pb.CommandTime { return m.clusterTime.GetTime() }
 
+// GetWall returns the cluster's wall time, which is known whenever GetTime is.
+func (m *Member) GetWall() (microseconds int64, isKnown bool) { return m.clusterTime.GetWall() }
+
 // GetTimeSample returns the read-only sample behind GetTime.
 func (m *Member) GetTimeSample() *pb.TimeSample { return m.clusterTime.GetSample() }
 

@@ -99,7 +99,8 @@ func removeChunkedEncoding(value string) string {
 
 // addStoredHeaders adds the headers of a version, with the overrides in the query.
 func (c *call) addStoredHeaders(stored []*pb.Attribute) {
-	for _, header := range storedHeaders {
+	for index := range storedHeaders {
+		header := &storedHeaders[index]
 		value := c.Query.Get(header.overrideParameter)
 		for _, attribute := range stored {
 			if value == "" && attribute.Name == header.name {

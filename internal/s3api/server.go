@@ -30,10 +30,10 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// Cluster supplies access keys, time and settings. The last two are nil until the node has joined.
+// Cluster supplies access keys, time and settings. The last two are unknown until the node has joined.
 type Cluster interface {
 	auth.KeyStore
-	GetTime() *pb.CommandTime
+	GetWall() (microseconds int64, isKnown bool)
 	GetSettings() *pb.Settings
 }
 
@@ -132,11 +132,11 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 }
 
 func (c *call) executeOperation() error {
-	clusterTime := c.server.cluster.GetTime()
-	if clusterTime == nil {
+	wall, isKnown := c.server.cluster.GetWall()
+	if !isKnown {
 		return object.NewError(object.ServiceUnavailable, "This node has not joined an initialized cluster yet.")
 	}
-	c.now = time.UnixMicro(clusterTime.WallUs + clusterTime.ElapsedUs)
+	c.now = time.UnixMicro(wall)
 	if err := c.parseTarget(); err != nil {
 		return err
 	}

@@ -48,6 +48,7 @@ func (testCluster) GetAccessKey(_ context.Context, id string) (*pb.AccessKey, er
 }
 
 func (c testCluster) GetTime() *pb.CommandTime { return &pb.CommandTime{WallUs: c.now.UnixMicro()} }
+func (c testCluster) GetWall() (int64, bool)   { return c.now.UnixMicro(), true }
 func (testCluster) GetSettings() *pb.Settings  { return &pb.Settings{} }
 
 type testServer struct {
