@@ -17,8 +17,6 @@ type batch struct {
 	// size counts staging and the spliced payloads.
 	size    int64
 	records []stagedRecord
-	// hashes is scratch memory of computeDigestWith.
-	hashes []uint64
 }
 
 // splice is a payload that belongs before staging[position].
@@ -40,7 +38,7 @@ func (b *batch) resetBatch() {
 		spliced.payload.Release()
 	}
 	clear(b.splices)
-	*b = batch{staging: b.staging[:0], splices: b.splices[:0], records: b.records[:0], hashes: b.hashes}
+	*b = batch{staging: b.staging[:0], splices: b.splices[:0], records: b.records[:0]}
 }
 
 // reserveCapacity makes room for size more bytes and a trailer, and keeps staging aligned.

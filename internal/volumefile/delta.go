@@ -17,13 +17,15 @@ const (
 // delta holds the entries that have changed since the footer. An insertion costs one probe of a hash table, and the
 // entries are sorted only when a listing or a footer needs their order; see journal/shard-batches.md.
 //
-// It has one writer at a time. Readers may run concurrently, and wait only for single insertions.
+// It has one writer at a time. Readers may run concurrently, and never wait for the disk, a sort or the growth of the table.
 type delta struct {
-	// mutex guards pages, entryCount and slots. The writer reads them without it.
+	// mutex guards the fields up to slots. The writer reads them without it.
 	mutex sync.Mutex
 	// An entry keeps its index and ID. A deleted one remains with flagDeleted.
 	pages      entryPages
 	entryCount int
+	// stagedCount entries follow those of entryCount, and are hidden from readers.
+	stagedCount int
 	// slots is a hash table with linear probing. A slot has the high half of an ID's hash above its entry's index plus 1.
 	slots []uint64
 
@@ -63,13 +65,13 @@ func (d *delta) findSlot(id ChunkID, hash uint64) (*entry, *uint64) {
 func (d *delta) findEntry(id ChunkID) (entry, bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if found, _ := d.findSlot(id, id.getHash()); found != nil {
+	if found, slot := d.findSlot(id, id.getHash()); found != nil && int(uint32(*slot)) <= d.entryCount {
 		return *found, true
 	}
 	return entry{}, false
 }
 
-// putEntry returns the entry that next replaces, if any.
+// putEntry returns the entry that next replaces, if any. No entry may be staged.
 func (d *delta) putEntry(next entry) (previous entry, exists bool) {
 	d.reserveSlots(1)
 	hash := next.id.getHash()
@@ -80,13 +82,50 @@ func (d *delta) putEntry(next entry) (previous entry, exists bool) {
 		previous, found.layout = *found, next.layout
 		return previous, true
 	}
-	if d.entryCount%deltaPageSize == 0 {
+	d.appendEntry(d.entryCount, next, hash, slot)
+	d.entryCount++
+	return entry{}, false
+}
+
+func (d *delta) appendEntry(index int, added entry, hash uint64, freeSlot *uint64) {
+	if index == len(d.pages)*deltaPageSize {
 		d.pages = append(d.pages, new([deltaPageSize]entry))
 	}
-	*d.pages.getEntry(uint32(d.entryCount)) = next
-	d.entryCount++
-	*slot = hash>>32<<32 | uint64(d.entryCount)
-	return entry{}, false
+	*d.pages.getEntry(uint32(index)), *freeSlot = added, hash>>32<<32|uint64(index+1)
+}
+
+// stageEntries inserts the records of a batch at file offset start, hidden until finishStaging, and adds them to sum. It
+// stops and returns false at an ID that has an entry. The loop takes one lock, so that its cache misses overlap.
+func (d *delta) stageEntries(records []stagedRecord, start int64, sum *totals) bool {
+	d.reserveSlots(len(records))
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, record := range records {
+		hash := record.id.getHash()
+		found, slot := d.findSlot(record.id, hash)
+		if found != nil {
+			return false
+		}
+		record.offset += start
+		d.appendEntry(d.entryCount+d.stagedCount, record.entry, hash, slot)
+		d.stagedCount++
+		sum.addEntry(record.entry, 1)
+	}
+	return true
+}
+
+// finishStaging publishes or removes the staged entries. Removing them in reverse order restores the table exactly.
+func (d *delta) finishStaging(isDurable bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if isDurable {
+		d.entryCount, d.stagedCount = d.entryCount+d.stagedCount, 0
+	}
+	for ; d.stagedCount > 0; d.stagedCount-- {
+		id := d.pages.getEntry(uint32(d.entryCount + d.stagedCount - 1)).id
+		_, slot := d.findSlot(id, id.getHash())
+		*slot = 0
+	}
 }
 
 // reserveSlots keeps the table at most 3/4 full after count more insertions. Readers use the previous table meanwhile.

@@ -28,6 +28,20 @@ func TestDeltaEqualsAMap(t *testing.T) {
 		require.Equal(t, expected[next.id], previous)
 		require.Equal(t, previous != entry{}, exists)
 		expected[next.id] = next
+		var records []stagedRecord
+		for range random.IntN(4) {
+			records = append(records, stagedRecord{entry: entry{layout{offset: 1}, chooseID()}})
+		}
+		isDurable := actual.stageEntries(records, 0, &totals{}) && random.IntN(4) == 0
+		for _, record := range records {
+			found, _ := actual.findEntry(record.id)
+			require.Equal(t, expected[record.id], found)
+			if isDurable {
+				require.Zero(t, expected[record.id])
+				expected[record.id] = record.entry
+			}
+		}
+		actual.finishStaging(isDurable)
 		id := chooseID()
 		found, exists := actual.findEntry(id)
 		require.Equal(t, expected[id], found)
@@ -64,25 +78,25 @@ func TestDeltaReadersSeeEveryEarlierInsertion(t *testing.T) {
 
 // BenchmarkDelta indexes a full member of small shards whose IDs are nearly in order, and sorts it as for its footer.
 func BenchmarkDelta(b *testing.B) {
-	ids := make([]ChunkID, maxShardCount)
-	for index := range ids {
-		binary.BigEndian.PutUint64(ids[index][:], uint64(index/16+rand.IntN(10))<<16|rand.Uint64N(1<<16))
-		binary.BigEndian.PutUint64(ids[index][8:], rand.Uint64())
+	records := make([]stagedRecord, maxShardCount)
+	for index := range records {
+		binary.BigEndian.PutUint64(records[index].id[:], uint64(index/16+rand.IntN(10))<<16|rand.Uint64N(1<<16))
+		binary.BigEndian.PutUint64(records[index].id[8:], rand.Uint64())
 	}
 	var full *delta
 	b.Run("insert", func(b *testing.B) {
 		for b.Loop() {
 			full = newDelta()
-			for _, id := range ids {
-				full.putEntry(entry{id: id})
+			for group := range slices.Chunk(records, 64) {
+				full.finishStaging(full.stageEntries(group, 0, &totals{}))
 			}
 		}
-		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(ids)), "ns/shard")
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(records)), "ns/shard")
 	})
 	b.Run("sort", func(b *testing.B) {
 		for b.Loop() {
 			full.pages.extendOrder(nil, full.entryCount)
 		}
-		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(ids)), "ns/shard")
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(records)), "ns/shard")
 	})
 }

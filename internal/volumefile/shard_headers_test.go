@@ -2,8 +2,10 @@ package volumefile
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/buffer"
@@ -62,4 +64,26 @@ func TestPayloadChangedAfterItsChecksumIsDamage(t *testing.T) {
 	require.NoError(t, writeEncodedShards(member, headers, payload))
 	require.NoError(t, readShard(t, member, shards[0]))
 	require.ErrorIs(t, readShard(t, member, shards[1]), object.ShardDamaged)
+}
+
+func TestShardsAreInvisibleUntilSyncedAndAfterAFailedWrite(t *testing.T) {
+	fileSystem, shards := NewMemoryFS(), makeShards(0, 6, 5000)
+	member := createMember(t, newTestOptions(fileSystem))
+	require.NoError(t, writeShardsTogether(t, member, shards[:3]...))
+	fileSystem.SetInterceptor(func(operation Operation, _ string) error {
+		if operation != OperationSync {
+			return nil
+		}
+		assert.ErrorIs(t, readShard(t, member, shards[3]), object.NoSuchShard)
+		page, err := member.ListShards(nil, 10)
+		assert.NoError(t, err)
+		assert.Len(t, page.GetShards(), 3)
+		return syscall.ENOSPC
+	})
+	require.ErrorIs(t, writeShardsTogether(t, member, shards[3:]...), object.StorageFull)
+	fileSystem.SetInterceptor(nil)
+	requireShards(t, member, shards[:3])
+	require.NoError(t, writeShards(member, true, shards[4:]...))
+	requireShards(t, member, slices.Concat(shards[:3], shards[4:]))
+	require.ErrorIs(t, readShard(t, member, shards[3]), object.NoSuchShard)
 }
