@@ -131,7 +131,6 @@ func (c *testCluster) newClient(cacheSize int64) *volume.Client {
 		Client: transport, Metadata: c, LocalAddress: c.nodes[0].Address, CacheSize: cacheSize, Logger: slog.New(slog.DiscardHandler),
 		GetClusterVersion: c.getClusterVersion,
 	})
-	client.SimulateLoad(true)
 	c.t.Cleanup(func() { client.Close(); transport.Close() })
 	return client
 }

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,10 +18,6 @@ const (
 	// rotationSize is how many bytes go to one volume before the next takes its turn, and how many
 	// may be in flight to it before others are preferred. Consecutive small chunks thus share batches.
 	rotationSize = 4 << 20
-	// With at most maxSparseWriteCount writes in progress, a gateway cannot fill batches by itself.
-	// Its small chunks then go to the volume that all such gateways favor during the same sharingPeriod.
-	maxSparseWriteCount = 48
-	sharingPeriod       = 250 * time.Millisecond
 )
 
 // openVolume is a volume that the controller offered for writing.
@@ -163,21 +158,16 @@ func (v *openVolume) getTransferCost() int64 {
 	return 1
 }
 
-// getSharedCost orders volumes pseudorandomly, and alike on all gateways whose clocks agree.
-func (v *openVolume) getSharedCost(now time.Time) int64 {
-	return int64(rand.NewPCG(v.Id, uint64(now.UnixNano()/int64(sharingPeriod))).Uint64())
-}
-
 // chooseVolume returns the best usable volume that is not excluded, or nil. It prefers, in order:
-// no stalled node, no slow disk, no recovering node, a short queue, a low getCost, and the volume whose turn it is.
-func chooseVolume(volumes []*openVolume, turn int64, getCost func(*openVolume) int64, isExcluded func(*openVolume) bool) *openVolume {
+// no stalled node, no slow disk, no recovering node, a short queue, a local member, and the volume whose turn it is.
+func chooseVolume(volumes []*openVolume, turn int64, isExcluded func(*openVolume) bool) *openVolume {
 	var storage [16]*openVolume
 	best, bestRank := storage[:0], [3]int64{}
 	for _, volume := range volumes {
 		if volume.isClosed.Load() || volume.hasMember(func(disk *diskHealth) bool { return disk.isStalled.Load() }) || isExcluded(volume) {
 			continue
 		}
-		rank := [3]int64{0, volume.pendingBytes.Load() / rotationSize, getCost(volume)}
+		rank := [3]int64{0, volume.pendingBytes.Load() / rotationSize, volume.getTransferCost()}
 		switch {
 		case volume.hasMember((*diskHealth).isNodeStalled):
 			rank[0] = 3

@@ -24,7 +24,6 @@ func TestExcludedNodeIsTheLastChoiceForWrites(t *testing.T) {
 		cluster.openVolume(1, 0, 1, 2)
 		remote := cluster.openVolume(1, 1, 2, 3)
 		client := cluster.newClient(0)
-		client.SimulateLoad(true)
 		client.SetExclusions(cluster.makeExclusions(0))
 		require.Equal(t, remote.Id, writeChunk(t, client, 100).address.VolumeID)
 		client.SetExclusions(cluster.makeExclusions(1))

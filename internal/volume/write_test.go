@@ -222,24 +222,3 @@ func TestSmallChunksRotateOverLocalVolumesInRuns(t *testing.T) {
 		require.Equal(t, []uint64{1, 2, 1}, slices.Compact(volumeIDs))
 	})
 }
-
-func TestLightlyLoadedClientsShareOneVolumeThatChanges(t *testing.T) {
-	t.Parallel()
-	runInSimulatedTime(t, 4, func(t *testing.T, cluster *testCluster) {
-		cluster.openVolume(1, 0, 1, 2)
-		cluster.openVolume(1, 1, 2, 3)
-		first, second := cluster.newClient(0), cluster.newClient(0)
-		first.SimulateLoad(false)
-		second.SimulateLoad(false)
-		writeChunk(t, first, 10)
-		writeChunk(t, second, 10)
-		for sharedIDs := map[uint64]bool{}; len(sharedIDs) < 2; time.Sleep(10 * time.Millisecond) {
-			period := time.Now().Truncate(volume.SharingPeriod)
-			firstID, secondID := writeChunk(t, first, 10).address.VolumeID, writeChunk(t, second, 10).address.VolumeID
-			if time.Since(period) < volume.SharingPeriod {
-				require.Equal(t, firstID, secondID)
-				sharedIDs[firstID] = true
-			}
-		}
-	})
-}
