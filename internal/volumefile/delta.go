@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -12,6 +13,7 @@ import (
 const (
 	deltaPageSize = 256
 	minSlotCount  = 16
+	prefetchCount = 64
 )
 
 // delta holds the entries that have changed since the footer. An insertion costs one probe of a hash table, and the
@@ -95,19 +97,41 @@ func (d *delta) appendEntry(index int, added entry, hash uint64, freeSlot *uint6
 }
 
 // stageEntries inserts the records of a batch at file offset start, hidden until finishStaging, and adds them to sum. It
-// stops and returns false at an ID that has an entry. The loop takes one lock, so that its cache misses overlap.
+// stops and returns false at an ID that has an entry.
 func (d *delta) stageEntries(records []stagedRecord, start int64, sum *totals) bool {
 	d.reserveSlots(len(records))
+	for group := range slices.Chunk(records, prefetchCount) {
+		var hashes [prefetchCount]uint64
+		for index := range group {
+			hashes[index] = group[index].id.getHash()
+		}
+		d.prefetchSlots(hashes[:len(group)])
+		if !d.stageGroup(group, hashes[:], start, sum) {
+			return false
+		}
+	}
+	return true
+}
+
+// prefetchSlots overlaps the cache misses of several probes, which their unpredictable branches would serialize.
+func (d *delta) prefetchSlots(hashes []uint64) {
+	var sum uint64
+	for _, hash := range hashes {
+		sum += d.slots[getFirstPosition(d.slots, hash)]
+	}
+	runtime.KeepAlive(sum)
+}
+
+func (d *delta) stageGroup(records []stagedRecord, hashes []uint64, start int64, sum *totals) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, record := range records {
-		hash := record.id.getHash()
-		found, slot := d.findSlot(record.id, hash)
+	for index, record := range records {
+		found, slot := d.findSlot(record.id, hashes[index])
 		if found != nil {
 			return false
 		}
 		record.offset += start
-		d.appendEntry(d.entryCount+d.stagedCount, record.entry, hash, slot)
+		d.appendEntry(d.entryCount+d.stagedCount, record.entry, hashes[index], slot)
 		d.stagedCount++
 		sum.addEntry(record.entry, 1)
 	}
