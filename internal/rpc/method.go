@@ -24,6 +24,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
@@ -77,10 +78,16 @@ type messagePointer[Value any] interface {
 	Message
 }
 
-// NewMethod declares a method, as in NewMethod[pb.Request, pb.Response](id, lane).
+// declaredIDs is filled during package initialization.
+var declaredIDs [1 << 8]atomic.Bool
+
+// NewMethod declares a method, as in NewMethod[pb.Request, pb.Response](id, lane). It panics if the program has declared id before.
 func NewMethod[Request, Response any, RequestPointer messagePointer[Request], ResponsePointer messagePointer[Response]](
 	id MethodID, lane Lane,
 ) Method[RequestPointer, ResponsePointer] {
+	if declaredIDs[id].Swap(true) {
+		panic(fmt.Sprintf("method ID %d is declared twice", id))
+	}
 	return Method[RequestPointer, ResponsePointer]{
 		ID: id, options: callOptions{lane: lane},
 		newRequest: func() RequestPointer { return new(Request) },

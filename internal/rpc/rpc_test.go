@@ -175,3 +175,7 @@ func TestPartialResponsesPrecedeTheFinalOne(t *testing.T) {
 		require.False(t, pending.Cancel(), "the call is still in progress")
 	}
 }
+
+func TestDuplicateMethodIDPanics(t *testing.T) {
+	require.PanicsWithValue(t, "method ID 200 is declared twice", func() { rpc.NewMethod[pb.Empty, pb.Empty](echoMethod.ID, rpc.LaneRaft) })
+}
