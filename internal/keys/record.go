@@ -20,10 +20,15 @@ const (
 	ColumnToken
 	ColumnETag
 	ColumnGarbage
+	ColumnPartLog
 
 	FirstColumn = ColumnSystem
-	LastColumn  = ColumnGarbage
+	LastColumn  = ColumnPartLog
 )
+
+// IsTransient reports whether the records of c soon move to another column. They have a bounded size and the range's
+// first key, so they count toward neither the size of a range nor its split key.
+func (c Column) IsTransient() bool { return c == ColumnPartLog }
 
 // A zero byte is followed by escapedZero inside a range key, and by terminator at its end.
 const (
@@ -39,7 +44,7 @@ func (s Space) GetColumns() []Column {
 	case SpaceVolume:
 		return []Column{ColumnVolume}
 	default:
-		return []Column{ColumnBucket, ColumnLive, ColumnVersion, ColumnUpload, ColumnPart, ColumnToken, ColumnETag, ColumnGarbage}
+		return []Column{ColumnBucket, ColumnLive, ColumnVersion, ColumnUpload, ColumnPart, ColumnToken, ColumnETag, ColumnGarbage, ColumnPartLog}
 	}
 }
 

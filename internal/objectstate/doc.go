@@ -18,6 +18,8 @@
 //  8. An upload ID is never reused, so an upload that is not open never accepts a part again.
 //  9. A command with is_retention_bounded stores no version with less than the bucket's COMPLIANCE
 //     default, and no retention beyond its maximum.
+//  10. The part log has parts of open uploads only, and is empty after a split. partSet reads every part, from the same
+//     iterator or batch as the other records.
 //
 // docs/metadata-format.md describes the records.
 package objectstate

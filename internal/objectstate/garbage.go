@@ -63,8 +63,7 @@ func (t *transaction) discardVersionContent(key keys.RangeKey, v *version) {
 	if v.partCount == 0 {
 		t.addFence(key, v.contentID, &pb.Outcome{Version: v.describeOutcome(), Versioning: t.getBucket().GetVersioning()})
 		if v.size == 0 {
-			suffix := makePartSuffix(v.contentID, 1)
-			t.deleteRecord(keys.ColumnPart, key, suffix[:])
+			t.deletePartRecord(key, v.contentID, 1)
 			return
 		}
 	}
@@ -92,7 +91,7 @@ func (t *transaction) removeGarbage(request *pb.RemoveGarbage) {
 		}
 		t.deleteRecord(keys.ColumnGarbage, target.RangeKey, target.Id)
 		if len(record.Part) == 0 {
-			t.deleteRecords(getPartBounds(target.RangeKey, identifier(target.Id), indexPartNumber))
+			t.deleteContent(target.RangeKey, identifier(target.Id))
 		}
 	}
 }
@@ -181,7 +180,7 @@ func (r *reader) collectChunks(recordKey []byte, record *pb.GarbageRecord) Garba
 		return garbage
 	}
 	if len(record.Part) == 0 {
-		r.scanParts(key, identifier(id), 1, addChunks)
+		r.openParts(key, identifier(id)).scanParts(1, addChunks)
 	} else {
 		var part partRecord
 		r.decodePart(&part, 0, record.Part)
@@ -225,7 +224,8 @@ func (r *reader) getChunkState(volumeID uint64, chunk *pb.ChunkReference) pb.Chu
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED
 	}
 	writeID := object.WriteID(chunk.WriteId)
-	if part, found := r.getPart(owner.RangeKey, identifier(owner.ContentId), owner.PartNumber); found && part.writeID == writeID {
+	parts := r.openParts(owner.RangeKey, identifier(owner.ContentId))
+	if part, found := parts.getPart(owner.PartNumber); found && part.writeID == writeID {
 		volumeIDs := part.getVolumeIDs()
 		switch {
 		case uint64(chunk.ChunkIndex) >= uint64(len(volumeIDs)) || volumeIDs[chunk.ChunkIndex] != volumeID:

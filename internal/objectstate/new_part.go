@@ -110,6 +110,6 @@ func (t *transaction) tryCommitNewPart(command []byte) (isApplied bool) {
 		return false
 	}
 	t.beginCommand(version, &sample)
-	t.addUploadPart(upload, &part)
+	t.saveUploadPart(upload, &part)
 	return true
 }

@@ -59,6 +59,7 @@ func newMachineWithUpload(t testing.TB, db *pebble.DB, version clusterversion.Ve
 		_, err := m.Apply(batch, newPartKey, encodeCommand(t, command), false)
 		require.NoError(t, err)
 	}
+	require.NoError(t, m.FinishEntry(batch))
 	return m, batch
 }
 
@@ -76,6 +77,9 @@ func compareWithGeneralPath(t *testing.T, db *pebble.DB, command []byte) (isAppl
 	}
 	require.NoError(t, actual.endTransaction())
 	require.NoError(t, expected.endTransaction(), "command %x", command)
+	for index, m := range machines {
+		require.NoError(t, m.FinishEntry(batches[index]))
+	}
 	require.Equal(t, batches[1].Repr(), batches[0].Repr(), "command %x", command)
 	require.Equal(t, machines[1].EncodeState(), machines[0].EncodeState(), "command %x", command)
 	return isApplied

@@ -33,7 +33,8 @@ var propertyKeyNames = []string{"a", "a\x00", "a\x00\x01", "a/", "a//b", "a/b", 
 // TestOperationsMatchModel applies random commands, duplicates, delayed commands and client retries
 // under random splits, restarts and maintenance. Every outcome and query must match the reference
 // model, no referenced chunk may be reclaimed, and every other chunk must be in the end. A second
-// store, whose Machines are recreated before every command, must produce identical bytes.
+// store, whose Machines are recreated before every command, must produce identical bytes. A third,
+// which writes its part logs out every few commands, must give the same answers.
 func TestOperationsMatchModel(t *testing.T) {
 	for seed := range uint64(propertySeedCount) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
@@ -89,10 +90,12 @@ func TestRaisedRetentionsMatchModel(t *testing.T) {
 }
 
 type simulation struct {
-	t               *testing.T
-	random          *rand.Rand
-	store, uncached *objectstatetest.Store
-	buckets         []*modelBucket
+	t                           *testing.T
+	random                      *rand.Rand
+	store, uncached, writtenOut *objectstatetest.Store
+	// uploadVersions has the cluster version of the command that created each upload, by upload ID.
+	uploadVersions map[string]clusterversion.Version
+	buckets        []*modelBucket
 	// elapsed is the time since the start. Every range has seen it.
 	elapsed  int64
 	attempts []*attempt
@@ -118,6 +121,7 @@ func pickOne[Value any](random *rand.Rand, values ...Value) Value {
 func newSimulation(t *testing.T, seed uint64) *simulation {
 	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), store: objectstatetest.NewStore(t), uncached: objectstatetest.NewStore(t),
+		writtenOut: objectstatetest.NewStore(t), uploadVersions: map[string]clusterversion.Version{},
 		tokenOutcomes: map[string]*pb.Outcome{}, reclaimed: map[string]bool{},
 	}
 	for index, id := range []uint64{0xff, 0x100, 1<<64 - 1} {
@@ -136,6 +140,16 @@ func (s *simulation) forEachStore(run func(*objectstatetest.Store)) {
 	run(s.store)
 	s.uncached.RecreateMachines()
 	run(s.uncached)
+	if len(s.attempts)%5 == 0 {
+		s.writtenOut.WriteOutPartLogs()
+	}
+	run(s.writtenOut)
+}
+
+// verifyReplicasEqual compares what a replica checksum digests.
+func (s *simulation) verifyReplicasEqual() {
+	columns := keys.SpaceObject.GetColumns()
+	require.Equal(s.t, s.store.DumpRecords(columns...), s.uncached.DumpRecords(columns...))
 }
 
 func (s *simulation) getWall() int64 { return startWall + s.elapsed }
@@ -168,7 +182,8 @@ func (s *simulation) runStep() {
 		splitKey := keys.MakeObjectKey(bucket.id, name[:s.random.IntN(len(name)+1)])
 		s.forEachStore(func(store *objectstatetest.Store) { store.SplitRange(splitKey) })
 	case choice < 90:
-		s.store.RecreateMachines()
+		s.store.RestartStore()
+		s.verifyReplicasEqual()
 	case choice < 93:
 		s.advanceTime(hour * s.random.Int64N(14))
 	case choice < 95:
@@ -252,6 +267,7 @@ func (s *simulation) deliverAttempt(a *attempt) {
 	s.forEachStore(func(store *objectstatetest.Store) { outcomes = append(outcomes, store.ApplyRequest(request)) })
 	actual, token, part := outcomes[0], a.command.Token, getPart(a.command)
 	require.True(s.t, actual.EqualVT(outcomes[1]), "outcome %v differs from that without caches, %v", actual, outcomes[1])
+	require.True(s.t, actual.EqualVT(outcomes[2]), "outcome %v differs from that after write-outs, %v", actual, outcomes[2])
 
 	age := startUptime + s.elapsed - a.command.Time.UptimeUs
 	isTooOld := part != nil && age > propertyFloorLag || token != nil && age > tokenWindow
@@ -297,6 +313,7 @@ func (s *simulation) verifyOutcome(a *attempt, expected modelOutcome, actual *pb
 	}
 	if expected.upload != nil {
 		expected.upload.id = string(actual.UploadId)
+		s.uploadVersions[expected.upload.id] = a.command.RequiredVersion
 	}
 	if s.verifyKey(a.bucket, a.name); expected.version != nil {
 		require.Equal(s.t, expected.version.sequence, actual.Version.Id.Sequence)
@@ -365,7 +382,7 @@ func (s *simulation) generateCommand(k *modelKey) *pb.Command {
 	case choice < 50 || len(k.uploads) == 0:
 		command.Operation = &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{Attributes: attributes, Nonce: random.Uint64()}}
 	case choice < 85:
-		command = objectstatetest.NewCommitPart(nil, []byte(pickOne(random, k.uploads...).id), s.generatePart(pickOne[uint32](random, 1, 2, 3, 64, 65)))
+		command = objectstatetest.NewCommitPart(nil, []byte(pickOne(random, k.uploads...).id), s.generatePart(pickOne[uint32](random, 1, 2, 3, 64, 65, 128, object.MaxPartCount-1)))
 		if random.IntN(3) > 0 {
 			return command
 		}
@@ -395,6 +412,7 @@ func (s *simulation) reclaimChunks() {
 		deleted = append(deleted, reclaimGarbage(s.t, store, startUptime+s.elapsed))
 	})
 	require.Equal(s.t, deleted[0], deleted[1])
+	require.Equal(s.t, deleted[0], deleted[2])
 	for _, chunk := range deleted[0] {
 		s.reclaimed[string(chunk.WriteID[:])] = true
 	}

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -22,6 +24,10 @@ func getWriteIDs(parts []*pb.Part) (writeIDs []string) {
 		writeIDs = append(writeIDs, fmt.Sprintf("%d %x %d %v", part.Number, part.WriteId, part.Size, part.VolumeIds))
 	}
 	return writeIDs
+}
+
+func sortParts(parts map[uint32]*pb.Part) []*pb.Part {
+	return slices.SortedFunc(maps.Values(parts), func(left, right *pb.Part) int { return int(left.Number) - int(right.Number) })
 }
 
 // verifyKey reads the current version, one random version and the uploads of a key. It adopts the
@@ -46,9 +52,11 @@ func (s *simulation) verifyKey(bucket *modelBucket, name string) {
 	}
 	for _, upload := range k.uploads {
 		request := &pb.GetParts{ContentId: []byte(upload.id), MaxParts: object.MaxPartCount, RequireUpload: true}
-		result := s.store.RunQuery(key, &pb.Query{Operation: &pb.Query_GetParts{GetParts: request}})
-		require.Nil(s.t, result.Error)
-		require.ElementsMatch(s.t, getWriteIDs(slices.Collect(maps.Values(upload.parts))), getWriteIDs(result.Parts))
+		for _, store := range []*objectstatetest.Store{s.store, s.writtenOut} {
+			result := store.RunQuery(key, &pb.Query{Operation: &pb.Query_GetParts{GetParts: request}})
+			require.Nil(s.t, result.Error)
+			require.Equal(s.t, getWriteIDs(sortParts(upload.parts)), getWriteIDs(result.Parts))
+		}
 	}
 }
 
@@ -138,29 +146,42 @@ func (s *simulation) verifyPages(bucket *modelBucket, request *pb.List) {
 func (s *simulation) verifyFinalState() {
 	s.advanceTime(3 * tokenWindow)
 	s.reclaimChunks()
-	runPass(s.t, s.store, makeExpiryScan(makeTime(s.elapsed), propertyFloorLag))
-	referenced, indexCount := map[string]bool{}, 0
+	s.forEachStore(func(store *objectstatetest.Store) {
+		runPass(s.t, store, makeExpiryScan(makeTime(s.elapsed), propertyFloorLag))
+	})
+	referenced, recordCount := map[string]bool{}, 0
+	addContent := func(uploadID string, parts []*pb.Part) {
+		recordNumbers := map[uint32]bool{}
+		for _, part := range parts {
+			if referenced[string(part.WriteId)] = true; s.uploadVersions[uploadID] >= clusterversion.Third {
+				recordNumbers[(part.Number-1)/64] = true
+			} else {
+				recordNumbers[part.Number] = true
+			}
+		}
+		recordCount += len(recordNumbers)
+	}
 	for _, bucket := range s.buckets {
 		s.verifyBucket(bucket)
 		for _, k := range bucket.keys {
-			var parts []*pb.Part
 			for _, v := range k.versions {
-				if parts = append(parts, v.parts...); v.uploadID != "" {
-					indexCount++
+				if addContent(v.uploadID, v.parts); v.uploadID != "" {
+					recordCount++ // The offset index.
 				}
 			}
 			for _, upload := range k.uploads {
-				parts = slices.AppendSeq(parts, maps.Values(upload.parts))
-			}
-			for _, part := range parts {
-				referenced[string(part.WriteId)] = true
+				addContent(upload.id, sortParts(upload.parts))
 			}
 		}
 	}
 	for _, chunk := range s.chunks {
 		require.NotEqual(s.t, referenced[string(chunk.WriteId)], s.reclaimed[string(chunk.WriteId)], "write %x", chunk.WriteId)
 	}
-	require.Equal(s.t, len(referenced)+indexCount, s.store.CountRecords(keys.ColumnPart))
+	s.verifyReplicasEqual()
+	s.forEachStore((*objectstatetest.Store).WriteOutPartLogs)
+	require.Equal(s.t, s.store.DumpRecords(keys.ColumnPart), s.writtenOut.DumpRecords(keys.ColumnPart))
+	require.Equal(s.t, recordCount, s.store.CountRecords(keys.ColumnPart))
+	require.LessOrEqual(s.t, s.store.CountRecords(keys.ColumnPartLog), len(s.store.ListSpans()), "only the start of each log remains")
 	require.Zero(s.t, s.store.CountRecords(keys.ColumnGarbage))
 	require.Zero(s.t, s.store.CountRecords(keys.ColumnToken))
 }

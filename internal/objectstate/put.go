@@ -3,7 +3,6 @@ package objectstate
 import (
 	"crypto/md5"
 
-	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -47,7 +46,7 @@ func (t *transaction) findPutOutcome(writeID object.WriteID) (outcome *pb.Outcom
 	if t.registerWrite(writeID) {
 		return nil, false
 	}
-	if part, found := t.getPart(t.key, writeID, 1); found {
+	if part, found := t.openPutParts(t.key, writeID).getPart(1); found {
 		if v := t.getVersion(t.key, part.sequence); v != nil {
 			return &pb.Outcome{Version: v.describeOutcome(), Versioning: t.getBucket().GetVersioning()}, true
 		}
@@ -78,12 +77,6 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 	if err := t.addVersion(bucket, &h, v, consumesETag); err != nil {
 		return nil, err
 	}
-	t.savePart(v.contentID, part, v.sequence)
+	t.savePutPart(part, v.sequence)
 	return v, nil
-}
-
-func (t *transaction) savePart(contentID identifier, part *pb.Part, sequence uint64) {
-	suffix := makePartSuffix(contentID, part.Number)
-	t.writeBuffer = t.appendPart(t.writeBuffer[:0], part, sequence)
-	t.setRecord(keys.ColumnPart, t.key, suffix[:], t.writeBuffer)
 }

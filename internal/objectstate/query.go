@@ -122,9 +122,9 @@ func (r *reader) getObject(result *pb.QueryResult, key keys.RangeKey, request *p
 		result.Parts, coveredEnd = append(result.Parts, part.describePart()), coveredEnd+part.size
 		return coveredEnd < end && uint32(len(result.Parts)) < request.MaxParts
 	}
-	if first.offset+first.size < end {
-		r.scanParts(key, v.contentID, first.number, addPart)
-	} else if part, found := r.getPart(key, v.contentID, first.number); found {
+	if parts := r.openVersionParts(key, v); first.offset+first.size < end {
+		parts.scanParts(first.number, addPart)
+	} else if part, found := parts.getPart(first.number); found {
 		addPart(&part)
 	}
 	if result.HasMoreParts = coveredEnd < end; result.HasMoreParts && uint32(len(result.Parts)) < request.MaxParts {
@@ -144,7 +144,7 @@ func (r *reader) getParts(result *pb.QueryResult, key keys.RangeKey, request *pb
 	if len(request.ContentId) != object.IDSize {
 		return object.NewError(object.InvalidArgument, "content ID has %d bytes, expected %d", len(request.ContentId), object.IDSize)
 	}
-	r.scanParts(key, identifier(request.ContentId), min(request.AfterNumber, object.MaxPartCount)+1, func(part *partRecord) bool {
+	r.openParts(key, identifier(request.ContentId)).scanParts(min(request.AfterNumber, object.MaxPartCount)+1, func(part *partRecord) bool {
 		if result.HasMoreParts = uint32(len(result.Parts)) == request.MaxParts; result.HasMoreParts {
 			return false
 		}

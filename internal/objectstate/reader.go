@@ -24,6 +24,8 @@ type reader struct {
 	iterator  *pebble.Iterator
 	isBounded bool
 	err       error
+	// partLog is nil until getPartLog. A transaction keeps it from one command to the next.
+	partLog *partLog
 
 	keyBuffer, valueBuffer []byte
 }

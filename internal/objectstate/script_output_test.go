@@ -91,6 +91,7 @@ func (s *script) runQuery() string {
 	case "chunk":
 		return formatEnum(getChunkState(s.store, uint64(s.getInteger("volume", testVolumeID)), s.writes[s.getString("write")]), "CHUNK_STATE_")
 	default:
+		s.store.WriteOutPartLogs()
 		count := s.store.CountRecords
 		return fmt.Sprintf("live=%d version=%d upload=%d part=%d token=%d etag=%d garbage=%d", count(keys.ColumnLive), count(keys.ColumnVersion),
 			count(keys.ColumnUpload), count(keys.ColumnPart), count(keys.ColumnToken), count(keys.ColumnETag), count(keys.ColumnGarbage))

@@ -64,8 +64,8 @@ type columnTombstones struct {
 
 func (t *tombstoneTracker) countDelete(recordKey []byte) {
 	column := keys.Column(recordKey[0])
-	if column == keys.ColumnPart || column == keys.ColumnETag {
-		// No scan of these columns crosses from one content ID or key to the next.
+	if column == keys.ColumnPart || column == keys.ColumnETag || column == keys.ColumnPartLog {
+		// No scan of these columns crosses from one content ID or key to the next, or starts before the part log.
 		return
 	}
 	c := t.getColumn(column)

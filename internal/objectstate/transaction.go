@@ -24,7 +24,10 @@ type transaction struct {
 }
 
 func (m *machine) beginTransaction(batch *pebble.Batch, key keys.RangeKey) *transaction {
-	c := m.cache.getCache()
+	if m.entryCache == nil {
+		m.entryCache = m.cache.getCache()
+	}
+	c := m.entryCache
 	t := &c.transaction
 	t.span, t.state, t.batch, t.err = m.span, m.state, batch, nil
 	t.cache, t.tombstones, t.key = c, &m.tombstones, key

@@ -253,8 +253,10 @@ type UploadRecord struct {
 	Details *VersionDetails `protobuf:"bytes,3,opt,name=details,proto3" json:"details,omitempty"`
 	// That of the command that created the upload.
 	IsRetentionBounded bool `protobuf:"varint,8,opt,name=is_retention_bounded,json=isRetentionBounded,proto3" json:"is_retention_bounded,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The parts go through the part log into packs, whichever command commits them. From cluster version 3.
+	HasPackedParts bool `protobuf:"varint,9,opt,name=has_packed_parts,json=hasPackedParts,proto3" json:"has_packed_parts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UploadRecord) Reset() {
@@ -311,6 +313,13 @@ func (x *UploadRecord) GetDetails() *VersionDetails {
 func (x *UploadRecord) GetIsRetentionBounded() bool {
 	if x != nil {
 		return x.IsRetentionBounded
+	}
+	return false
+}
+
+func (x *UploadRecord) GetHasPackedParts() bool {
+	if x != nil {
+		return x.HasPackedParts
 	}
 	return false
 }
@@ -466,12 +475,13 @@ const file_object_record_proto_rawDesc = "" +
 	"attributes\x120\n" +
 	"\bchecksum\x18\x02 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\x125\n" +
 	"\x17retention_end_uptime_us\x18\x03 \x01(\x03R\x14retentionEndUptimeUs\x12F\n" +
-	"\x13requested_retention\x18\x04 \x01(\v2\x15.rangestore.RetentionR\x12requestedRetention\"\xce\x01\n" +
+	"\x13requested_retention\x18\x04 \x01(\v2\x15.rangestore.RetentionR\x12requestedRetention\"\xf8\x01\n" +
 	"\fUploadRecord\x12&\n" +
 	"\x0finitiated_at_us\x18\x01 \x01(\x03R\rinitiatedAtUs\x12.\n" +
 	"\x13initiated_uptime_us\x18\x02 \x01(\x03R\x11initiatedUptimeUs\x124\n" +
 	"\adetails\x18\x03 \x01(\v2\x1a.rangestore.VersionDetailsR\adetails\x120\n" +
-	"\x14is_retention_bounded\x18\b \x01(\bR\x12isRetentionBounded\"\xa5\x01\n" +
+	"\x14is_retention_bounded\x18\b \x01(\bR\x12isRetentionBounded\x12(\n" +
+	"\x10has_packed_parts\x18\t \x01(\bR\x0ehasPackedParts\"\xa5\x01\n" +
 	"\rOutcomeRecord\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x19\n" +

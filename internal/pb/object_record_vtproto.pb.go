@@ -83,6 +83,7 @@ func (m *UploadRecord) CloneVT() *UploadRecord {
 	r.InitiatedUptimeUs = m.InitiatedUptimeUs
 	r.Details = m.Details.CloneVT()
 	r.IsRetentionBounded = m.IsRetentionBounded
+	r.HasPackedParts = m.HasPackedParts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -257,6 +258,9 @@ func (this *UploadRecord) EqualVT(that *UploadRecord) bool {
 		return false
 	}
 	if this.IsRetentionBounded != that.IsRetentionBounded {
+		return false
+	}
+	if this.HasPackedParts != that.HasPackedParts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -533,6 +537,16 @@ func (m *UploadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPackedParts {
+		i--
+		if m.HasPackedParts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsRetentionBounded {
 		i--
 		if m.IsRetentionBounded {
@@ -767,6 +781,9 @@ func (m *UploadRecord) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsRetentionBounded {
+		n += 2
+	}
+	if m.HasPackedParts {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1430,6 +1447,26 @@ func (m *UploadRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRetentionBounded = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPackedParts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPackedParts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -243,6 +243,9 @@ func (r *replica) applyHistoryChange(entry *raftpb.Entry) error {
 		if _, err := r.machine.Apply(batch, change.CommandKey, change.Command, false); err != nil {
 			return err
 		}
+		if err := r.machine.FinishEntry(batch); err != nil {
+			return err
+		}
 		r.applied.MachineState = r.machine.EncodeState()
 	}
 	if mark := change.ForgottenMark; mark != nil && r.hasForgotten(mark) {

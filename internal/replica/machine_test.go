@@ -20,6 +20,8 @@ type appendMachine struct {
 	commandCount uint64
 	// onApply, if set, observes each command.
 	onApply func(key keys.RangeKey, length uint64, command []byte)
+	// onSplit, if set, writes the records of a split.
+	onSplit func(batch *pebble.Batch, splitKey keys.RangeKey) error
 }
 
 func newAppendMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
@@ -46,9 +48,16 @@ func (m *appendMachine) Apply(batch *pebble.Batch, key keys.RangeKey, command []
 	return result, errors.Join(batch.Set(lengthKey, result, nil), batch.Set(append(keys.AppendRecordKey(nil, keys.ColumnVersion, key), result...), command, nil))
 }
 
+func (*appendMachine) FinishEntry(*pebble.Batch) error { return nil }
+
 func (m *appendMachine) EncodeState() []byte { return binary.AppendUvarint(nil, m.commandCount) }
 
-func (*appendMachine) Split(*pebble.Batch, keys.RangeKey) error { return nil }
+func (m *appendMachine) Split(batch *pebble.Batch, splitKey keys.RangeKey) error {
+	if m.onSplit == nil {
+		return nil
+	}
+	return m.onSplit(batch, splitKey)
+}
 
 func (*appendMachine) Optimize(*pebble.DB) error { return nil }
 

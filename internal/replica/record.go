@@ -109,11 +109,11 @@ func getColumnBounds(span keys.Span) (bounds []pebble.KeyRange) {
 	return bounds
 }
 
-// clearBounds adds the deletion of every record in bounds to batch.
-func clearBounds(db *pebble.DB, batch *pebble.Batch, bounds ...pebble.KeyRange) error {
+// clearBounds adds the deletion of every record that reader has in bounds to batch.
+func clearBounds(reader pebble.Reader, batch *pebble.Batch, bounds ...pebble.KeyRange) error {
 	for _, bound := range bounds {
 		count := 0
-		err := scanRecords(db, bound.Start, bound.End, func(key, _ []byte) error {
+		err := scanRecords(reader, bound.Start, bound.End, func(key, _ []byte) error {
 			if count++; count <= maxPointDeletes {
 				return batch.Delete(key, nil)
 			}

@@ -49,6 +49,8 @@ func (skippingMachine) Apply(*pebble.Batch, keys.RangeKey, []byte, bool) ([]byte
 	return nil, nil
 }
 
+func (skippingMachine) FinishEntry(*pebble.Batch) error { return nil }
+
 func (m skippingMachine) EncodeState() []byte { return m.state }
 
 func (skippingMachine) Split(*pebble.Batch, keys.RangeKey) error { return nil }

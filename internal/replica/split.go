@@ -126,6 +126,9 @@ func isValidSplitKey(span keys.Span, key keys.RangeKey) bool {
 // measureSpan samples each column about sizeSampleCount times per estimatedSize bytes.
 func measureSpan(ctx context.Context, db *pebble.DB, span keys.Span, estimatedSize int64) (profile sizeProfile, err error) {
 	for _, bound := range getColumnBounds(span) {
+		if keys.Column(bound.Start[0]).IsTransient() {
+			continue
+		}
 		var unsampledSize int64
 		var lastKey []byte
 		addSample := func() error {
@@ -185,10 +188,8 @@ func (r *replica) applySplit(control *pb.RangeControl) error {
 	isRightRemoved := s.registry.isTombstoned(rightRecord.Range.RangeId, r.replicaID)
 
 	batch := s.db.NewIndexedBatch()
-	if !isRightRemoved {
-		if err := r.machine.Split(batch, rightRecord.Range.StartKey); err != nil {
-			return err
-		}
+	if err := r.machine.Split(batch, rightRecord.Range.StartKey); err != nil {
+		return err
 	}
 	r.applied.MachineState, r.applied.NextMeasurementSize = r.machine.EncodeState(), 0
 	// The writes since the measurement could be on either side, so both count them.
@@ -200,7 +201,7 @@ func (r *replica) applySplit(control *pb.RangeControl) error {
 	rightApplied.IsUnconfirmed = r.applied.IsUnconfirmed
 	err := putRecord(batch, makeLocalKey(prefixRange, r.rangeID), leftRecord)
 	if isRightRemoved {
-		err = errors.Join(err, clearBounds(s.db, batch, getColumnBounds(getSpan(rightRecord.Range))...))
+		err = errors.Join(err, clearBounds(batch, batch, getColumnBounds(getSpan(rightRecord.Range))...))
 	} else {
 		err = errors.Join(err, putRangeRecords(batch, rightRecord, rightApplied))
 	}

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -55,6 +57,29 @@ func TestBothSidesOfSplitKeepRangeState(t *testing.T) {
 				require.EqualValues(t, 3, entry.replica.machine.(*appendMachine).commandCount)
 			}
 		}
+	})
+}
+
+// A store on which the right side has come and gone must still give the left side the records that a split writes.
+func TestSplitWithRemovedRightSideWritesOnlyTheLeftSide(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		left := keys.Span{Start: keys.SpaceObject.GetSpan().Start, End: key}
+		leftKey := keys.AppendRecordKey(nil, keys.ColumnPart, left.Start)
+		for _, node := range s.nodes {
+			node.findReplica(key).machine.(*appendMachine).onSplit = func(batch *pebble.Batch, splitKey keys.RangeKey) error {
+				return errors.Join(batch.Set(leftKey, nil, nil), batch.Set(keys.AppendRecordKey(nil, keys.ColumnPart, splitKey), nil, nil))
+			}
+		}
+		s.nodes[1].startSplit(key)
+		s.deliverAll(0, 1)
+		late, right := s.nodes[2], s.nodes[1].findReplica(key)
+		late.registry.tombstones[right.rangeID] = &pb.TombstoneRecord{ReplicaId: late.findReplica(key).replicaID, Range: right.record.Range}
+		s.runUntil(func() bool { return late.findReplica(key) == nil })
+
+		records, err := dumpRecords(late.Store, keys.SpaceObject.GetSpan())
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{string(leftKey): ""}, records)
+		delete(late.registry.tombstones, right.rangeID)
 	})
 }
 

@@ -24,10 +24,14 @@ type Machine interface {
 	// neither key nor command. If needsResult is false, nobody waits and it may return nil.
 	Apply(batch *pebble.Batch, key keys.RangeKey, command []byte, needsResult bool) (result []byte, err error)
 
+	// FinishEntry follows the commands of each log entry, and precedes the commit of their batch. It
+	// may write what they have deferred: unlike batches, entries are the same on every replica.
+	FinishEntry(batch *pebble.Batch) error
+
 	// EncodeState returns the range state, which is stored with each batch.
 	EncodeState() []byte
 
-	// Split writes what the right side needs to batch. Both sides inherit the range state. The
+	// Split writes what either side needs to batch. Both sides inherit the range state. The
 	// Machine is discarded afterward.
 	Split(batch *pebble.Batch, splitKey keys.RangeKey) error
 

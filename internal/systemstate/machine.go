@@ -69,6 +69,8 @@ func (m *machine) EncodeState() []byte { return []byte{byte(m.formatVersion)} }
 
 func (*machine) Split(*pebble.Batch, keys.RangeKey) error { return nil }
 
+func (*machine) FinishEntry(*pebble.Batch) error { return nil }
+
 func (*machine) Optimize(*pebble.DB) error { return nil }
 
 func makeResult(result *pb.SystemResult, rejection error) *pb.SystemResult {

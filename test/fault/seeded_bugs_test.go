@@ -40,8 +40,8 @@ func listSeededBugs() []seededBug {
 	}, {
 		// An abort that lost against a completion still releases the parts.
 		name: "early reclaiming", path: "internal/objectstate/upload.go",
-		original:    "if !t.hasRecord(keys.ColumnUpload, key, uploadID) {",
-		replacement: "if !t.hasRecord(keys.ColumnUpload, key, uploadID) { t.addGarbage(key, identifier(uploadID), nil)",
+		original:    "upload := t.getUpload(key, uploadID)\n\tif upload == nil {",
+		replacement: "upload := t.getUpload(key, uploadID)\n\tif upload == nil { t.addGarbage(key, identifier(uploadID), nil)",
 		scenario:    "TestUploads", expected: checker.LostVersion,
 	}, {
 		name: "no retention check", path: "internal/objectstate/lock.go",

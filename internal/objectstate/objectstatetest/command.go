@@ -3,6 +3,7 @@ package objectstatetest
 import (
 	"crypto/md5"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -32,7 +33,7 @@ func NewDelete(now *pb.CommandTime, version *pb.VersionID) *pb.Command {
 // NewCreateUpload returns a CreateUpload command. checksum may be nil.
 func NewCreateUpload(now *pb.CommandTime, checksum *pb.Checksum) *pb.Command {
 	request := &pb.CreateUpload{Checksum: checksum, Nonce: object.NewRandomID()}
-	return &pb.Command{Time: now, Operation: &pb.Command_CreateUpload{CreateUpload: request}}
+	return &pb.Command{Time: now, RequiredVersion: clusterversion.Latest, Operation: &pb.Command_CreateUpload{CreateUpload: request}}
 }
 
 // NewCommitPart returns a CommitPart command.

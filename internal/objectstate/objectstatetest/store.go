@@ -110,7 +110,7 @@ func (s *Store) ListSpans() (spans []keys.Span) {
 	return spans
 }
 
-// ApplyBatch applies requests in one Pebble batch, and returns their encoded outcomes.
+// ApplyBatch applies requests in one Pebble batch and one entry per range, and returns their encoded outcomes.
 func (s *Store) ApplyBatch(requests ...Request) [][]byte {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
@@ -126,6 +126,9 @@ func (s *Store) ApplyBatch(requests ...Request) [][]byte {
 		if !slices.Contains(changed, r) {
 			changed = append(changed, r)
 		}
+	}
+	for _, r := range changed {
+		require.NoError(s.t, r.machine.FinishEntry(batch))
 	}
 	s.commitBatch(batch)
 	for _, r := range changed {
@@ -182,6 +185,17 @@ func (s *Store) SplitRange(key keys.RangeKey) {
 	defer s.mutex.Unlock()
 	s.ranges = slices.Replace(s.ranges, index, index+1,
 		s.newRange(keys.Span{Start: r.span.Start, End: key}, r.state), s.newRange(keys.Span{Start: key, End: r.span.End}, r.state))
+}
+
+// WriteOutPartLogs moves the buffered parts of every range to their packs, as a split does.
+func (s *Store) WriteOutPartLogs() {
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	batch := s.DB.NewIndexedBatch()
+	for _, r := range s.ranges {
+		require.NoError(s.t, r.machine.Split(batch, nil))
+	}
+	s.commitBatch(batch)
 }
 
 // RecreateMachines drops everything that the Machines hold in memory.
@@ -248,13 +262,25 @@ func (s *Store) ListPage(key keys.RangeKey, request *pb.List) (entries []*pb.Lis
 }
 
 // CountRecords returns the number of records in a column.
-func (s *Store) CountRecords(column keys.Column) (recordCount int) {
-	lower, upper := keys.SpaceObject.GetSpan().GetBounds(column)
-	iterator, err := s.DB.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+func (s *Store) CountRecords(column keys.Column) int { return len(s.DumpRecords(column)) }
+
+// DumpRecords returns the records of the columns by record key.
+func (s *Store) DumpRecords(columns ...keys.Column) map[string]string {
+	view, err := s.ReadLocal(keys.SpaceObject.GetSpan().Start)
 	require.NoError(s.t, err)
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		recordCount++
+	view.Span = keys.SpaceObject.GetSpan()
+	return DumpView(s.t, view, columns...)
+}
+
+// DumpView returns the records of view in the columns by record key, and closes view.
+func DumpView(t testing.TB, view statemachine.View, columns ...keys.Column) map[string]string {
+	records := map[string]string{}
+	for _, column := range columns {
+		view.Iterator.SetBounds(view.Span.GetBounds(column))
+		for isValid := view.Iterator.First(); isValid; isValid = view.Iterator.Next() {
+			records[string(view.Iterator.Key())] = string(view.Iterator.Value())
+		}
 	}
-	require.NoError(s.t, iterator.Close())
-	return recordCount
+	require.NoError(t, view.Iterator.Close())
+	return records
 }

@@ -1,0 +1,194 @@
+package objectstate
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/packed"
+)
+
+// The part log of a range holds the newest parts of its open packed uploads, as one record, a segment, per Raft entry.
+// Segments are replicated records like any other, and the state of the range alone decides when they are written out
+// to packs. So views, restarts, snapshots and checksums need no special case. See journal/part-log.md.
+
+// Every replica must write the log out at the same entry, so these limits are part of the format. They bound the memory
+// of a range, the duration of a write-out, and what a query about an open upload reads.
+const (
+	maxPartLogSize         = 512 << 10
+	maxPartLogSegmentCount = 2048
+)
+
+// A segment is a sequence of items. Each starts with the varint slot<<itemKindBits | kind, where slot identifies an upload.
+const (
+	itemPart  = iota // A part number and a part record with its length follow. It replaces any earlier one.
+	itemOpen         // Assigns the next slot. The upload ID and the range key with its length follow.
+	itemClose        // The packs hold all parts of the upload.
+
+	itemKindBits = 2
+)
+
+// partLog is the result of replaying the segments of a range, and then openSegment.
+type partLog struct {
+	buffers map[identifier]*partBuffer
+	// slots has nil for the closed ones.
+	slots         []*partBuffer
+	firstSequence uint64
+	// These count the stored segments and their bytes.
+	segmentCount, size int
+	// openSegment holds the items of the entry that is being applied.
+	openSegment []byte
+}
+
+// partBuffer holds the part records of one upload that supersede those in its packs.
+type partBuffer struct {
+	key      keys.RangeKey
+	uploadID identifier
+	slot     int
+	// No pack has a part number above storedNumber.
+	storedNumber uint32
+	// parts ascend by number.
+	parts []bufferedPart
+	data  []byte
+}
+
+// bufferedPart locates a record in partBuffer.data. An empty record removes its part.
+type bufferedPart struct{ number, start, end uint32 }
+
+func (b *partBuffer) getRecord(part bufferedPart) []byte { return b.data[part.start:part.end] }
+
+// searchParts returns the index of the first part from number, and whether it has that number.
+func (b *partBuffer) searchParts(number uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(b.parts, number, func(part bufferedPart, number uint32) int { return cmp.Compare(part.number, number) })
+}
+
+// setPart copies record.
+func (b *partBuffer) setPart(number uint32, record []byte) {
+	part := bufferedPart{number: number, start: uint32(len(b.data)), end: uint32(len(b.data) + len(record))}
+	b.data = append(b.data, record...)
+	if len(b.parts) == 0 || b.parts[len(b.parts)-1].number < number {
+		b.parts = append(b.parts, part)
+	} else if index, found := b.searchParts(number); found {
+		b.parts[index] = part
+	} else {
+		b.parts = slices.Insert(b.parts, index, part)
+	}
+}
+
+func (l *partLog) addBuffer(key keys.RangeKey, uploadID identifier, storedNumber uint32) *partBuffer {
+	const initialPartCount, typicalRecordSize = 16, 48
+	buffer := &partBuffer{
+		key: bytes.Clone(key), uploadID: uploadID, slot: len(l.slots), storedNumber: storedNumber,
+		parts: make([]bufferedPart, 0, initialPartCount), data: make([]byte, 0, initialPartCount*typicalRecordSize),
+	}
+	l.buffers[uploadID], l.slots = buffer, append(l.slots, buffer)
+	return buffer
+}
+
+func (l *partLog) removeBuffer(buffer *partBuffer) {
+	delete(l.buffers, buffer.uploadID)
+	l.slots[buffer.slot] = nil
+}
+
+func (l *partLog) beginItem(kind int, buffer *partBuffer) []byte {
+	return binary.AppendUvarint(l.openSegment, uint64(buffer.slot<<itemKindBits|kind))
+}
+
+// logPart adds a part record of upload, before upload marks its number.
+func (l *partLog) logPart(key keys.RangeKey, upload *openUpload, number uint32, record []byte) {
+	buffer := l.buffers[upload.id]
+	if buffer == nil {
+		buffer = l.addBuffer(key, upload.id, upload.highestNumber)
+		l.openSegment = packed.AppendField(append(l.beginItem(itemOpen, buffer), upload.id[:]...), key)
+	}
+	l.openSegment = appendNumberedPart(l.beginItem(itemPart, buffer), number, record)
+	buffer.setPart(number, record)
+}
+
+// logClose drops buffer, whose parts the caller has written to packs.
+func (l *partLog) logClose(buffer *partBuffer) {
+	l.openSegment = l.beginItem(itemClose, buffer)
+	l.removeBuffer(buffer)
+}
+
+func (l *partLog) replaySegment(segment []byte) (isValid bool) {
+	l.segmentCount, l.size = l.segmentCount+1, l.size+len(segment)
+	d := packed.Decoder{Data: segment}
+	for len(d.Data) > 0 {
+		header := d.ReadVarint()
+		switch slot, kind := header>>itemKindBits, header&(1<<itemKindBits-1); {
+		case kind == itemOpen && slot == uint64(len(l.slots)):
+			uploadID := identifier(d.ReadBytes(object.IDSize))
+			l.addBuffer(d.ReadField(), uploadID, object.MaxPartCount)
+		case slot >= uint64(len(l.slots)) || l.slots[slot] == nil:
+			return false
+		case kind == itemPart:
+			number, record := readNumberedPart(&d)
+			l.slots[slot].setPart(number, record)
+		case kind == itemClose:
+			l.removeBuffer(l.slots[slot])
+		default:
+			return false
+		}
+	}
+	return !d.IsMalformed
+}
+
+// makeSegmentSuffix numbers the segments consecutively, so that no scan steps over the tombstones of earlier ones.
+func (l *partLog) makeSegmentSuffix(index int) []byte {
+	return binary.BigEndian.AppendUint64(nil, l.firstSequence+uint64(index))
+}
+
+// getPartLog replays the log at the first call. It must not be called during a scan.
+func (r *reader) getPartLog() *partLog {
+	if r.partLog != nil {
+		return r.partLog
+	}
+	l := &partLog{buffers: map[identifier]*partBuffer{}}
+	// The start is a record, because the range state of a View need not match its records.
+	if value, found := r.getRecord(keys.ColumnPartLog, r.span.Start, nil); found {
+		d := packed.Decoder{Data: value}
+		l.firstSequence = d.ReadVarint()
+		r.checkDecoded(!d.IsMalformed, "part log start", value)
+	}
+	prefix, upper := getKeyBounds(keys.ColumnPartLog, r.span.Start)
+	for recordKey, segment := range r.scanRecords(slices.Concat(prefix, l.makeSegmentSuffix(0)), upper) {
+		r.checkDecoded(bytes.Equal(recordKey[len(prefix):], l.makeSegmentSuffix(l.segmentCount)) && l.replaySegment(segment), "part log", segment)
+	}
+	r.partLog = l
+	return l
+}
+
+// storeOpenSegment ends an entry. A log that is full, or that no upload needs, is written out instead.
+func (t *transaction) storeOpenSegment() {
+	l := t.partLog
+	if len(l.buffers) == 0 || l.segmentCount == maxPartLogSegmentCount || l.size+len(l.openSegment) > maxPartLogSize {
+		t.writeOutPartLog()
+		return
+	}
+	t.setRecord(keys.ColumnPartLog, t.span.Start, l.makeSegmentSuffix(l.segmentCount), l.openSegment)
+	l.segmentCount, l.size, l.openSegment = l.segmentCount+1, l.size+len(l.openSegment), l.openSegment[:0]
+}
+
+// writeOutPartLog moves every buffered part to its pack, and empties the log.
+func (t *transaction) writeOutPartLog() {
+	l := t.getPartLog()
+	for _, buffer := range l.slots {
+		if buffer != nil {
+			t.writePacks(buffer)
+		}
+	}
+	nextSequence := l.firstSequence + uint64(l.segmentCount)
+	if l.segmentCount > 0 {
+		t.setRecord(keys.ColumnPartLog, t.span.Start, nil, binary.AppendUvarint(nil, nextSequence))
+	}
+	for index := range l.segmentCount {
+		t.deleteRecord(keys.ColumnPartLog, t.span.Start, l.makeSegmentSuffix(index))
+	}
+	*l = partLog{buffers: map[identifier]*partBuffer{}, firstSequence: nextSequence}
+}
+
+func (l *partLog) hasOpenSegment() bool { return l != nil && len(l.openSegment) > 0 }
