@@ -97,13 +97,14 @@ type metadataCommand struct {
 	memberFlags `embed:""`
 	DataDir     string   `required:"" type:"path" placeholder:"DIR" help:"Directory of the node's replicas."`
 	CacheSize   byteSize `default:"256MiB" help:"Memory for cached metadata blocks."`
+	TmpfsDir    string   `default:"/dev/shm" placeholder:"DIR" help:"A tmpfs, for the proof that a crash has lost no write."`
 }
 
 func (c *metadataCommand) Validate() error { return checkCacheSize(c.CacheSize) }
 
 func (c *metadataCommand) Run(ctx context.Context) error {
 	return c.runNode(ctx, c.memberFlags, c.CacheSize, func(options node.Options) (*node.Node, error) {
-		return node.StartMetadata(options, node.MetadataOptions{Directory: c.DataDir, CacheSize: int64(c.CacheSize)})
+		return node.StartMetadata(options, node.MetadataOptions{Directory: c.DataDir, TmpfsDirectory: c.TmpfsDir, CacheSize: int64(c.CacheSize)})
 	})
 }
 

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
@@ -18,12 +20,15 @@ type Confirmation struct {
 	RecoveringCount uint32 `json:"recovering_count"`
 }
 
+// ConfirmOptions are statements beyond a confirmation; see pb.StoreRequest.
+type ConfirmOptions struct{ SkipsAbsentWitnesses, AcceptsLoss bool }
+
 // ConfirmDisks tells a metadata node, given by name or address, that its disk was not restored from an image. If node is "",
 // it tells every one that answers. It needs no controller, because the system range may be among the blocked ones.
 //
 // It fails if one of their ranges lacks a majority regardless, and then confirms only if that lets another range resume.
 // The result lists the confirmed nodes also after an error.
-func (c *Client) ConfirmDisks(ctx context.Context, node string) (result Confirmation, err error) {
+func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmOptions) (result Confirmation, err error) {
 	if err := c.WaitForNodes(ctx, 1, connectTimeout); err != nil {
 		return result, err
 	}
@@ -41,8 +46,12 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string) (result Confirma
 	if !hasInitializedNode(probes) {
 		return result, errors.New("no disk was confirmed, because the metadata nodes that answer are empty")
 	}
-	if node == "" && slices.ContainsFunc(probes, probe.leadsRolledBackRange) {
-		return result, errors.New("no disk was confirmed, because the storage nodes show that some were restored; see `rangestore status`")
+	if options.AcceptsLoss {
+		for _, target := range targets {
+			target.status.BootObstacle = pb.BootObstacle_BOOT_OBSTACLE_NONE // A stale disk then counts toward a majority.
+		}
+	} else if err := c.refuseRestoredDisks(ctx, targets, node == ""); err != nil {
+		return result, err
 	}
 	addresses := listAddresses(targets)
 	ranges := selectRanges(assessRanges(probes), func(assessed *probedRange) bool {
@@ -54,8 +63,10 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string) (result Confirma
 	if len(blocked) > 0 && !slices.ContainsFunc(ranges, (*probedRange).canResumeByConfirmation) {
 		return result, fmt.Errorf("no disk was confirmed, because that cannot help: %s\n%s", describeMissingMajority(blocked), remedyStartNodes)
 	}
+	request := &pb.StoreRequest{ConfirmDisk: true, RecheckWitnesses: node == "",
+		SkipAbsentWitnesses: options.SkipsAbsentWitnesses, AcceptLoss: options.AcceptsLoss}
 	for _, target := range targets {
-		err = errors.Join(err, c.confirmNode(ctx, target, &result))
+		err = errors.Join(err, c.confirmNode(ctx, target, request, &result))
 	}
 	if len(blocked) > 0 {
 		err = errors.Join(err, fmt.Errorf("%s\n%s", describeMissingMajority(blocked), remedyStartNodes))
@@ -63,17 +74,41 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string) (result Confirma
 	return result, err
 }
 
+// refuseRestoredDisks fails if targets are known to lack witnessed writes. With isAll, ranges that were found rolled
+// back first get time to compare themselves again, since the witness that objected may have been erased.
+func (c *Client) refuseRestoredDisks(ctx context.Context, targets []probe, isAll bool) error {
+	errRolledBack := errors.New("no disk was confirmed, because the storage nodes show that some were restored; see `rangestore status`")
+	if slices.ContainsFunc(targets, func(p probe) bool { return p.status.BootObstacle == pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK }) {
+		return errRolledBack
+	}
+	if !isAll || !slices.ContainsFunc(targets, probe.leadsRolledBackRange) {
+		return nil
+	}
+	for _, target := range targets {
+		if err := c.confirmNode(ctx, target, &pb.StoreRequest{RecheckWitnesses: true}, &Confirmation{}); err != nil {
+			return err
+		}
+	}
+	for deadline := time.Now().Add(controllerTimeout); time.Now().Before(deadline) && clock.WaitForDuration(ctx, reconnectInterval) == nil; {
+		probes := c.probeNodes(ctx, listAddresses(targets))
+		if !slices.ContainsFunc(probes, probe.isSilent) && !slices.ContainsFunc(probes, probe.leadsRolledBackRange) {
+			return nil
+		}
+	}
+	return errRolledBack
+}
+
 func (p probe) leadsRolledBackRange() bool {
 	return p.status.GetSuspendedCounts()[int32(pb.Suspension_SUSPENSION_ROLLED_BACK)] > 0
 }
 
-func (c *Client) confirmNode(ctx context.Context, target probe, result *Confirmation) error {
+func (c *Client) confirmNode(ctx context.Context, target probe, request *pb.StoreRequest, result *Confirmation) error {
 	if !target.status.IsInitialized {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
 	defer cancel()
-	if _, err := rpc.ManageStore.Call(ctx, c.Transport, target.address, &pb.StoreRequest{ConfirmDisk: true}); err != nil {
+	if _, err := rpc.ManageStore.Call(ctx, c.Transport, target.address, request); err != nil {
 		return fmt.Errorf("confirm the disk of %s: %w", target.status.Name, err)
 	}
 	result.Nodes, result.RecoveringCount = append(result.Nodes, target.status.Name), result.RecoveringCount+target.status.RecoveringCount

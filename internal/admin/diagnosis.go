@@ -36,6 +36,10 @@ func listForeignContacts(probes []probe) (contacts []string) {
 
 func (p probe) isSilent() bool { return p.err != nil }
 
+func (p probe) hasObstacle() bool {
+	return p.status.GetBootObstacle() != pb.BootObstacle_BOOT_OBSTACLE_NONE
+}
+
 func hasInitializedNode(probes []probe) bool {
 	return slices.ContainsFunc(probes, func(result probe) bool { return result.status.GetIsInitialized() })
 }
@@ -145,7 +149,9 @@ func diagnoseRecovery(probes []probe, ranges []*probedRange) Check {
 	if len(absences) > 0 {
 		check.Details, check.Remedy = append(check.Details, "they wait because "+strings.Join(absences, ", ")), remedyStartNodes
 	}
-	if len(listAbsences(selectRanges(ranges, (*probedRange).canResumeByConfirmation))) > 0 {
+	if slices.ContainsFunc(probes, probe.hasObstacle) {
+		check.Remedy = "Follow the remedy of the first check."
+	} else if len(listAbsences(selectRanges(ranges, (*probedRange).canResumeByConfirmation))) > 0 {
 		check.Remedy = remedyConfirm
 	}
 	return check

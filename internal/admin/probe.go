@@ -38,11 +38,12 @@ type Store interface {
 
 // ServiceOptions are the parts of a metadata node that its local status describes.
 type ServiceOptions struct {
-	Server      *rpc.Server
-	Credentials *rpc.Credentials
-	Metadata    *metadataclient.Client
-	NodeName    string
-	Store       Store
+	Server          *rpc.Server
+	Credentials     *rpc.Credentials
+	Metadata        *metadataclient.Client
+	NodeName        string
+	Store           Store
+	GetBootObstacle func() pb.BootObstacle
 }
 
 // RegisterService makes a metadata node describe itself, which it can do without a quorum.
@@ -69,7 +70,7 @@ func RegisterService(options ServiceOptions) {
 			status.Replicas = append(status.Replicas, &pb.RangeReport{IsRecovering: report.IsRecovering, Suspension: report.Suspension,
 				Location: &pb.RangeLocation{Range: descriptor}})
 		}
-		status.SuspendedCounts = countSuspensions(reports)
+		status.SuspendedCounts, status.BootObstacle = countSuspensions(reports), options.GetBootObstacle()
 		status.PeerAddresses = slices.Compact(slices.Sorted(slices.Values(peers)))
 		return status, nil
 	})

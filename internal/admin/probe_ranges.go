@@ -29,6 +29,8 @@ func describeAbsence(replica *pb.ReplicaDescriptor, status *pb.LocalStatus) stri
 		return describeSilence(replica.Address).Error()
 	case status.StoreId != replica.StoreId:
 		return status.Name + " has lost its store"
+	case status.BootObstacle == pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK:
+		return status.Name + " has a stale disk"
 	default:
 		return ""
 	}

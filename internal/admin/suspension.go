@@ -16,7 +16,7 @@ func diagnoseSuspensions(probes []probe) []Check {
 		pb.Suspension_SUSPENSION_ROLLED_BACK, pb.Suspension_SUSPENSION_UNCONFIRMED, pb.Suspension_SUSPENSION_AWAITING_WITNESSES,
 	} {
 		definition := witness.DescribeSuspension(suspension)
-		check := Check{Code: definition.Code, Severity: formatEnum(definition.Severity), Summary: definition.Summary, Remedy: definition.Remedy}
+		check := makeEmptyCheck(definition)
 		for _, result := range probes {
 			if count := result.status.GetSuspendedCounts()[int32(suspension)]; count > 0 {
 				check.Count += uint64(count)
@@ -24,6 +24,28 @@ func diagnoseSuspensions(probes []probe) []Check {
 			}
 		}
 		if check.Count > 0 && (suspension != pb.Suspension_SUSPENSION_AWAITING_WITNESSES || slices.ContainsFunc(probes, leadsWaitingSystemRange)) {
+			return []Check{check}
+		}
+	}
+	return diagnoseObstacles(probes)
+}
+
+func makeEmptyCheck(definition *pb.HealthCheck) Check {
+	return Check{Code: definition.Code, Severity: formatEnum(definition.Severity), Summary: definition.Summary, Remedy: definition.Remedy}
+}
+
+// diagnoseObstacles reports the first of these that any store has. The later ones follow from it.
+func diagnoseObstacles(probes []probe) []Check {
+	for _, obstacle := range []pb.BootObstacle{
+		pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK, pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK,
+	} {
+		check := makeEmptyCheck(witness.DescribeObstacle(obstacle))
+		for _, result := range probes {
+			if result.status.GetBootObstacle() == obstacle {
+				check.Count, check.Details = check.Count+1, append(check.Details, "the store of "+result.status.Name)
+			}
+		}
+		if check.Count > 0 {
 			return []Check{check}
 		}
 	}

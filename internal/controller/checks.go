@@ -206,7 +206,7 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 	if skew := toDuration(node.ClockSkewUs); skew.Abs() > maxClockSkew {
 		l.addFinding(checkClockSkew, 1, "%s: %v", report.Name, skew.Round(time.Second))
 	}
-	if report.RecoveringCount > 0 {
+	if !l.checkBoot(report) && report.RecoveringCount > 0 {
 		cause := "waiting for the other voters to answer"
 		if names := topology.ListSilentPeers(report.StoreId); len(names) > 0 {
 			cause = "waiting for " + strings.Join(names, ", ")

@@ -21,12 +21,26 @@ func (t *term) checkNewWitness(ctx context.Context, report *pb.NodeReport) error
 }
 
 func (l *checkList) addSuspendedRange(report *pb.RangeReport) {
-	check, descriptor := witness.DescribeSuspension(report.Suspension), report.Location.Range
+	descriptor := report.Location.Range
+	l.addWitnessFinding(witness.DescribeSuspension(report.Suspension), "range %016x at %v", descriptor.RangeId,
+		keys.RangeKey(descriptor.StartKey))
+}
+
+// checkBoot reports whether the node's store waits for more than absent voters.
+func (l *checkList) checkBoot(report *pb.NodeReport) bool {
+	check := witness.DescribeObstacle(report.BootObstacle)
+	if check != nil {
+		l.addWitnessFinding(check, "the store of %s", report.Name)
+	}
+	return check != nil
+}
+
+func (l *checkList) addWitnessFinding(check *pb.HealthCheck, detailFormat string, arguments ...any) {
 	if l.byCode == nil {
 		l.byCode = make(map[string]*pb.HealthCheck)
 	}
 	if l.byCode[check.Code] == nil {
 		l.byCode[check.Code], l.isDegraded = check, true
 	}
-	l.addFinding(check.Code, 1, "range %016x at %v", descriptor.RangeId, keys.RangeKey(descriptor.StartKey))
+	l.addFinding(check.Code, 1, detailFormat, arguments...)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/rangestore/rangestore/internal/metadata/maintenance"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/replica/evidence"
 )
 
 const handOverTimeout = 3 * time.Second
@@ -26,8 +27,17 @@ const handOverTimeout = 3 * time.Second
 type MetadataOptions struct {
 	Directory string
 	CacheSize int64
+	// TmpfsDirectory holds the store's mark in host memory. With "" it keeps none.
+	TmpfsDirectory string
 	// FS is nil for the operating system's file system.
 	FS vfs.FS
+}
+
+func (o MetadataOptions) openMarkPage(storeID uint64) (*evidence.Page, error) {
+	if o.TmpfsDirectory == "" {
+		return nil, nil
+	}
+	return evidence.OpenPage(o.TmpfsDirectory, storeID)
 }
 
 // StartMetadata starts a metadata node.
@@ -48,6 +58,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		Directory: options.Directory, FS: options.FS, Address: n.address, Server: n.server, Client: n.client, Clock: n.options.Clock,
 		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: logger, OnFatal: n.reportFailure,
 		OnHistoryChange: historyChanges.NotifyWaiter, Meter: n.meter, BeforeMigration: n.waitForUpgrade,
+		OpenMarkPage: options.openMarkPage,
 		OnLeadershipChange: func(span keys.Span, _ bool) {
 			if control := startedController.Load(); control != nil && span.Start.GetSpace() == keys.SpaceSystem {
 				control.NotifyLeadershipChange()
@@ -88,6 +99,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	}, func(report *pb.NodeReport) {
 		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), maintainer.GetReclaimBacklog()
 		report.Disks, report.Integrity = []*pb.DiskReport{store.DescribeDisk()}, store.DescribeIntegrity()
+		report.BootObstacle = store.GetBoot().GetObstacle()
 		disk.Store(report.Disks[0])
 	}, store.SetClusterID)
 	maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
@@ -102,7 +114,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
 		AuditLogger: logger.With("log", "audit"), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
-		NodeName: n.options.Name, Store: store})
+		NodeName: n.options.Name, Store: store, GetBootObstacle: store.GetBoot().GetObstacle})
 	n.startWorker(witnessed.Run)
 	n.startWorker(control.Run)
 	n.startWorker(n.member.Run)

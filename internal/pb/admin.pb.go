@@ -44,6 +44,7 @@ type LocalStatus struct {
 	UptimeUs        int64             `protobuf:"varint,11,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
 	// The local replicas by Suspension.
 	SuspendedCounts map[int32]uint32 `protobuf:"bytes,50,rep,name=suspended_counts,json=suspendedCounts,proto3" json:"suspended_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	BootObstacle    BootObstacle     `protobuf:"varint,51,opt,name=boot_obstacle,json=bootObstacle,proto3,enum=rangestore.BootObstacle" json:"boot_obstacle,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -162,12 +163,19 @@ func (x *LocalStatus) GetSuspendedCounts() map[int32]uint32 {
 	return nil
 }
 
+func (x *LocalStatus) GetBootObstacle() BootObstacle {
+	if x != nil {
+		return x.BootObstacle
+	}
+	return BootObstacle_BOOT_OBSTACLE_NONE
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"rangestore\x1a\vrange.proto\x1a\fsystem.proto\"\xcd\x04\n" +
+	"rangestore\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\fsystem.proto\"\x8c\x05\n" +
 	"\vLocalStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eis_initialized\x18\x02 \x01(\bR\risInitialized\x12#\n" +
@@ -181,7 +189,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x10foreign_clusters\x18\n" +
 	" \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x12\x1b\n" +
 	"\tuptime_us\x18\v \x01(\x03R\buptimeUs\x12W\n" +
-	"\x10suspended_counts\x182 \x03(\v2,.rangestore.LocalStatus.SuspendedCountsEntryR\x0fsuspendedCounts\x1aB\n" +
+	"\x10suspended_counts\x182 \x03(\v2,.rangestore.LocalStatus.SuspendedCountsEntryR\x0fsuspendedCounts\x12=\n" +
+	"\rboot_obstacle\x183 \x01(\x0e2\x18.rangestore.BootObstacleR\fbootObstacle\x1aB\n" +
 	"\x14SuspendedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
@@ -204,16 +213,18 @@ var file_admin_proto_goTypes = []any{
 	nil,                    // 1: rangestore.LocalStatus.SuspendedCountsEntry
 	(*RangeReport)(nil),    // 2: rangestore.RangeReport
 	(*ForeignCluster)(nil), // 3: rangestore.ForeignCluster
+	(BootObstacle)(0),      // 4: rangestore.BootObstacle
 }
 var file_admin_proto_depIdxs = []int32{
 	2, // 0: rangestore.LocalStatus.replicas:type_name -> rangestore.RangeReport
 	3, // 1: rangestore.LocalStatus.foreign_clusters:type_name -> rangestore.ForeignCluster
 	1, // 2: rangestore.LocalStatus.suspended_counts:type_name -> rangestore.LocalStatus.SuspendedCountsEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: rangestore.LocalStatus.boot_obstacle:type_name -> rangestore.BootObstacle
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -221,6 +232,7 @@ func file_admin_proto_init() {
 	if File_admin_proto != nil {
 		return
 	}
+	file_evidence_proto_init()
 	file_range_proto_init()
 	file_system_proto_init()
 	type x struct{}

@@ -33,6 +33,7 @@ func (m *LocalStatus) CloneVT() *LocalStatus {
 	r.Address = m.Address
 	r.StoreId = m.StoreId
 	r.UptimeUs = m.UptimeUs
+	r.BootObstacle = m.BootObstacle
 	if rhs := m.PeerAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -155,6 +156,9 @@ func (this *LocalStatus) EqualVT(that *LocalStatus) bool {
 			return false
 		}
 	}
+	if this.BootObstacle != that.BootObstacle {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -194,6 +198,13 @@ func (m *LocalStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BootObstacle != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootObstacle))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.SuspendedCounts) > 0 {
 		for k := range m.SuspendedCounts {
@@ -355,6 +366,9 @@ func (m *LocalStatus) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.BootObstacle != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BootObstacle))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -758,6 +772,25 @@ func (m *LocalStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SuspendedCounts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootObstacle", wireType)
+			}
+			m.BootObstacle = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootObstacle |= BootObstacle(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

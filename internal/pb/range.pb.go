@@ -962,7 +962,13 @@ type StoreRequest struct {
 	// Applied if the store is empty and belongs to no cluster.
 	Bootstrap *BootstrapPlan `protobuf:"bytes,1,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
 	// The operator states that the store's disk was not restored from an image.
-	ConfirmDisk   bool `protobuf:"varint,2,opt,name=confirm_disk,json=confirmDisk,proto3" json:"confirm_disk,omitempty"`
+	ConfirmDisk bool `protobuf:"varint,2,opt,name=confirm_disk,json=confirmDisk,proto3" json:"confirm_disk,omitempty"`
+	// Ranges that were found rolled back resume if all witnesses answer and none objects any more.
+	RecheckWitnesses bool `protobuf:"varint,10,opt,name=recheck_witnesses,json=recheckWitnesses,proto3" json:"recheck_witnesses,omitempty"`
+	// The witnesses that answer stand for a majority.
+	SkipAbsentWitnesses bool `protobuf:"varint,11,opt,name=skip_absent_witnesses,json=skipAbsentWitnesses,proto3" json:"skip_absent_witnesses,omitempty"`
+	// The store's disk becomes the current one, even if it is known to lack acknowledged writes.
+	AcceptLoss    bool `protobuf:"varint,12,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1007,6 +1013,27 @@ func (x *StoreRequest) GetBootstrap() *BootstrapPlan {
 func (x *StoreRequest) GetConfirmDisk() bool {
 	if x != nil {
 		return x.ConfirmDisk
+	}
+	return false
+}
+
+func (x *StoreRequest) GetRecheckWitnesses() bool {
+	if x != nil {
+		return x.RecheckWitnesses
+	}
+	return false
+}
+
+func (x *StoreRequest) GetSkipAbsentWitnesses() bool {
+	if x != nil {
+		return x.SkipAbsentWitnesses
+	}
+	return false
+}
+
+func (x *StoreRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
 	}
 	return false
 }
@@ -1085,10 +1112,15 @@ const file_range_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12%\n" +
 	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x12-\n" +
-	"\x04plan\x18\x05 \x01(\v2\x19.rangestore.BootstrapPlanR\x04plan\"j\n" +
+	"\x04plan\x18\x05 \x01(\v2\x19.rangestore.BootstrapPlanR\x04plan\"\xec\x01\n" +
 	"\fStoreRequest\x127\n" +
 	"\tbootstrap\x18\x01 \x01(\v2\x19.rangestore.BootstrapPlanR\tbootstrap\x12!\n" +
-	"\fconfirm_disk\x18\x02 \x01(\bR\vconfirmDisk*\x81\x01\n" +
+	"\fconfirm_disk\x18\x02 \x01(\bR\vconfirmDisk\x12+\n" +
+	"\x11recheck_witnesses\x18\n" +
+	" \x01(\bR\x10recheckWitnesses\x122\n" +
+	"\x15skip_absent_witnesses\x18\v \x01(\bR\x13skipAbsentWitnesses\x12\x1f\n" +
+	"\vaccept_loss\x18\f \x01(\bR\n" +
+	"acceptLoss*\x81\x01\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +

@@ -329,6 +329,9 @@ func (m *StoreRequest) CloneVT() *StoreRequest {
 	r := new(StoreRequest)
 	r.Bootstrap = m.Bootstrap.CloneVT()
 	r.ConfirmDisk = m.ConfirmDisk
+	r.RecheckWitnesses = m.RecheckWitnesses
+	r.SkipAbsentWitnesses = m.SkipAbsentWitnesses
+	r.AcceptLoss = m.AcceptLoss
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -753,6 +756,15 @@ func (this *StoreRequest) EqualVT(that *StoreRequest) bool {
 		return false
 	}
 	if this.ConfirmDisk != that.ConfirmDisk {
+		return false
+	}
+	if this.RecheckWitnesses != that.RecheckWitnesses {
+		return false
+	}
+	if this.SkipAbsentWitnesses != that.SkipAbsentWitnesses {
+		return false
+	}
+	if this.AcceptLoss != that.AcceptLoss {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1530,6 +1542,36 @@ func (m *StoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptLoss {
+		i--
+		if m.AcceptLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.SkipAbsentWitnesses {
+		i--
+		if m.SkipAbsentWitnesses {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RecheckWitnesses {
+		i--
+		if m.RecheckWitnesses {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ConfirmDisk {
 		i--
 		if m.ConfirmDisk {
@@ -1854,6 +1896,15 @@ func (m *StoreRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ConfirmDisk {
+		n += 2
+	}
+	if m.RecheckWitnesses {
+		n += 2
+	}
+	if m.SkipAbsentWitnesses {
+		n += 2
+	}
+	if m.AcceptLoss {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3791,6 +3842,66 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ConfirmDisk = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecheckWitnesses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecheckWitnesses = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipAbsentWitnesses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipAbsentWitnesses = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

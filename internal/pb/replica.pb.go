@@ -742,6 +742,10 @@ type RaftBatch struct {
 	IsDiscarding bool `protobuf:"varint,31,opt,name=is_discarding,json=isDiscarding,proto3" json:"is_discarding,omitempty"`
 	// The batch only states that the sender has taken the address of this store.
 	ReplacedStoreId uint64 `protobuf:"fixed64,24,opt,name=replaced_store_id,json=replacedStoreId,proto3" json:"replaced_store_id,omitempty"`
+	// The preceding boot, if the sender has proven that it has lost no synced write of it.
+	ProvenBootId uint64 `protobuf:"fixed64,25,opt,name=proven_boot_id,json=provenBootId,proto3" json:"proven_boot_id,omitempty"`
+	// With recovery reports: the witnesses of the sender's boot, if it is numbered.
+	WitnessAddresses []string `protobuf:"bytes,26,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
 	// How long the sender's goroutines wait for a CPU. The recipient extends its timeouts for the sender.
 	SchedulingDelayUs int64 `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
 	// The entry data that the sender applies, in bytes per second.
@@ -911,6 +915,20 @@ func (x *RaftBatch) GetReplacedStoreId() uint64 {
 		return x.ReplacedStoreId
 	}
 	return 0
+}
+
+func (x *RaftBatch) GetProvenBootId() uint64 {
+	if x != nil {
+		return x.ProvenBootId
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetWitnessAddresses() []string {
+	if x != nil {
+		return x.WitnessAddresses
+	}
+	return nil
 }
 
 func (x *RaftBatch) GetSchedulingDelayUs() int64 {
@@ -1429,7 +1447,7 @@ const file_replica_proto_rawDesc = "" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xb8\b\n" +
+	"generation\"\x8b\t\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1452,7 +1470,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x0fis_disk_stalled\x18\x0f \x01(\bR\risDiskStalled\x12H\n" +
 	"\x11integrity_reports\x18\x1e \x03(\v2\x1b.rangestore.IntegrityReportR\x10integrityReports\x12#\n" +
 	"\ris_discarding\x18\x1f \x01(\bR\fisDiscarding\x12*\n" +
-	"\x11replaced_store_id\x18\x18 \x01(\x06R\x0freplacedStoreId\x12.\n" +
+	"\x11replaced_store_id\x18\x18 \x01(\x06R\x0freplacedStoreId\x12$\n" +
+	"\x0eproven_boot_id\x18\x19 \x01(\x06R\fprovenBootId\x12+\n" +
+	"\x11witness_addresses\x18\x1a \x03(\tR\x10witnessAddresses\x12.\n" +
 	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12\x1d\n" +
 	"\n" +
 	"apply_rate\x18y \x01(\x03R\tapplyRate\x12\x1c\n" +

@@ -220,6 +220,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.IsDiskStalled = m.IsDiskStalled
 	r.IsDiscarding = m.IsDiscarding
 	r.ReplacedStoreId = m.ReplacedStoreId
+	r.ProvenBootId = m.ProvenBootId
 	r.SchedulingDelayUs = m.SchedulingDelayUs
 	r.ApplyRate = m.ApplyRate
 	r.SentAtUs = m.SentAtUs
@@ -263,6 +264,11 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.IntegrityReports = tmpContainer
+	}
+	if rhs := m.WitnessAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WitnessAddresses = tmpContainer
 	}
 	if rhs := m.TermProbes; rhs != nil {
 		tmpContainer := make([]*TermProbe, len(rhs))
@@ -795,6 +801,18 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 	}
 	if this.ReplacedStoreId != that.ReplacedStoreId {
 		return false
+	}
+	if this.ProvenBootId != that.ProvenBootId {
+		return false
+	}
+	if len(this.WitnessAddresses) != len(that.WitnessAddresses) {
+		return false
+	}
+	for i, vx := range this.WitnessAddresses {
+		vy := that.WitnessAddresses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if len(this.IntegrityReports) != len(that.IntegrityReports) {
 		return false
@@ -1723,6 +1741,25 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if len(m.WitnessAddresses) > 0 {
+		for iNdEx := len(m.WitnessAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WitnessAddresses[iNdEx])
+			copy(dAtA[i:], m.WitnessAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WitnessAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
+	if m.ProvenBootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProvenBootId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc9
+	}
 	if m.ReplacedStoreId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplacedStoreId))
@@ -2520,6 +2557,15 @@ func (m *RaftBatch) SizeVT() (n int) {
 	}
 	if m.ReplacedStoreId != 0 {
 		n += 10
+	}
+	if m.ProvenBootId != 0 {
+		n += 10
+	}
+	if len(m.WitnessAddresses) > 0 {
+		for _, s := range m.WitnessAddresses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.IntegrityReports) > 0 {
 		for _, e := range m.IntegrityReports {
@@ -4498,6 +4544,48 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplacedStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 25:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenBootId", wireType)
+			}
+			m.ProvenBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProvenBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessAddresses = append(m.WitnessAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IntegrityReports", wireType)

@@ -391,7 +391,8 @@ type NodeReport struct {
 	ForeignClusters   []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
 	Latency           *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
 	// Gateways and storage nodes: no write that the node may still commit began before this uptime. 0 if unknown.
-	OldestWriteUptimeUs int64 `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
+	OldestWriteUptimeUs int64        `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
+	BootObstacle        BootObstacle `protobuf:"varint,51,opt,name=boot_obstacle,json=bootObstacle,proto3,enum=rangestore.BootObstacle" json:"boot_obstacle,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -578,6 +579,13 @@ func (x *NodeReport) GetOldestWriteUptimeUs() int64 {
 		return x.OldestWriteUptimeUs
 	}
 	return 0
+}
+
+func (x *NodeReport) GetBootObstacle() BootObstacle {
+	if x != nil {
+		return x.BootObstacle
+	}
+	return BootObstacle_BOOT_OBSTACLE_NONE
 }
 
 // ForeignCluster is a cluster that a node is in contact with, but does not belong to.
@@ -3452,7 +3460,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -3468,7 +3476,7 @@ const file_system_proto_rawDesc = "" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
 	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\x12%\n" +
 	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\x12\x17\n" +
-	"\ais_root\x18\r \x01(\bR\x06isRoot\"\xfc\x06\n" +
+	"\ais_root\x18\r \x01(\bR\x06isRoot\"\xbb\a\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3494,7 +3502,8 @@ const file_system_proto_rawDesc = "" +
 	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12E\n" +
 	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x124\n" +
 	"\alatency\x18\x82\x01 \x01(\v2\x19.rangestore.LatencyReportR\alatency\x123\n" +
-	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\"E\n" +
+	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\x12=\n" +
+	"\rboot_obstacle\x183 \x01(\x0e2\x18.rangestore.BootObstacleR\fbootObstacle\"E\n" +
 	"\x0eForeignCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -3814,28 +3823,29 @@ var file_system_proto_goTypes = []any{
 	(*IntegrityStatus)(nil),       // 33: rangestore.IntegrityStatus
 	(*DiskReport)(nil),            // 34: rangestore.DiskReport
 	(*LatencyReport)(nil),         // 35: rangestore.LatencyReport
-	(*Exclusion)(nil),             // 36: rangestore.Exclusion
-	(*RangeReport)(nil),           // 37: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 38: rangestore.CarriedTime
-	(*Settings)(nil),              // 39: rangestore.Settings
-	(*TimeSample)(nil),            // 40: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 41: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 42: rangestore.Contacts
-	(*ExclusionList)(nil),         // 43: rangestore.ExclusionList
-	(*BucketChange)(nil),          // 44: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 45: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 46: rangestore.Empty
-	(*ConfirmClock)(nil),          // 47: rangestore.ConfirmClock
-	(*BucketRequester)(nil),       // 48: rangestore.BucketRequester
-	(*VolumeStatus)(nil),          // 49: rangestore.VolumeStatus
-	(*Error)(nil),                 // 50: rangestore.Error
-	(*RangeLocation)(nil),         // 51: rangestore.RangeLocation
-	(*Bucket)(nil),                // 52: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 53: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 54: rangestore.WitnessList
-	(*ClockConfirmation)(nil),     // 55: rangestore.ClockConfirmation
-	(*CommandTime)(nil),           // 56: rangestore.CommandTime
-	(*Volume)(nil),                // 57: rangestore.Volume
+	(BootObstacle)(0),             // 36: rangestore.BootObstacle
+	(*Exclusion)(nil),             // 37: rangestore.Exclusion
+	(*RangeReport)(nil),           // 38: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 39: rangestore.CarriedTime
+	(*Settings)(nil),              // 40: rangestore.Settings
+	(*TimeSample)(nil),            // 41: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 42: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 43: rangestore.Contacts
+	(*ExclusionList)(nil),         // 44: rangestore.ExclusionList
+	(*BucketChange)(nil),          // 45: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 46: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 47: rangestore.Empty
+	(*ConfirmClock)(nil),          // 48: rangestore.ConfirmClock
+	(*BucketRequester)(nil),       // 49: rangestore.BucketRequester
+	(*VolumeStatus)(nil),          // 50: rangestore.VolumeStatus
+	(*Error)(nil),                 // 51: rangestore.Error
+	(*RangeLocation)(nil),         // 52: rangestore.RangeLocation
+	(*Bucket)(nil),                // 53: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 54: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 55: rangestore.WitnessList
+	(*ClockConfirmation)(nil),     // 56: rangestore.ClockConfirmation
+	(*CommandTime)(nil),           // 57: rangestore.CommandTime
+	(*Volume)(nil),                // 58: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -3845,97 +3855,98 @@ var file_system_proto_depIdxs = []int32{
 	7,  // 4: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
 	6,  // 5: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
 	35, // 6: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
-	5,  // 7: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,  // 8: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	36, // 9: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
-	5,  // 10: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	37, // 11: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	38, // 12: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	39, // 13: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,  // 14: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	40, // 15: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	10, // 16: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,  // 17: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	41, // 18: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	42, // 19: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	43, // 20: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	9,  // 21: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	12, // 22: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	44, // 23: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	45, // 24: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	14, // 25: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	46, // 26: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	46, // 27: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	39, // 28: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	15, // 29: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	46, // 30: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	46, // 31: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	16, // 32: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	17, // 33: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	47, // 34: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	48, // 35: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	39, // 36: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 37: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 38: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 39: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 40: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 41: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 42: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 43: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 44: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	18, // 45: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	8,  // 46: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	49, // 47: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	19, // 48: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	40, // 49: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	18, // 50: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	50, // 51: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	11, // 52: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	51, // 53: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	52, // 54: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	53, // 55: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	39, // 56: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 57: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	20, // 58: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	37, // 59: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	21, // 60: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	54, // 61: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	55, // 62: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	40, // 63: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	39, // 64: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 65: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 66: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	52, // 67: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	50, // 68: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	44, // 69: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	56, // 70: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	48, // 71: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,  // 72: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	57, // 73: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	46, // 74: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	40, // 75: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	14, // 76: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	39, // 77: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	15, // 78: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	28, // 79: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	5,  // 80: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	17, // 81: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	26, // 82: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	27, // 83: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	31, // 84: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	46, // 85: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	50, // 86: rangestore.SystemResult.error:type_name -> rangestore.Error
-	52, // 87: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	57, // 88: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	23, // 89: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 90: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	24, // 91: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	25, // 92: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	36, // 7: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
+	5,  // 8: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,  // 9: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	37, // 10: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
+	5,  // 11: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	38, // 12: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	39, // 13: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	40, // 14: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,  // 15: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	41, // 16: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	10, // 17: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,  // 18: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	42, // 19: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	43, // 20: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	44, // 21: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	9,  // 22: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	12, // 23: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	45, // 24: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	46, // 25: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	14, // 26: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	47, // 27: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	47, // 28: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	40, // 29: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	15, // 30: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	47, // 31: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	47, // 32: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	16, // 33: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	17, // 34: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	48, // 35: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	49, // 36: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	40, // 37: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 38: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 39: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 40: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 41: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 42: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 43: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 44: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 45: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	18, // 46: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	8,  // 47: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	50, // 48: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	19, // 49: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	41, // 50: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	18, // 51: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	51, // 52: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	11, // 53: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	52, // 54: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	53, // 55: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	54, // 56: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	40, // 57: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 58: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	20, // 59: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	38, // 60: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	21, // 61: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	55, // 62: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	56, // 63: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	41, // 64: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	40, // 65: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	5,  // 66: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 67: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	53, // 68: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	51, // 69: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	45, // 70: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	57, // 71: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	49, // 72: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,  // 73: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	58, // 74: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	47, // 75: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	41, // 76: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	14, // 77: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	40, // 78: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	15, // 79: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	28, // 80: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	5,  // 81: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	17, // 82: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	26, // 83: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	27, // 84: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	31, // 85: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	47, // 86: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	51, // 87: rangestore.SystemResult.error:type_name -> rangestore.Error
+	53, // 88: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	58, // 89: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	23, // 90: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 91: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	24, // 92: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	25, // 93: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3947,6 +3958,7 @@ func file_system_proto_init() {
 	file_clock_proto_init()
 	file_common_proto_init()
 	file_contacts_proto_init()
+	file_evidence_proto_init()
 	file_integrity_proto_init()
 	file_range_proto_init()
 	file_slow_node_proto_init()

@@ -105,6 +105,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.SchedulingDelayUs = m.SchedulingDelayUs
 	r.Latency = m.Latency.CloneVT()
 	r.OldestWriteUptimeUs = m.OldestWriteUptimeUs
+	r.BootObstacle = m.BootObstacle
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -1409,6 +1410,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		}
 	}
 	if this.OldestWriteUptimeUs != that.OldestWriteUptimeUs {
+		return false
+	}
+	if this.BootObstacle != that.BootObstacle {
 		return false
 	}
 	if this.MaxClusterVersion != that.MaxClusterVersion {
@@ -3703,6 +3707,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.BootObstacle != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootObstacle))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.OldestWriteUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestWriteUptimeUs))
@@ -6786,6 +6797,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.OldestWriteUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestWriteUptimeUs))
 	}
+	if m.BootObstacle != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BootObstacle))
+	}
 	if m.MaxClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
 	}
@@ -8976,6 +8990,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestWriteUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootObstacle", wireType)
+			}
+			m.BootObstacle = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootObstacle |= BootObstacle(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -217,8 +217,12 @@ type Mark struct {
 	Progress uint64                 `protobuf:"varint,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Only in History.forgotten_mark: it was found before the system range had resumed, which may be as old.
 	BlocksSystemRange bool `protobuf:"varint,6,opt,name=blocks_system_range,json=blocksSystemRange,proto3" json:"blocks_system_range,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From cluster version 3: a committed log position of the range that had these keys.
+	RangeId       uint64 `protobuf:"varint,7,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Term          uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
@@ -293,6 +297,27 @@ func (x *Mark) GetBlocksSystemRange() bool {
 	return false
 }
 
+func (x *Mark) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *Mark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Mark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // HistoryChange is a log entry that package replica applies itself.
 type HistoryChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -304,8 +329,12 @@ type HistoryChange struct {
 	Command    []byte `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
 	// Becomes History.forgotten_mark if it overlaps the range and the history does not contain it.
 	ForgottenMark *Mark `protobuf:"bytes,5,opt,name=forgotten_mark,json=forgottenMark,proto3" json:"forgotten_mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From cluster version 3, with era_id: History.forgotten_mark is cleared, and History.epoch is raised to this value.
+	ClearsForgottenMark bool   `protobuf:"varint,6,opt,name=clears_forgotten_mark,json=clearsForgottenMark,proto3" json:"clears_forgotten_mark,omitempty"`
+	Epoch               uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RequiredVersion     uint32 `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HistoryChange) Reset() {
@@ -373,13 +402,38 @@ func (x *HistoryChange) GetForgottenMark() *Mark {
 	return nil
 }
 
+func (x *HistoryChange) GetClearsForgottenMark() bool {
+	if x != nil {
+		return x.ClearsForgottenMark
+	}
+	return false
+}
+
+func (x *HistoryChange) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HistoryChange) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
 // Claim is the committed history of a range.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	History       *History               `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
-	Progress      uint64                 `protobuf:"varint,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey   []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	History  *History               `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	Progress uint64                 `protobuf:"varint,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	// From cluster version 3: the last applied entry.
+	RangeId       uint64 `protobuf:"varint,5,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +492,27 @@ func (x *Claim) GetHistory() *History {
 func (x *Claim) GetProgress() uint64 {
 	if x != nil {
 		return x.Progress
+	}
+	return 0
+}
+
+func (x *Claim) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *Claim) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Claim) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
 	}
 	return 0
 }
@@ -549,18 +624,136 @@ func (x *WitnessResponse) GetHighestVolumeId() uint64 {
 	return 0
 }
 
+type BootRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Replaces the store's entry if its number is higher.
+	Entry *BootEntry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Store nothing. Only entry.store_id is set.
+	IsReadOnly bool `protobuf:"varint,2,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// The keys whose marks are requested.
+	Spans         []*Claim `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootRequest) Reset() {
+	*x = BootRequest{}
+	mi := &file_witness_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootRequest) ProtoMessage() {}
+
+func (x *BootRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootRequest.ProtoReflect.Descriptor instead.
+func (*BootRequest) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BootRequest) GetEntry() *BootEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *BootRequest) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
+}
+
+func (x *BootRequest) GetSpans() []*Claim {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+type BootResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stored entry, if any. It is durable unless the request was read-only.
+	Entry *BootEntry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The marks of spans that have a log position, without their keys.
+	Marks         []*Mark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootResponse) Reset() {
+	*x = BootResponse{}
+	mi := &file_witness_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootResponse) ProtoMessage() {}
+
+func (x *BootResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootResponse.ProtoReflect.Descriptor instead.
+func (*BootResponse) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BootResponse) GetEntry() *BootEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *BootResponse) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // WitnessFrame is one record of a storage disk's witness file.
 type WitnessFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Marks         []*Mark                `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	Boots         []*BootEntry           `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessFrame) Reset() {
 	*x = WitnessFrame{}
-	mi := &file_witness_proto_msgTypes[7]
+	mi := &file_witness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +765,7 @@ func (x *WitnessFrame) String() string {
 func (*WitnessFrame) ProtoMessage() {}
 
 func (x *WitnessFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[7]
+	mi := &file_witness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +778,7 @@ func (x *WitnessFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessFrame.ProtoReflect.Descriptor instead.
 func (*WitnessFrame) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{7}
+	return file_witness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WitnessFrame) GetClusterId() uint64 {
@@ -602,6 +795,13 @@ func (x *WitnessFrame) GetMarks() []*Mark {
 	return nil
 }
 
+func (x *WitnessFrame) GetBoots() []*BootEntry {
+	if x != nil {
+		return x.Boots
+	}
+	return nil
+}
+
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -613,7 +813,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_witness_proto_msgTypes[8]
+	mi := &file_witness_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +825,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[8]
+	mi := &file_witness_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +838,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{8}
+	return file_witness_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Witness) GetAddress() string {
@@ -672,7 +872,7 @@ type WitnessList struct {
 
 func (x *WitnessList) Reset() {
 	*x = WitnessList{}
-	mi := &file_witness_proto_msgTypes[9]
+	mi := &file_witness_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +884,7 @@ func (x *WitnessList) String() string {
 func (*WitnessList) ProtoMessage() {}
 
 func (x *WitnessList) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[9]
+	mi := &file_witness_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +897,7 @@ func (x *WitnessList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessList.ProtoReflect.Descriptor instead.
 func (*WitnessList) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{9}
+	return file_witness_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WitnessList) GetWitnesses() []*Witness {
@@ -720,7 +920,7 @@ type RangeCheck struct {
 
 func (x *RangeCheck) Reset() {
 	*x = RangeCheck{}
-	mi := &file_witness_proto_msgTypes[10]
+	mi := &file_witness_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +932,7 @@ func (x *RangeCheck) String() string {
 func (*RangeCheck) ProtoMessage() {}
 
 func (x *RangeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[10]
+	mi := &file_witness_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +945,7 @@ func (x *RangeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCheck.ProtoReflect.Descriptor instead.
 func (*RangeCheck) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{10}
+	return file_witness_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangeCheck) GetIsRolledBack() bool {
@@ -773,7 +973,7 @@ type ResumeRange struct {
 
 func (x *ResumeRange) Reset() {
 	*x = ResumeRange{}
-	mi := &file_witness_proto_msgTypes[11]
+	mi := &file_witness_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +985,7 @@ func (x *ResumeRange) String() string {
 func (*ResumeRange) ProtoMessage() {}
 
 func (x *ResumeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[11]
+	mi := &file_witness_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +998,7 @@ func (x *ResumeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRange.ProtoReflect.Descriptor instead.
 func (*ResumeRange) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{11}
+	return file_witness_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResumeRange) GetQuarantine() *UptimeInterval {
@@ -819,7 +1019,7 @@ type UptimeInterval struct {
 
 func (x *UptimeInterval) Reset() {
 	*x = UptimeInterval{}
-	mi := &file_witness_proto_msgTypes[12]
+	mi := &file_witness_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +1031,7 @@ func (x *UptimeInterval) String() string {
 func (*UptimeInterval) ProtoMessage() {}
 
 func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[12]
+	mi := &file_witness_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +1044,7 @@ func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UptimeInterval.ProtoReflect.Descriptor instead.
 func (*UptimeInterval) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{12}
+	return file_witness_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UptimeInterval) GetStartUs() int64 {
@@ -866,7 +1066,7 @@ var File_witness_proto protoreflect.FileDescriptor
 const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"\rwitness.proto\x12\n" +
-	"rangestore\"<\n" +
+	"rangestore\x1a\x0eevidence.proto\"<\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0estart_progress\x18\x02 \x01(\x04R\rstartProgress\"\x98\x01\n" +
@@ -874,37 +1074,55 @@ const file_witness_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x04eras\x18\x02 \x03(\v2\x0f.rangestore.EraR\x04eras\x12\x19\n" +
 	"\bboot_ids\x18\x03 \x03(\x06R\abootIds\x127\n" +
-	"\x0eforgotten_mark\x18\x04 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\"\xb5\x01\n" +
+	"\x0eforgotten_mark\x18\x04 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\"\xfa\x01\n" +
 	"\x04Mark\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06era_id\x18\x04 \x01(\x06R\x05eraId\x12\x1a\n" +
 	"\bprogress\x18\x05 \x01(\x04R\bprogress\x12.\n" +
-	"\x13blocks_system_range\x18\x06 \x01(\bR\x11blocksSystemRange\"\xb5\x01\n" +
+	"\x13blocks_system_range\x18\x06 \x01(\bR\x11blocksSystemRange\x12\x19\n" +
+	"\brange_id\x18\a \x01(\x04R\arangeId\x12\x12\n" +
+	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\t \x01(\x04R\x05index\"\xaa\x02\n" +
 	"\rHistoryChange\x12\x19\n" +
 	"\bboot_ids\x18\x01 \x03(\x06R\abootIds\x12\x15\n" +
 	"\x06era_id\x18\x02 \x01(\x06R\x05eraId\x12\x1f\n" +
 	"\vcommand_key\x18\x03 \x01(\fR\n" +
 	"commandKey\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x127\n" +
-	"\x0eforgotten_mark\x18\x05 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\"\x88\x01\n" +
+	"\x0eforgotten_mark\x18\x05 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\x122\n" +
+	"\x15clears_forgotten_mark\x18\x06 \x01(\bR\x13clearsForgottenMark\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12)\n" +
+	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\xcd\x01\n" +
 	"\x05Claim\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12-\n" +
 	"\ahistory\x18\x03 \x01(\v2\x13.rangestore.HistoryR\ahistory\x12\x1a\n" +
-	"\bprogress\x18\x04 \x01(\x04R\bprogress\"]\n" +
+	"\bprogress\x18\x04 \x01(\x04R\bprogress\x12\x19\n" +
+	"\brange_id\x18\x05 \x01(\x04R\arangeId\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\"]\n" +
 	"\x0eWitnessRequest\x12)\n" +
 	"\x06claims\x18\x01 \x03(\v2\x11.rangestore.ClaimR\x06claims\x12 \n" +
 	"\fis_read_only\x18\x02 \x01(\bR\n" +
 	"isReadOnly\"m\n" +
 	"\x0fWitnessResponse\x12.\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x10.rangestore.MarkR\tconflicts\x12*\n" +
-	"\x11highest_volume_id\x18\x02 \x01(\x04R\x0fhighestVolumeId\"U\n" +
+	"\x11highest_volume_id\x18\x02 \x01(\x04R\x0fhighestVolumeId\"\x85\x01\n" +
+	"\vBootRequest\x12+\n" +
+	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12 \n" +
+	"\fis_read_only\x18\x02 \x01(\bR\n" +
+	"isReadOnly\x12'\n" +
+	"\x05spans\x18\x03 \x03(\v2\x11.rangestore.ClaimR\x05spans\"c\n" +
+	"\fBootResponse\x12+\n" +
+	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12&\n" +
+	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\"\x82\x01\n" +
 	"\fWitnessFrame\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +
-	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\"U\n" +
+	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x12+\n" +
+	"\x05boots\x18\x03 \x03(\v2\x15.rangestore.BootEntryR\x05boots\"U\n" +
 	"\aWitness\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x17\n" +
@@ -943,7 +1161,7 @@ func file_witness_proto_rawDescGZIP() []byte {
 }
 
 var file_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_witness_proto_goTypes = []any{
 	(Suspension)(0),         // 0: rangestore.Suspension
 	(*Era)(nil),             // 1: rangestore.Era
@@ -953,12 +1171,15 @@ var file_witness_proto_goTypes = []any{
 	(*Claim)(nil),           // 5: rangestore.Claim
 	(*WitnessRequest)(nil),  // 6: rangestore.WitnessRequest
 	(*WitnessResponse)(nil), // 7: rangestore.WitnessResponse
-	(*WitnessFrame)(nil),    // 8: rangestore.WitnessFrame
-	(*Witness)(nil),         // 9: rangestore.Witness
-	(*WitnessList)(nil),     // 10: rangestore.WitnessList
-	(*RangeCheck)(nil),      // 11: rangestore.RangeCheck
-	(*ResumeRange)(nil),     // 12: rangestore.ResumeRange
-	(*UptimeInterval)(nil),  // 13: rangestore.UptimeInterval
+	(*BootRequest)(nil),     // 8: rangestore.BootRequest
+	(*BootResponse)(nil),    // 9: rangestore.BootResponse
+	(*WitnessFrame)(nil),    // 10: rangestore.WitnessFrame
+	(*Witness)(nil),         // 11: rangestore.Witness
+	(*WitnessList)(nil),     // 12: rangestore.WitnessList
+	(*RangeCheck)(nil),      // 13: rangestore.RangeCheck
+	(*ResumeRange)(nil),     // 14: rangestore.ResumeRange
+	(*UptimeInterval)(nil),  // 15: rangestore.UptimeInterval
+	(*BootEntry)(nil),       // 16: rangestore.BootEntry
 }
 var file_witness_proto_depIdxs = []int32{
 	1,  // 0: rangestore.History.eras:type_name -> rangestore.Era
@@ -967,14 +1188,19 @@ var file_witness_proto_depIdxs = []int32{
 	2,  // 3: rangestore.Claim.history:type_name -> rangestore.History
 	5,  // 4: rangestore.WitnessRequest.claims:type_name -> rangestore.Claim
 	3,  // 5: rangestore.WitnessResponse.conflicts:type_name -> rangestore.Mark
-	3,  // 6: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
-	9,  // 7: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
-	13, // 8: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 6: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
+	5,  // 7: rangestore.BootRequest.spans:type_name -> rangestore.Claim
+	16, // 8: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
+	3,  // 9: rangestore.BootResponse.marks:type_name -> rangestore.Mark
+	3,  // 10: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
+	16, // 11: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
+	11, // 12: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
+	15, // 13: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -982,13 +1208,14 @@ func file_witness_proto_init() {
 	if File_witness_proto != nil {
 		return
 	}
+	file_evidence_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -90,7 +90,7 @@ func (s *Store) commitIdentity(batch *pebble.Batch, identity *pb.StoreIdentity) 
 	if err := putRecord(batch, []byte{prefixStore}, record); err != nil {
 		return err
 	}
-	return batch.Commit(pebble.Sync)
+	return s.syncs.commitSynced(batch)
 }
 
 func newInitialAppliedRecord(machineState []byte, size int64) *pb.AppliedRecord {

@@ -38,6 +38,7 @@ func (s *Store) receiveBatch(batch *pb.RaftBatch) {
 	for _, request := range batch.RecoveryRequests {
 		s.dispatchRecoveryRequest(sender, request)
 	}
+	s.boot.adoptWitnesses(batch.WitnessAddresses)
 	for _, report := range batch.RecoveryReports {
 		if r := s.registry.findByID(report.RangeId); r != nil {
 			r.postCall(func() { r.handleRecoveryReport(report) })
@@ -121,7 +122,7 @@ func (s *Store) dispatchRecoveryRequest(sender *peer, request *pb.RecoveryReques
 	}
 	s.logWriter.enqueueWrite(write, logCompletion{reportPeer: sender, report: &pb.RecoveryReport{
 		RangeId: request.RangeId, ReplicaId: request.ReplicaId, Nonce: request.Nonce, Term: g.termFloors[request.RangeId],
-		BootId: s.bootID, IsRecovered: s.isDiskTrusted.Load(),
+		BootId: s.bootID, IsRecovered: s.boot.getVerdict().IsTrusted,
 	}})
 }
 

@@ -11,7 +11,8 @@
 //     iterator are atomic with respect to splits, snapshots and removal.
 //  5. A replica that can have existed in an earlier boot handles no Raft message until it has
 //     recovered, because its disk may have been restored from an old image. Replicas that have not
-//     recovered do not vouch for each other.
+//     recovered do not vouch for each other. Package evidence proves when a disk is current; every synced write
+//     that a peer can rely on must go through syncSequence.
 //  6. There are no uninitialized replicas. A replica is created with its data, by bootstrap, split
 //     or snapshot. Until then the store persists only a term floor for it, and never votes.
 //  7. Timers affect only liveness. They count the store's ticks, which stop while the process is paused and

@@ -90,7 +90,7 @@ func (r *replica) runFollowerStep() (hasStepped bool) {
 		}
 	}
 	isFailingOver := !r.hasUsableLeader() || r.requests.hasQueued() && r.isLeaderSuspect()
-	if !isFailingOver || r.recovery.isBlocking {
+	if !isFailingOver || r.isBlocked() {
 		r.election.campaignTick, r.election.attemptCount, r.election.shouldCampaign = 0, 0, false
 		r.redirectQueuedRequests(tick)
 		return false
@@ -107,7 +107,7 @@ func (r *replica) runFollowerStep() (hasStepped bool) {
 
 func (r *replica) canLead() bool {
 	role := r.record.Range.Replicas[findReplicaIndex(r.record.Range, r.replicaID)].Role
-	return role != roleLearner && !r.isBehindRecoveredPosition() && !r.store.isHandingOver.Load()
+	return role != roleLearner && !r.recovery.isUnelectable(r.log.last) && !r.store.isHandingOver.Load()
 }
 
 func (r *replica) campaignIfDue(tick uint64) bool {

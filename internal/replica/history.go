@@ -42,6 +42,8 @@ type historyStatus struct {
 	suspension pb.Suspension
 	history    *pb.History
 	progress   uint64
+	applied    position
+	isIntact   bool
 }
 
 // RangeHistory is the state of a range that the store leads. Its messages are shared and must not be modified.
@@ -52,40 +54,105 @@ type RangeHistory struct {
 	History      *pb.History
 	Progress     uint64
 	MachineState []byte
+	// IsIntact is set if a majority of the voters has provably lost nothing since it last served.
+	IsIntact bool
+	// Override has the operator's request for a suspended range, or is nil.
+	Override *pb.StoreRequest
+	// applied is the last applied entry. It is zero before cluster version 3.
+	applied position
+}
+
+// IsResumable reports whether ResumeRange can end the suspension.
+func (h *RangeHistory) IsResumable() bool {
+	return h.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES ||
+		h.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK && (h.Override.GetRecheckWitnesses() || h.Override.GetAcceptLoss())
+}
+
+// Survey is what the witnesses have answered to read-only claims.
+type Survey struct {
+	HasMajority, IsComplete bool
+	Conflicts               []*pb.Mark
+}
+
+// DecideResumption reports whether a resumable range may begin an era, and in which epoch.
+func (h *RangeHistory) DecideResumption(survey Survey) (epoch uint64, isAllowed bool) {
+	claim, epoch := h.MakeClaim(), h.History.GetEpoch()
+	conflicts := slices.DeleteFunc(slices.Clone(survey.Conflicts), func(mark *pb.Mark) bool { return !witness.IsConflict(claim, mark) })
+	switch {
+	case h.Override.GetAcceptLoss():
+		for _, mark := range append(conflicts, h.History.GetForgottenMark()) {
+			epoch = max(epoch, mark.GetEpoch())
+		}
+		return epoch + 1, true
+	case len(conflicts) > 0:
+		return epoch, false
+	case h.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK:
+		return epoch, survey.IsComplete
+	default:
+		return epoch, survey.HasMajority || h.Override.GetSkipAbsentWitnesses() || h.Override.GetConfirmDisk() && h.IsIntact
+	}
 }
 
 // MakeClaim returns what the witnesses compare with their marks.
 func (h *RangeHistory) MakeClaim() *pb.Claim {
-	return &pb.Claim{StartKey: h.Range.StartKey, EndKey: h.Range.EndKey, Progress: h.Progress,
+	claim := &pb.Claim{StartKey: h.Range.StartKey, EndKey: h.Range.EndKey, Progress: h.Progress,
 		History: &pb.History{Epoch: h.History.GetEpoch(), Eras: h.History.GetEras()}}
+	if h.applied.index != 0 {
+		claim.RangeId, claim.Term, claim.Index = h.Range.RangeId, h.applied.term, h.applied.index
+	}
+	return claim
+}
+
+// IsClaimCurrent reports whether claim, an earlier result of MakeClaim for this range, is still up to date.
+func (h *RangeHistory) IsClaimCurrent(claim *pb.Claim) bool {
+	return claim.Progress == h.Progress && claim.Index == h.applied.index && string(claim.EndKey) == string(h.Range.EndKey)
 }
 
 // ListHistories describes the ranges that the store leads and that serve or are suspended.
 func (s *Store) ListHistories() (histories []RangeHistory) {
+	isVersionReached, request := s.boot.isVersionReached.Load(), s.boot.getRequest()
+	if !isVersionReached && request != nil {
+		request = &pb.StoreRequest{SkipAbsentWitnesses: request.SkipAbsentWitnesses}
+	}
 	for _, entry := range s.registry.listRoutes() {
 		current := entry.replica.getStatus()
 		if h := &current.history; current.isLeader && (h.isServing || h.suspension != pb.Suspension_SUSPENSION_NONE) {
-			histories = append(histories, RangeHistory{current.descriptor, current.term, h.suspension, h.history, h.progress, current.machineState})
+			listed := RangeHistory{Range: current.descriptor, Term: current.term, Suspension: h.suspension, History: h.history,
+				Progress: h.progress, MachineState: current.machineState, IsIntact: h.isIntact && !request.GetAcceptLoss(), Override: request}
+			if isVersionReached {
+				listed.applied = h.applied
+			}
+			histories = append(histories, listed)
 		}
 	}
 	return histories
 }
 
-// ResumeRange begins an era in a range that awaits its witnesses, and applies command, unless it is nil, for
-// key before any other. It does not block, and has no effect if the range has changed since checked was listed.
-func (s *Store) ResumeRange(checked *RangeHistory, key keys.RangeKey, command []byte) {
-	if r := s.registry.findByID(checked.Range.RangeId); r != nil {
-		r.postCall(func() {
-			if r.getHistoryStatus().suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES && r.log.term == checked.Term {
-				r.proposeHistoryChange(&pb.HistoryChange{BootIds: r.listAcknowledgedBoots(), EraId: s.newID(), CommandKey: key, Command: command})
-			}
-		})
+// ResumeRange begins an era of epoch in a resumable range, and applies command, unless it is nil, for key before
+// any other. It does not block, and has no effect if the range has changed since checked was listed.
+func (s *Store) ResumeRange(checked *RangeHistory, epoch uint64, key keys.RangeKey, command []byte) {
+	r := s.registry.findByID(checked.Range.RangeId)
+	if r == nil || !checked.IsResumable() {
+		return
 	}
+	r.postCall(func() {
+		if r.getHistoryStatus().suspension != checked.Suspension || r.log.term != checked.Term || r.applied.History != checked.History {
+			return
+		}
+		change := &pb.HistoryChange{BootIds: r.listAcknowledgedBoots(), EraId: s.newID(), CommandKey: key, Command: command}
+		if checked.History.GetForgottenMark() != nil || epoch != checked.History.GetEpoch() {
+			change.ClearsForgottenMark, change.Epoch, change.RequiredVersion = true, epoch, clusterversion.Third
+		}
+		r.proposeHistoryChange(change)
+	})
 }
 
-// ReportConflict suspends for good the ranges that the store leads and whose history lacks mark. It
+// ReportConflict suspends the ranges that the store leads and whose history lacks mark. It
 // does not block, and may have to be repeated. Apply decides, so a stale leader suspends nothing.
 func (s *Store) ReportConflict(mark *pb.Mark) {
+	// The entry has the fields of cluster version 2.
+	mark = mark.CloneVT()
+	mark.RangeId, mark.Term, mark.Index = 0, 0, 0
 	for _, entry := range s.registry.findRoutesFrom(mark.StartKey) {
 		if !entry.span.Overlaps(witness.GetSpan(mark)) {
 			return
@@ -128,12 +195,13 @@ func (r *replica) hasContinuity() bool {
 }
 
 func (r *replica) getHistoryStatus() historyStatus {
-	current := historyStatus{isServing: r.isServing(), history: r.applied.History, progress: r.applied.Progress}
+	current := historyStatus{isServing: r.isServing(), history: r.applied.History, progress: r.applied.Progress,
+		applied: position{r.applied.Term, r.applied.Index}}
 	switch {
 	case current.history.GetForgottenMark() != nil:
 		current.suspension = pb.Suspension_SUSPENSION_ROLLED_BACK
 	case !r.hasContinuity() && r.leadership.continuity.needsWitnesses:
-		current.suspension = pb.Suspension_SUSPENSION_AWAITING_WITNESSES
+		current.suspension, current.isIntact = pb.Suspension_SUSPENSION_AWAITING_WITNESSES, hasQuorum(r.record.Range, r.isVoterIntact)
 	case r.applied.IsUnconfirmed:
 		current.suspension = pb.Suspension_SUSPENSION_UNCONFIRMED
 	}
@@ -155,6 +223,13 @@ func (r *replica) getAcknowledgedBoot(m *member) uint64 {
 
 func (r *replica) isBootRecorded(bootID uint64) bool {
 	return slices.Contains(r.applied.History.GetBootIds(), bootID)
+}
+
+// isVoterIntact reports whether a voter has acknowledged the leader from a recorded boot, or from its proven successor.
+func (r *replica) isVoterIntact(replicaID uint64) bool {
+	m := r.findMember(replicaID)
+	bootID := r.getAcknowledgedBoot(m)
+	return bootID != 0 && (r.isBootRecorded(bootID) || r.isBootRecorded(r.store.getProvenPredecessor(m.peer, bootID)))
 }
 
 // listAcknowledgedBoots returns the boots in which the members have acknowledged this term or the history before it.
@@ -235,6 +310,10 @@ func (r *replica) applyHistoryChange(entry *raftpb.Entry) error {
 	history, batch := cmp.Or(r.applied.History.CloneVT(), &pb.History{}), r.store.db.NewIndexedBatch()
 	if len(change.BootIds) > 0 {
 		history.BootIds = change.BootIds
+	}
+	if change.ClearsForgottenMark {
+		history.ForgottenMark, history.Epoch = nil, max(history.Epoch, change.Epoch)
+		r.store.logger.Warn("the operator has resumed the range, which may lack acknowledged writes", "range", r.rangeID, "epoch", history.Epoch)
 	}
 	if change.EraId != 0 {
 		history.Eras = witness.AppendEra(history.Eras, change.EraId, r.applied.Progress)

@@ -35,6 +35,9 @@ type modelRun struct {
 	images [][]*vfs.MemFS
 	// tierImages has images of all nodes, each set from one instant.
 	tierImages []map[int]*vfs.MemFS
+	// witnessImages has the former states of unreliableWitness.
+	witnessImages      []*simulatedWitness
+	mayEnableNumbering bool
 	// victims are the nodes that may be damaged now: a minority of every configuration.
 	victims []int
 	// hasFixedVictim selects node 0 as the only victim, which allows configurations of 3 voters.
@@ -48,7 +51,8 @@ type modelRun struct {
 
 // modelCoverage counts what the schedules reached.
 type modelCoverage struct {
-	writes, snapshots, splits, membershipChanges, jointRestores, victimChanges, erasures, refusedRollbacks atomic.Int64
+	writes, snapshots, splits, membershipChanges, jointRestores, victimChanges, erasures atomic.Int64
+	refusedRollbacks, witnessChanges, provenBoots                                        atomic.Int64
 }
 
 func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) any {
@@ -59,6 +63,10 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 	if m.hasFixedVictim {
 		m.victims = []int{0}
 	}
+	// A fifth of the schedules stays at cluster version 2, and a fifth reaches version 3 on the way. The
+	// defects of recovery are tried at version 2, where no evidence makes up for them.
+	m.mayEnableNumbering = seed%5 > 0 && defect != defectNoRecovery && defect != defectMutualVouching
+	m.witnessImages = []*simulatedWitness{{}}
 	if seed%3 == 0 {
 		m.isConnectionReset = func(from, to int) bool { return !m.areConnected(from, to) }
 	}
@@ -67,12 +75,16 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 	}
 	return m.runScript(func() {
 		m.bootstrapRanges(voterCount, 1)
+		if m.mayEnableNumbering && seed%5 > 1 {
+			m.enableNumbering()
+		}
+		m.areMarksLost = seed%7 > 1
 		m.takeImages()
 		m.takeTierImage()
 		events := []func(*simulatedNode, keys.RangeKey){
 			m.writeKey, m.writeKey, m.readKey, m.startRandomCampaign, m.startRandomCampaign, m.restoreImages, m.crashNodes, m.advanceTicks,
 			m.dropOrDuplicateBatches, m.splitRange, m.changeVoters, m.transferLeadership, (*simulatedNode).forceTruncation,
-			m.changeVictim, m.eraseVictim, m.writeAndRestore, m.disconnectWitnesses,
+			m.changeVictim, m.eraseVictim, m.writeAndRestore, m.disconnectWitnesses, m.restartCleanly, m.changeWitnesses,
 		}
 		for index := range events {
 			for range []int{0, 1, 1, 3}[m.random.IntN(4)] + 1 - min(1, index/6) {
@@ -162,6 +174,7 @@ func (m *modelRun) restoreImages(*simulatedNode, keys.RangeKey) {
 		restored = restored[len(restored)-1:]
 	}
 	for _, index := range restored {
+		m.changeHost(m.nodes[index])
 		m.nodes[index].restartFrom(m.images[index][m.random.IntN(len(m.images[index]))])
 	}
 	m.coverage.jointRestores.Add(int64(len(restored) - 1))
@@ -196,7 +209,7 @@ func (m *modelRun) hasRecovered(node *simulatedNode) bool {
 			if findStoreReplica(entry.replica.record.Range, node.storeID) == nil {
 				continue
 			}
-			if r := node.registry.findByID(entry.replica.rangeID); r == nil || r.needsRecoveryRound() || r.pendingWriteCount > 0 {
+			if r := node.registry.findByID(entry.replica.rangeID); r == nil || r.isRecovering() || r.pendingWriteCount > 0 {
 				return false
 			}
 		}
@@ -217,6 +230,8 @@ func (m *modelRun) eraseVictim(*simulatedNode, keys.RangeKey) {
 
 func (m *modelRun) crashNodes(*simulatedNode, keys.RangeKey) {
 	for _, index := range m.random.Perm(len(m.nodes))[:[]int{1, 1, 2, len(m.nodes)}[m.random.IntN(4)]] {
+		m.coverage.provenBoots.Add(int64(min(1, len(m.nodes[index].boot.getVerdict().ProvenBootIDs))))
+		m.changeHost(m.nodes[index])
 		m.nodes[index].restartStore()
 	}
 	m.connected = m.listAll()
@@ -301,7 +316,9 @@ func TestModelCheck(t *testing.T) {
 		*scheduleCount, coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load())
 	t.Logf("%d restores of two disks at once, %d victim changes, %d erased disks, %d refused rollbacks",
 		coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load(), coverage.refusedRollbacks.Load())
+	t.Logf("%d replaced witnesses, %d crashes of proven boots", coverage.witnessChanges.Load(), coverage.provenBoots.Load())
 	if *scheduleCount >= defaultScheduleCount {
+		require.Positive(t, min(coverage.witnessChanges.Load(), coverage.provenBoots.Load()))
 		require.Positive(t, min(coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load(), coverage.refusedRollbacks.Load()))
 		require.Positive(t, min(coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load()))
 	}

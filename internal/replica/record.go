@@ -20,6 +20,7 @@ const (
 	prefixApplied                   // pb.AppliedRecord
 	prefixLog                       // pb.LogRecord
 	prefixEntry                     // followed by a big-endian index: term, type and data of an entry
+	prefixRecovered                 // pb.RecoveredRecord
 )
 
 // maxPointDeletes is the number of records above which one range tombstone is cheaper, although it

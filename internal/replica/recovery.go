@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/evidence"
 )
 
 // recoveryState protects a range from disks that were restored from old images, which looks like
@@ -21,6 +22,8 @@ import (
 //
 // The replica has recovered once its log is not behind. Until then its own reports may omit what it
 // has acknowledged, and count only in a quorum of all voters; see recovery_quorum.go.
+//
+// A replica that had recovered in a boot of which the store has provably lost nothing skips all this; see package evidence.
 type recoveryState struct {
 	// isBlocking is set during steps 1 and 2.
 	isBlocking bool
@@ -36,6 +39,10 @@ type recoveryState struct {
 
 	abstentionTerm  uint64
 	minimumPosition position
+	floor           witnessedFloor
+	// verdict is the last one that the replica has acted on. isRecorded is set once its pb.RecoveredRecord is queued.
+	verdict    *evidence.Verdict
+	isRecorded bool
 
 	// requests from other recovering replicas wait here for their reports.
 	requests []recoveryRequest
@@ -59,20 +66,72 @@ func (r *replica) needsRecoveryRound() bool {
 	return r.recovery.isBlocking || r.isBehindRecoveredPosition()
 }
 
+// isBlocked reports whether the replica ignores Raft traffic.
+func (r *replica) isBlocked() bool {
+	return r.recovery.isBlocking || !r.recovery.verdict.MayVote
+}
+
+func (r *replica) isRecovering() bool { return r.isBlocked() || r.isBehindRecoveredPosition() }
+
+// isUnelectable reports whether a log that ends at last may lack a committed entry.
+func (c *recoveryState) isUnelectable(last position) bool {
+	return last.isBehind(c.minimumPosition) || last.isBehind(c.floor.position)
+}
+
 // isBlockedVoteRequest reports whether m comes from a candidate that may lack a committed entry.
 func (r *replica) isBlockedVoteRequest(m *raftpb.Message) bool {
-	return isVoteRequest(m) && getCandidatePosition(m).isBehind(r.recovery.minimumPosition)
+	return isVoteRequest(m) && r.recovery.isUnelectable(getCandidatePosition(m))
+}
+
+// applyVerdict ends the recovery if the store's boot allows it, and reports whether it stepped Raft.
+func (r *replica) applyVerdict() bool {
+	c, verdict := &r.recovery, r.store.boot.getVerdict()
+	if c.verdict == verdict {
+		return false
+	}
+	c.verdict = verdict
+	record := r.store.boot.recovered[r.rangeID]
+	wasRecovered := record.GetReplicaId() == r.replicaID && slices.Contains(verdict.ProvenBootIDs, record.BootId)
+	if wasRecovered {
+		c.abstentionTerm = max(c.abstentionTerm, record.AbstentionTerm)
+	}
+	if wasRecovered || verdict.IsTrusted || r.isCreatedInProvenBoot(verdict) {
+		c.isBlocking, c.nonce, c.minimumPosition = false, 0, position{}
+	}
+	skippedTerm := c.floor.updateFloor(verdict, r.rangeID, r.applied.History.GetEpoch(), r.log.last)
+	if skippedTerm != 0 {
+		r.raiseTerm(skippedTerm)
+		r.scheduleWakeup()
+	}
+	return skippedTerm != 0
+}
+
+func (r *replica) isCreatedInProvenBoot(verdict *evidence.Verdict) bool {
+	return slices.ContainsFunc(verdict.ProvenBootIDs, func(bootID uint64) bool { return isCreatedInBoot(r.record, r.replicaID, bootID) })
+}
+
+// recordRecovery queues the pb.RecoveredRecord behind the log entries and the term that make it true.
+func (r *replica) recordRecovery() {
+	if c := &r.recovery; !c.isRecorded && c.verdict.IsNumbered && c.verdict.MayVote {
+		c.isRecorded = true
+		record := &pb.RecoveredRecord{ReplicaId: r.replicaID, BootId: r.store.bootID, AbstentionTerm: c.abstentionTerm}
+		r.store.logWriter.enqueueWrite(&logWrite{rangeID: r.rangeID, recovered: record}, logCompletion{})
+	}
 }
 
 // continueRecovery starts, repeats or finishes a round, and reports whether it stepped Raft.
 func (r *replica) continueRecovery() bool {
 	c := &r.recovery
+	if r.applyVerdict() {
+		return true
+	}
+	r.queryFloor()
 	if !r.needsRecoveryRound() {
 		c.nonce = 0
+		r.recordRecovery()
 		return false
 	}
-	if r.store.isDiskTrusted.Load() {
-		c.isBlocking, c.nonce, c.minimumPosition = false, 0, position{}
+	if c.verdict.DefersRecovery {
 		return false
 	}
 	if c.nonce != 0 && r.evaluateRecoveryQuorum() && r.finishRecoveryRound() {
@@ -131,15 +190,21 @@ func (r *replica) sendRecoveryRequests() {
 	}
 	for _, listed := range r.newest.Replicas {
 		report := c.findReport(listed.ReplicaId)
-		needsReport := listed.Role != roleLearner && (report == nil || isRefreshDue && !report.IsRecovered)
-		if p := r.store.getPeer(listed); needsReport && p != nil && !p.isSilent() {
-			request := &pb.RecoveryRequest{RangeId: r.rangeID, ReplicaId: listed.ReplicaId, Nonce: c.nonce, FenceTerm: c.fenceTerm}
-			p.addToOutbox(func(outbox *pb.RaftBatch) { outbox.RecoveryRequests = append(outbox.RecoveryRequests, request) })
+		if report == nil || isRefreshDue && !report.IsRecovered {
+			r.sendRecoveryRequest(listed, c.nonce, c.fenceTerm)
 		}
 	}
 	if c.contact != nil {
 		r.sendDescriptorQuery(c.contact)
 		c.contact = nil
+	}
+}
+
+// sendRecoveryRequest does nothing unless listed is another voter that is live.
+func (r *replica) sendRecoveryRequest(listed *pb.ReplicaDescriptor, nonce, fenceTerm uint64) {
+	if p := r.store.getPeer(listed); listed.Role != roleLearner && p != nil && !p.isSilent() {
+		request := &pb.RecoveryRequest{RangeId: r.rangeID, ReplicaId: listed.ReplicaId, Nonce: nonce, FenceTerm: fenceTerm}
+		p.addToOutbox(func(outbox *pb.RaftBatch) { outbox.RecoveryRequests = append(outbox.RecoveryRequests, request) })
 	}
 }
 
@@ -157,6 +222,7 @@ func (r *replica) handleRecoveryReport(report *pb.RecoveryReport) {
 		r.learnDescriptor(report.Range)
 	}
 	c := &r.recovery
+	c.floor.recordReport(report)
 	previous := c.findReport(report.ReplicaId)
 	if c.nonce == 0 || report.Nonce != c.nonce || previous.GetIsRecovered() {
 		return
@@ -185,7 +251,7 @@ func (r *replica) sendRecoveryReports() {
 	}
 	for _, request := range r.recovery.requests {
 		r.store.logWriter.enqueueWrite(nil, logCompletion{reportPeer: request.sender, report: &pb.RecoveryReport{
-			RangeId: r.rangeID, ReplicaId: r.replicaID, Nonce: request.nonce, BootId: r.store.bootID, IsRecovered: !r.needsRecoveryRound(),
+			RangeId: r.rangeID, ReplicaId: r.replicaID, Nonce: request.nonce, BootId: r.store.bootID, IsRecovered: !r.isRecovering(),
 			Term: r.log.term, LastIndex: r.log.last.index, LastTerm: r.log.last.term, Range: r.newest,
 		}})
 	}

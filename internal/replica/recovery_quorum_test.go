@@ -146,7 +146,7 @@ func TestRestartOfAllWaitsForEveryVoterOrTheOperator(t *testing.T) {
 
 		s.restartNodes(nil, s.listAll()...)
 		for _, node := range s.nodes[:3] {
-			node.ConfirmDisk()
+			node.confirmDisk()
 		}
 		require.True(t, s.tryWriteAmong(key, 0, 1, 2))
 	})
@@ -160,8 +160,8 @@ func TestConfirmedDiskDoesNotWaitForReportedPosition(t *testing.T) {
 		s.recoverAmong(key, 0, 1, 2)
 		require.False(t, s.tryWriteAmong(key, 0, 2))
 		require.True(t, s.nodes[0].ListReplicas()[0].IsRecovering)
-		s.nodes[0].ConfirmDisk()
-		s.nodes[2].ConfirmDisk()
+		s.nodes[0].confirmDisk()
+		s.nodes[2].confirmDisk()
 		require.True(t, s.tryWriteAmong(key, 0, 2))
 	})
 }

@@ -227,7 +227,7 @@ func TestRestartWithDeadPeerBlocksUntilDiskIsConfirmed(t *testing.T) {
 		require.True(t, s.nodes[0].ListReplicas()[0].IsRecovering)
 		require.False(t, s.writeAmong(key, 1, 0).isSuccess())
 
-		s.nodes[0].ConfirmDisk()
+		s.nodes[0].confirmDisk()
 		s.runTicks(30, 0, 1)
 		require.True(t, s.writeAmong(key, s.findLeader(key).index, 0, 1).isSuccess())
 	})

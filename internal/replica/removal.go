@@ -3,8 +3,6 @@ package replica
 import (
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -76,7 +74,7 @@ func (r *replica) destroyReplica() error {
 	if err != nil || s.isStopped() {
 		return err
 	}
-	if err := batch.Commit(pebble.Sync); err != nil {
+	if err := s.syncs.commitSynced(batch); err != nil {
 		return err
 	}
 	s.registry.unregisterReplica(r, r.removal)

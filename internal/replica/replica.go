@@ -104,7 +104,8 @@ func newReplica(s *Store, record *pb.RangeRecord, applied *pb.AppliedRecord, sta
 	if err := r.resetRaftNode(record, applied, state); err != nil {
 		return nil, err
 	}
-	r.recovery.isBlocking = !s.isDiskTrusted.Load() && !isCreatedInBoot(record, r.replicaID, s.bootID)
+	r.recovery.isBlocking = !isCreatedInBoot(record, r.replicaID, s.bootID)
+	r.applyVerdict()
 	r.publishStatus()
 	return r, nil
 }
@@ -215,7 +216,7 @@ func (r *replica) handleMessage(m message) {
 		sender.bootID = m.peer.bootID.Load()
 	}
 	switch {
-	case r.recovery.isBlocking:
+	case r.isBlocked():
 		r.recovery.contact = m.peer
 	case m.flags&flagMissing != 0:
 		r.handleMissingNotice(sender, m.GetTerm())
@@ -236,6 +237,9 @@ func (r *replica) handleLeaderMessage(m message) {
 			// Raft would panic. A new term makes the leader forget the lost acknowledgments.
 			r.store.logger.Error("the log lacks acknowledged entries; the disk was restored", "range", r.rangeID)
 			r.raiseTerm(m.GetTerm() + 1)
+			return
+		}
+		if r.contradictsCommittedEntry(m.Message) {
 			return
 		}
 		r.election.leaderContactTick = r.store.getTick()
@@ -314,7 +318,7 @@ func (r *replica) takeDecisions() bool {
 
 func (r *replica) needsTicks() bool {
 	switch {
-	case r.requests.hasQueued() || r.needsRecoveryRound():
+	case r.requests.hasQueued() || r.isRecovering() || r.needsFloorQuery():
 		return true
 	case r.isLeader():
 		return !r.isQuiescent

@@ -61,6 +61,22 @@ const (
 	defectNoBootComparison
 	// defectNoWitnessComparison resumes restarted ranges whatever the witnesses answer.
 	defectNoWitnessComparison
+	// defectNoBootNumbers makes the witnesses confirm the boot of any disk.
+	defectNoBootNumbers
+	// defectNoSequence accepts any disk of the boot that the mark names.
+	defectNoSequence
+	// defectEvidenceEndsRecovery resumes all replicas of a proven disk, also those that had not recovered.
+	defectEvidenceEndsRecovery
+	// defectOneConfirmation counts one answer for the absent witnesses too.
+	defectOneConfirmation
+	// defectNoWitnessPointer hides from an old disk that its store has changed its witnesses.
+	defectNoWitnessPointer
+	// defectNoAdoptedWitnesses hides from a disk without a boot number that its peers have one.
+	defectNoAdoptedWitnesses
+	// defectNoFloors hides the witnessed log positions from restarted stores.
+	defectNoFloors
+	// defectConfirmedStaleDisk lets a confirmation override the evidence.
+	defectConfirmedStaleDisk
 )
 
 type violation string
@@ -90,6 +106,11 @@ type simulatedNode struct {
 	changes        []simulatedChange
 	// hasHistoryChanged is set until consultWitnesses has run.
 	hasHistoryChanged bool
+	// isBootRoundDue is set once per tick, and after an answer.
+	isBootRoundDue  bool
+	host, otherHost simulatedHost
+	// listedWitnesses is the list that this boot knows.
+	listedWitnesses []string
 }
 
 type simulatedChange struct {
@@ -118,7 +139,7 @@ func newSimulation(seed uint64, nodeCount int) *simulation {
 	}
 	s.witnessTier = newWitnessTier(seed)
 	for index := range nodeCount {
-		node := &simulatedNode{simulation: s, index: index, fs: vfs.NewCrashableMem()}
+		node := &simulatedNode{simulation: s, index: index, fs: vfs.NewCrashableMem(), host: simulatedHost{}, otherHost: simulatedHost{}}
 		s.nodes = append(s.nodes, node)
 		node.openStore()
 	}
@@ -187,10 +208,11 @@ func (n *simulatedNode) openStore() {
 	}
 	store, err := openStore(Options{
 		Directory: "/store", FS: n.fs, Address: address, Clock: &clock.Local{}, NewMachine: newMachine, Logger: newTestLogger(address),
-		OnFatal: func(err error) { panic(err) }, OnHistoryChange: func() { n.hasHistoryChanged = true },
+		OnFatal: func(err error) { panic(err) }, OnHistoryChange: func() { n.hasHistoryChanged = true }, OpenMarkPage: n.openMarkPage,
 	}, n, func() uint64 { return 1 + s.random.Uint64N(1<<62) })
 	requireNoError(err)
-	n.Store, n.changes = store, nil
+	n.Store, n.changes, n.listedWitnesses, n.isBootRoundDue = store, nil, nil, true
+	n.applyOpenDefect()
 }
 
 func checkSameValue[Key, Value comparable](values map[Key]Value, key Key, value Value, description string) {
@@ -208,7 +230,7 @@ func (n *simulatedNode) restartFrom(image *vfs.MemFS) {
 	requireNoError(n.Close())
 	n.openStore()
 	if n.simulation.defect == defectNoRecovery {
-		n.ConfirmDisk()
+		n.confirmDisk()
 	}
 }
 
@@ -231,6 +253,9 @@ func (n *simulatedNode) sendBatch(address string, batch *pb.RaftBatch) error {
 		if s.defect == defectNoBootComparison {
 			report.BootId = n.storeID
 		}
+	}
+	if s.defect == defectNoAdoptedWitnesses {
+		sent.WitnessAddresses = nil
 	}
 	sent.Messages = nil
 	for input := (packed.Decoder{Data: batch.Messages}); len(input.Data) > 0; {
@@ -282,6 +307,8 @@ func (n *simulatedNode) runUntilIdle() {
 		hasWorked = n.scheduler.drainItems()+n.measurementQueue.drainItems() > 0
 		n.checkReplicas()
 		hasWorked = n.consultWitnesses() || hasWorked
+		n.isBootRoundDue = n.isBootRoundDue && n.runBootRounds()
+		hasWorked = n.isBootRoundDue || hasWorked
 		hasWorked = !n.areReadersBusy && n.readQueue.drainItems() > 0 || hasWorked
 		hasWorked = n.systemReadQueue.drainItems() > 0 || hasWorked
 		n.transport.flushOutboxes()
@@ -326,6 +353,7 @@ func (s *simulation) deliverSome(limit int, shouldReorder bool, indexes ...int) 
 		next := s.inFlight[offset]
 		s.inFlight = slices.Delete(s.inFlight, offset, offset+1)
 		s.nodes[next.to].receiveBatch(next.batch)
+		s.nodes[next.to].isBootRoundDue = len(next.batch.RecoveryReports) > 0
 		s.nodes[next.to].runUntilIdle()
 	}
 }
@@ -358,7 +386,7 @@ func (s *simulation) runTicks(count int, indexes ...int) {
 	for range count {
 		for _, index := range indexes {
 			s.nodes[index].runTick()
-			s.nodes[index].hasHistoryChanged = true
+			s.nodes[index].hasHistoryChanged, s.nodes[index].isBootRoundDue = true, true
 			requireNoError(s.nodes[index].monitor.runStep())
 		}
 		s.deliverAll(indexes...)
@@ -374,7 +402,7 @@ func (s *simulation) runUntil(isDone func() bool) {
 		if len(s.inFlight) == 0 {
 			for _, node := range s.nodes {
 				node.runTick()
-				node.hasHistoryChanged = true
+				node.hasHistoryChanged, node.isBootRoundDue = true, true
 			}
 		}
 	}
@@ -403,7 +431,7 @@ func (s *simulation) startCampaign(key keys.RangeKey, candidate int, voters ...i
 		if r := s.nodes[index].findReplica(key); r != nil {
 			r.updateUnderMutex(func() {
 				r.forgetLeader()
-				if index == candidate && !r.recovery.isBlocking && r.canLead() {
+				if index == candidate && !r.isBlocked() && r.canLead() {
 					requireNoError(r.node.Campaign())
 				}
 			})
@@ -488,6 +516,7 @@ func (s *simulation) checkLiveness(checkedKeys ...keys.RangeKey) {
 	}
 	s.onSnapshotRequest, s.isRequestLost, s.isMessageLost = nil, nil, nil
 	s.reconnectWitnesses()
+	s.isControllerUp, s.areMarksLost = true, false
 	err := errors.New("no write succeeded")
 	for range descriptorQueryTicks {
 		s.runTicks(heartbeatTicks, s.listAll()...)

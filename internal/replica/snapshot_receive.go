@@ -53,6 +53,9 @@ func (v *snapshotReceiver) handleRequest(request *pb.SnapshotRequest) (*pb.Snaps
 	if request.ToStoreId != s.storeID || request.ClusterId != s.clusterID.Load() {
 		return nil, object.NewError(object.NotFound, "store %x of cluster %x is not at %s", request.ToStoreId, request.ClusterId, s.options.Address)
 	}
+	if !s.boot.getVerdict().MayVote {
+		return nil, object.NewError(object.ServiceUnavailable, "the boot of store %x is not registered at its witnesses yet", s.storeID)
+	}
 	if request.Header != nil {
 		isComplete, err := v.beginTransfer(request)
 		return &pb.SnapshotResponse{IsComplete: isComplete}, err
@@ -142,7 +145,7 @@ func (r *replica) hasDurableEntry(header *pb.SnapshotHeader) (bool, error) {
 	case r.store.isStopped():
 		return false, &RedirectError{}
 	case index <= r.applied.Index:
-		return true, r.store.db.LogData(nil, pebble.Sync) // The replica may come from an unsynced split.
+		return true, r.store.syncs.syncEarlierWrites(r.store.db) // The replica may come from an unsynced split.
 	case index > r.log.last.index:
 		return false, nil
 	}
@@ -293,13 +296,16 @@ func (s *Store) commitSnapshot(transfer *incomingSnapshot, batch *pebble.Batch, 
 		return err
 	}
 	if transfer.tables == nil {
-		return batch.Commit(pebble.Sync)
+		return s.syncs.commitSynced(batch)
 	}
 	// An ingestion can become durable before earlier unsynced batches, such as the split that made room for it.
 	if err := errors.Join(transfer.tables.putBatch(batch), s.db.LogData(nil, pebble.Sync)); err != nil {
 		return err
 	}
-	return transfer.tables.ingestTables()
+	if err := transfer.tables.ingestTables(); err != nil {
+		return err
+	}
+	return s.syncs.syncEarlierWrites(s.db)
 }
 
 // discardTransfer requires the transfer's mutex.

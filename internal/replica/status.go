@@ -14,6 +14,8 @@ type status struct {
 	descriptor             *pb.RangeDescriptor
 	term                   uint64
 	isLeader, isRecovering bool
+	hasFinishedRounds      bool
+	floor                  floorStatus
 	// leaderPeer is nil if the leader is local or unknown.
 	leaderPeer      *peer
 	machineState    []byte
@@ -43,11 +45,12 @@ func (*RedirectError) Error() string { return "the store does not lead the range
 // publishStatus requires the replica's mutex.
 func (r *replica) publishStatus() {
 	next := status{
-		descriptor: r.record.Range, term: r.log.term, isLeader: r.isLeader() && !r.applied.IsDamaged, isRecovering: r.needsRecoveryRound(),
+		descriptor: r.record.Range, term: r.log.term, isLeader: r.isLeader() && !r.applied.IsDamaged, isRecovering: r.isRecovering(),
 		machineState: r.applied.MachineState, size: r.applied.Size, requestRate: r.load.rate, rateTick: r.load.windowStartTick,
 		condition: r.getCondition(), isDiverged: r.confirmation.isDiverged && !r.isAwaitingChecksums(), checkedAtUs: r.applied.CheckedAtUs,
 	}
 	next.hasDamage = r.applied.IsDamaged || r.repair.isSuspect
+	next.floor, next.hasFinishedRounds = r.getFloorStatus(), !r.recovery.isBlocking
 	next.applyLag = r.log.commit - min(r.log.commit, r.applied.Index)
 	if leader := r.findMember(r.leaderID); leader != nil {
 		next.leaderPeer = leader.peer

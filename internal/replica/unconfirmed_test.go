@@ -51,7 +51,7 @@ func startDivergedCluster(t *testing.T, key keys.RangeKey) *damageCluster {
 	c.stopAsRelease(1)
 	for _, node := range c.nodes[:2] {
 		node.startStore()
-		node.getStore().ConfirmDisk()
+		node.getStore().GetBoot().ApplyRequest(&pb.StoreRequest{ConfirmDisk: true})
 	}
 	c.waitForDivergence(key, c.nodes[:2]...)
 	return c

@@ -12,17 +12,27 @@ import (
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
-const modelWitnessCount = 5
+const (
+	// Of modelWitnessCount storage nodes, listedWitnessCount belong to the cluster at any time.
+	modelWitnessCount, listedWitnessCount = 10, 5
+	// unreliableWitness may be erased or restored.
+	unreliableWitness = "witness-4"
+)
 
 // witnessTier models the storage nodes, with the tables that they run.
 type witnessTier struct {
 	// witnessRandom is separate, so that scripts do not depend on how often the witnesses are asked.
-	witnessRandom *rand.Rand
-	witnesses     []*simulatedWitness
-	// areMarksLost drops the marks that leaders publish.
-	areMarksLost bool
+	witnessRandom   *rand.Rand
+	witnesses       map[string]*simulatedWitness
+	listedWitnesses []string
+	// isNumberingEnabled is unset at cluster version 2. With isControllerUp, recovering stores learn listedWitnesses too.
+	isNumberingEnabled, isControllerUp bool
+	// areMarksLost drops the marks that leaders publish, and areAnswersLost some answers to boot rounds.
+	areMarksLost, areAnswersLost bool
 	// isRolledBack is set while restored disks continue another history, which may reuse terms and indexes.
 	isRolledBack bool
+	// isLastEraIntact is set if the last resumption needed no quarantine.
+	isLastEraIntact bool
 }
 
 type simulatedWitness struct {
@@ -30,10 +40,25 @@ type simulatedWitness struct {
 	isDown bool
 }
 
+func (w *simulatedWitness) cloneWitness() *simulatedWitness {
+	clone := &simulatedWitness{}
+	for _, mark := range w.ListMarks() {
+		clone.MergeMark(mark)
+	}
+	for _, entry := range w.ListBoots() {
+		clone.MergeBoot(entry)
+	}
+	return clone
+}
+
+func getWitnessAddress(index int) string { return fmt.Sprint("witness-", index) }
+
 func newWitnessTier(seed uint64) witnessTier {
-	tier := witnessTier{witnessRandom: rand.New(rand.NewPCG(seed, 1))}
-	for range modelWitnessCount {
-		tier.witnesses = append(tier.witnesses, &simulatedWitness{})
+	tier := witnessTier{witnessRandom: rand.New(rand.NewPCG(seed, 1)), witnesses: map[string]*simulatedWitness{}}
+	for index := range modelWitnessCount {
+		if tier.witnesses[getWitnessAddress(index)] = (&simulatedWitness{}); index < listedWitnessCount {
+			tier.listedWitnesses = append(tier.listedWitnesses, getWitnessAddress(index))
+		}
 	}
 	return tier
 }
@@ -42,16 +67,17 @@ func (t *witnessTier) reconnectWitnesses() {
 	for _, w := range t.witnesses {
 		w.isDown = false
 	}
+	t.areAnswersLost = false
 }
 
 // chooseWitnesses returns a random majority, or all that answer if those are fewer.
 func (t *witnessTier) chooseWitnesses() (chosen []*simulatedWitness, isMajority bool) {
-	for _, index := range t.witnessRandom.Perm(len(t.witnesses)) {
-		if w := t.witnesses[index]; !w.isDown && len(chosen) <= len(t.witnesses)/2 {
+	for _, index := range t.witnessRandom.Perm(len(t.listedWitnesses)) {
+		if w := t.witnesses[t.listedWitnesses[index]]; !w.isDown && len(chosen) <= len(t.listedWitnesses)/2 {
 			chosen = append(chosen, w)
 		}
 	}
-	return chosen, len(chosen) > len(t.witnesses)/2
+	return chosen, len(chosen) > len(t.listedWitnesses)/2
 }
 
 // consultWitnesses does the work of package continuity, and reports whether there was any.
@@ -66,15 +92,18 @@ func (n *simulatedNode) consultWitnesses() bool {
 		isServing := history.Suspension == pb.Suspension_SUSPENSION_NONE
 		conflicts, isMajority := s.submitClaim(&history, !isServing || s.areMarksLost)
 		for _, mark := range conflicts {
-			n.ReportConflict(mark)
-			hasWorked = true
+			if !history.Override.GetAcceptLoss() {
+				n.ReportConflict(mark)
+				hasWorked = true
+			}
 		}
 		if history.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK && !s.isRolledBack {
 			panic(violation(fmt.Sprintf("range %x is suspended without a rollback", history.Range.RangeId)))
 		}
-		if history.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES && isMajority && len(conflicts) == 0 {
-			n.ResumeRange(&history, nil, nil)
-			hasWorked = true
+		epoch, isAllowed := history.DecideResumption(Survey{HasMajority: isMajority, Conflicts: conflicts})
+		if isAllowed && history.IsResumable() {
+			n.ResumeRange(&history, epoch, nil, nil)
+			hasWorked, s.isLastEraIntact = true, history.IsIntact
 		}
 	}
 	return hasWorked
@@ -94,8 +123,9 @@ func (s *simulation) submitClaim(history *RangeHistory, isReadOnly bool) (confli
 // disconnectWitnesses selects the witnesses that do not answer, at times a majority.
 func (m *modelRun) disconnectWitnesses(*simulatedNode, keys.RangeKey) {
 	downCount := []int{0, 0, 1, 2, 3}[m.random.IntN(5)]
-	for rank, index := range m.random.Perm(len(m.witnesses)) {
-		m.witnesses[index].isDown = rank < downCount
+	m.reconnectWitnesses()
+	for _, index := range m.random.Perm(len(m.listedWitnesses))[:downCount] {
+		m.witnesses[m.listedWitnesses[index]].isDown = true
 	}
 }
 
@@ -112,12 +142,15 @@ func (m *modelRun) rollBackMajority() {
 		images[index] = m.tierImages[m.random.IntN(len(m.tierImages))][index]
 	}
 	newer := m.simulation.takeImages(restored...)
-	m.isRolledBack, m.areMarksLost = true, true
+	m.isRolledBack, m.areMarksLost, m.isControllerUp = true, true, false
+	for _, index := range restored {
+		m.changeHost(m.nodes[index])
+	}
 	m.restartNodes(images, restored...)
 	for round := range 4 {
 		for _, index := range restored {
 			if round == 1 && m.random.IntN(4) > 0 {
-				m.nodes[index].ConfirmDisk()
+				m.nodes[index].confirmDisk()
 			} else if round == 2 && m.random.IntN(3) == 0 {
 				m.nodes[index].restartStore()
 			}
@@ -139,7 +172,8 @@ func (m *modelRun) rollBackMajority() {
 }
 
 func (n *simulatedNode) isRefusingAfterRollback() bool {
-	return slices.ContainsFunc(n.ListReplicas(), func(report *pb.RangeReport) bool {
+	isBehindFloor := n.boot.GetObstacle() == pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK
+	return isBehindFloor || slices.ContainsFunc(n.ListReplicas(), func(report *pb.RangeReport) bool {
 		return report.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK
 	})
 }

@@ -2,13 +2,33 @@ package witness
 
 import "github.com/rangestore/rangestore/internal/pb"
 
+const remedyAcceptLoss = "Only if all that fails, run `rangestore node confirm-disk --all --accept-loss`. That loses the writes " +
+	"and locks that the running nodes lack, with their bytes, and the absent metadata nodes may then return only with empty directories."
+
+// DescribeObstacle returns the health check, without findings, that reports stores with obstacle, or nil.
+func DescribeObstacle(obstacle pb.BootObstacle) *pb.HealthCheck {
+	switch obstacle {
+	case pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES:
+		return DescribeSuspension(pb.Suspension_SUSPENSION_AWAITING_WITNESSES)
+	case pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK:
+		return DescribeSuspension(pb.Suspension_SUSPENSION_ROLLED_BACK)
+	case pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK:
+		return &pb.HealthCheck{Code: "disks_stale", Severity: pb.Severity_SEVERITY_WARNING,
+			Summary: "Metadata disks that are older copies or have lost writes, and whose replicas wait for the others",
+			Remedy: "Start the absent metadata nodes with their data directories, or put back the newest copy of these disks. " +
+				"If that is impossible, run `rangestore node confirm-disk --all`, which counts only the other disks. " + remedyAcceptLoss}
+	default:
+		return nil
+	}
+}
+
 // DescribeSuspension returns the health check, without findings, that reports suspended ranges.
 func DescribeSuspension(suspension pb.Suspension) *pb.HealthCheck {
 	if suspension == pb.Suspension_SUSPENSION_ROLLED_BACK {
 		return &pb.HealthCheck{Code: "ranges_rolled_back", Severity: pb.Severity_SEVERITY_CRITICAL,
-			Summary: "Ranges that lack writes that storage nodes have witnessed: metadata disks were restored from older copies",
-			Remedy: "Stop all metadata nodes, put back the newest copy of every metadata disk, and start them. " +
-				"Keep all storage disks and all copies: nothing in these ranges is changed or reclaimed meanwhile."}
+			Summary: "Ranges that lack writes that storage nodes have witnessed: metadata disks were restored from older copies, or lost writes",
+			Remedy: "Start the absent metadata nodes, and put back the newest copy of every restored disk. Keep all storage disks and all copies: " +
+				"nothing in these ranges is changed or reclaimed meanwhile. " + remedyAcceptLoss}
 	}
 	if suspension == pb.Suspension_SUSPENSION_UNCONFIRMED {
 		return &pb.HealthCheck{Code: "ranges_unconfirmed", Severity: pb.Severity_SEVERITY_CRITICAL,
@@ -20,5 +40,6 @@ func DescribeSuspension(suspension pb.Suspension) *pb.HealthCheck {
 	return &pb.HealthCheck{Code: "ranges_awaiting_witnesses", Severity: pb.Severity_SEVERITY_CRITICAL,
 		Summary: "Restarted ranges that wait for the storage nodes to confirm that they have not been rolled back",
 		Remedy: "Start or reconnect a majority of the storage nodes with their disks. " +
-			"A node whose disks are lost counts once it runs with empty directories at its address."}
+			"If they cannot return, run `rangestore node confirm-disk --all --skip-absent-witnesses`, which states that no metadata disk " +
+			"was restored from an image or a copy, and then decommission them."}
 }

@@ -6,7 +6,7 @@
 //  1. Progress rises only with committed commands, splits and moves, which a suspended range does not
 //     accept. So a rolled-back range cannot overtake its marks through elections and restarts.
 //  2. A mark is committed state, so every history that has not been rolled back contains it.
-//  3. An era without a command has no mark. Starting old disks therefore does not outdate the newer ones.
+//  3. An era without a command raises no progress. Starting old disks therefore does not outdate the newer ones.
 package witness
 
 import (
@@ -17,6 +17,9 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
+
+// MaxCount is how many storage nodes, by rank, receive marks and boot numbers.
+const MaxCount = 31
 
 // maxEraCount bounds the history, which is stored with every batch of commands.
 const maxEraCount = 4
@@ -52,12 +55,14 @@ func findEra(history *pb.History, progress uint64) *pb.Era {
 // MakeMark returns the mark of the last command of claim.
 func MakeMark(claim *pb.Claim) *pb.Mark {
 	return &pb.Mark{StartKey: claim.StartKey, EndKey: claim.EndKey, Epoch: claim.History.GetEpoch(),
-		EraId: findEra(claim.History, claim.Progress).GetId(), Progress: claim.Progress}
+		EraId: findEra(claim.History, claim.Progress).GetId(), Progress: claim.Progress,
+		RangeId: claim.RangeId, Term: claim.Term, Index: claim.Index}
 }
 
 // CompareMarks orders two marks of one key in one history.
 func CompareMarks(left, right *pb.Mark) int {
-	return cmp.Or(cmp.Compare(left.Epoch, right.Epoch), cmp.Compare(left.Progress, right.Progress))
+	return cmp.Or(cmp.Compare(left.Epoch, right.Epoch), cmp.Compare(left.Progress, right.Progress),
+		cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index))
 }
 
 // IsConflict reports whether mark is about keys of claim, and the history of claim does not contain it.

@@ -9,8 +9,13 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// Table holds the highest mark of every key, as immutable marks with disjoint spans, by start key.
-type Table struct{ entries btree.Map[string, *pb.Mark] }
+// Table holds the highest mark of every key, as immutable marks with disjoint spans, by start key,
+// and the latest boot of every metadata store.
+type Table struct {
+	entries btree.Map[string, *pb.Mark]
+	// boots holds immutable entries, by store ID.
+	boots map[uint64]*pb.BootEntry
+}
 
 func (t *Table) listOverlapping(span keys.Span) (overlapping []*pb.Mark) {
 	firstKey := string(span.Start)
@@ -38,7 +43,7 @@ func (t *Table) SubmitClaims(request *pb.WitnessRequest) (conflicts, raised []*p
 	for _, claim := range request.Claims {
 		if conflict := t.findConflict(claim); conflict != nil {
 			conflicts = append(conflicts, conflict)
-		} else if mark := MakeMark(claim); !request.IsReadOnly && mark.Progress > 0 && t.MergeMark(mark) {
+		} else if mark := MakeMark(claim); !request.IsReadOnly && mark.Progress+mark.Index > 0 && t.MergeMark(mark) {
 			raised = append(raised, mark)
 		}
 	}
@@ -77,6 +82,7 @@ func (t *Table) putSection(mark *pb.Mark, start, end []byte) bool {
 	if bytes.Compare(start, end) >= 0 {
 		return false
 	}
-	t.entries.Set(string(start), &pb.Mark{StartKey: start, EndKey: end, Epoch: mark.Epoch, EraId: mark.EraId, Progress: mark.Progress})
+	t.entries.Set(string(start), &pb.Mark{StartKey: start, EndKey: end, Epoch: mark.Epoch, EraId: mark.EraId, Progress: mark.Progress,
+		RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index})
 	return true
 }

@@ -193,7 +193,7 @@ func isListening(address string) bool {
 	return err == nil && connection.Close() == nil
 }
 
-// With one of 3 replicas dead, a restarted one cannot finish recovery, so no range has a quorum.
+// With one of 3 replicas dead, one that has lost power cannot finish recovery, so no range has a quorum.
 func TestStatusWithoutQuorumLeadsToConfirmDisk(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{StorageNodeCount: 3})
 	client := cluster.NewS3Client(0)
@@ -203,6 +203,7 @@ func TestStatusWithoutQuorumLeadsToConfirmDisk(t *testing.T) {
 	cluster.GetNode("metadata-2").Kill()
 	restarted := cluster.GetNode("metadata-1")
 	restarted.Kill()
+	eraseHostMemory(cluster, "metadata-1")
 	require.NoError(t, restarted.Start())
 	waitUntil(t, "metadata-1 is live", func() bool { return passesProbe(restarted, "live") })
 	waitUntil(t, "the gateway is not ready", func() bool { return !passesProbe(cluster.GetNode("storage-0"), "ready") })

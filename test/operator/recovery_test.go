@@ -56,6 +56,7 @@ func TestMajorityWaitsAfterPowerLossUntilAllDisksAreConfirmed(t *testing.T) {
 	require.NoError(t, putObject(t.Context(), client, "key", "content"))
 	nodes := runJSON[[]admin.NodeStatus](t, cluster, "node", "list")
 	killNodes(cluster, "metadata-0", "metadata-1", "metadata-2", "metadata-3", "metadata-4")
+	eraseHostMemory(cluster, "metadata-0", "metadata-1", "metadata-2", "metadata-3")
 	startNodes(t, cluster, "metadata-0", "metadata-1", "metadata-2", "metadata-3")
 
 	status, _ := getPartialStatus(t, cluster, "no quorum")

@@ -119,7 +119,7 @@ func (c *cluster) startMachines(machines ...*machine) {
 		if m.isMetadata && c.hasLostReplicas {
 			// Restart recovery would wait for the lost replicas, so the operator states that the disk is not an old one.
 			c.waitUntil(func() error {
-				_, err := c.admin.ConfirmDisks(c.Context(), m.address)
+				_, err := c.admin.ConfirmDisks(c.Context(), m.address, admin.ConfirmOptions{})
 				return err
 			})
 		}

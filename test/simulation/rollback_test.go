@@ -297,7 +297,7 @@ func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
 	newer := r.restartWithDisks(restored, images)
 	r.confirmDisks(restored...)
 	r.waitForCheck(codeRolledBack)
-	_, err := r.admin.ConfirmDisks(t.Context(), "")
+	_, err := r.admin.ConfirmDisks(t.Context(), "", admin.ConfirmOptions{})
 	require.ErrorContains(t, err, "some were restored")
 	r.requireRefusal(newest)
 

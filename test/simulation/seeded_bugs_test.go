@@ -19,7 +19,8 @@ var runsSeededBugs = flag.Bool("seeded-bugs", false, "build the simulation with 
 func TestSeededBugs(t *testing.T) {
 	for _, bug := range []struct{ name, path, original, replacement string }{
 		{"no sync of volume files", "../../internal/volumefile/append.go", "return f.file.Sync()", "return nil"},
-		{"no sync of the Raft log", "../../internal/replica/log_store.go", "return batch.Commit(pebble.Sync)", "return batch.Commit(pebble.NoSync)"},
+		{"no sync of the Raft log", "../../internal/replica/log_store.go", "return l.syncs.commitSynced(batch)",
+			"return batch.Commit(pebble.NoSync)"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			overlayPath := seededbug.WriteOverlay(t, bug.path, bug.original, bug.replacement)

@@ -2,10 +2,12 @@ package continuity
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -53,11 +55,22 @@ type target struct {
 }
 
 func (w *Worker) refreshWitnesses(ctx context.Context) {
+	// bootList is the list that the store's boot has last been told of.
+	var bootList *pb.WitnessList
 	for interval := time.Duration(0); clock.WaitForDuration(ctx, interval) == nil; {
-		list, err := w.fetchWitnesses(ctx, witnessCount)
+		list, err := w.fetchWitnesses(ctx, witness.MaxCount)
 		hasChanged := err == nil && !w.witnesses.Swap(list).EqualVT(list)
 		if hasChanged {
 			w.Changes.NotifyWaiter()
+		}
+		if err == nil && !bootList.EqualVT(list) && w.Cluster.GetClusterVersion() >= clusterversion.Third {
+			// The complete list tells a decommissioned witness from one that has lost its rank.
+			if complete, err := w.fetchWitnesses(ctx, math.MaxInt32); err == nil {
+				bootList = list
+				w.Store.GetBoot().SetWitnesses(listAddresses(complete.GetWitnesses()))
+				w.bootWakeup.NotifyWaiter()
+				w.Changes.NotifyWaiter()
+			}
 		}
 		if interval = min(interval+minListInterval, listInterval); hasChanged || len(list.GetWitnesses()) == 0 {
 			interval = minListInterval
@@ -92,13 +105,13 @@ func (p *publisher) runPublisher(ctx context.Context) {
 func (p *publisher) collectClaims() {
 	for _, history := range p.Store.ListHistories() {
 		switch {
-		case history.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES && isSystemRange(&history):
+		case history.IsResumable() && isSystemRange(&history):
 			p.systemResumer.wakeup.NotifyWaiter()
-		case history.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES:
+		case history.IsResumable():
 			p.resumer.wakeup.NotifyWaiter()
 		case history.Suspension == pb.Suspension_SUSPENSION_NONE:
 			listed := p.claims[history.Range.RangeId]
-			if listed == nil || listed.claim.Progress != history.Progress || string(listed.claim.EndKey) != string(history.Range.EndKey) {
+			if listed == nil || !history.IsClaimCurrent(listed.claim) {
 				listed = &listedClaim{claim: history.MakeClaim(), changedRound: p.round}
 				p.claims[history.Range.RangeId] = listed
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
@@ -43,8 +44,8 @@ type resumer struct {
 
 // survey is what the witnesses have answered.
 type survey struct {
+	replica.Survey
 	answerCount     int
-	conflicts       []*pb.Mark
 	highestVolumeID uint64
 	// silentAddresses were asked and have not answered.
 	silentAddresses []string
@@ -64,7 +65,7 @@ func (r *resumer) runResumer(ctx context.Context) {
 
 func (r *resumer) listWaitingRanges() []replica.RangeHistory {
 	return slices.DeleteFunc(r.Store.ListHistories(), func(history replica.RangeHistory) bool {
-		return history.Suspension != pb.Suspension_SUSPENSION_AWAITING_WITNESSES || isSystemRange(&history) != r.isSystem
+		return !history.IsResumable() || isSystemRange(&history) != r.isSystem
 	})
 }
 
@@ -80,24 +81,27 @@ func (r *resumer) resumeRanges(ctx context.Context, waiting []replica.RangeHisto
 	if err != nil {
 		return err
 	}
-	answers, err := r.surveyWitnesses(ctx, list, waiting)
-	if r.reportConflicts(answers.conflicts); err != nil {
-		return err
+	answers := r.surveyWitnesses(ctx, list, waiting)
+	if !waiting[0].Override.GetAcceptLoss() {
+		r.reportConflicts(answers.Conflicts)
 	}
 	for index := range waiting {
 		history := &waiting[index]
-		if answers.hasConflict(history) {
+		epoch, isAllowed := history.DecideResumption(answers.Survey)
+		if !isAllowed {
+			err = fmt.Errorf("%d of %d storage nodes answer, with %d conflicts; silent: %v", answers.answerCount, len(list.GetWitnesses()),
+				len(answers.Conflicts), answers.silentAddresses[:min(len(answers.silentAddresses), witness.MaxCount)])
 			continue
 		}
 		key, command, refusal := r.makeResumeCommand(history, answers.highestVolumeID)
-		if refusal == nil && r.isSystem {
+		if refusal == nil && r.isSystem && !history.Override.GetAcceptLoss() {
 			refusal = r.checkTier(ctx, history, nodes, list)
 		}
 		if refusal != nil {
 			err = refusal
 			continue
 		}
-		r.Store.ResumeRange(history, key, command)
+		r.Store.ResumeRange(history, epoch, key, command)
 	}
 	return err
 }
@@ -116,53 +120,37 @@ func (r *resumer) readNodes(ctx context.Context, system *replica.RangeHistory) (
 	return nodes, errors.Join(err, view.Iterator.Close())
 }
 
-func (s *survey) hasConflict(history *replica.RangeHistory) bool {
-	claim := history.MakeClaim()
-	return slices.ContainsFunc(s.conflicts, func(mark *pb.Mark) bool { return witness.IsConflict(claim, mark) })
-}
-
 // surveyWitnesses asks the nodes that receive marks. If most of them are down, a majority of all nodes decides.
-// It returns the answers with an error too.
-func (w *Worker) surveyWitnesses(ctx context.Context, list *pb.WitnessList, histories []replica.RangeHistory) (*survey, error) {
+func (w *Worker) surveyWitnesses(ctx context.Context, list *pb.WitnessList, histories []replica.RangeHistory) *survey {
 	claims := make([]*pb.Claim, len(histories))
 	for index := range histories {
 		claims[index] = histories[index].MakeClaim()
 	}
-	nodes, answers := list.GetWitnesses(), &survey{}
-	firstCount := min(len(nodes), witnessCount)
-	if !w.askWitnesses(ctx, nodes[:firstCount], claims, firstCount/2+1, answers) && len(nodes) > 0 &&
-		!w.askWitnesses(ctx, nodes[firstCount:], claims, len(nodes)/2+1, answers) {
-		return answers, fmt.Errorf("%d of %d storage nodes answer, which is no majority; silent: %v", answers.answerCount, len(nodes),
-			answers.silentAddresses[:min(len(answers.silentAddresses), witnessCount)])
-	}
-	answers.highestVolumeID += skippedVolumeCount * uint64(len(nodes)-answers.answerCount)
-	return answers, nil
+	addresses, answers := listAddresses(list.GetWitnesses()), &survey{}
+	firstCount := min(len(addresses), witness.MaxCount)
+	answers.HasMajority = len(addresses) == 0 || w.askWitnesses(ctx, addresses[:firstCount], claims, firstCount/2+1, answers) ||
+		w.askWitnesses(ctx, addresses[firstCount:], claims, len(addresses)/2+1, answers)
+	answers.IsComplete = len(answers.silentAddresses) == 0
+	answers.highestVolumeID += skippedVolumeCount * uint64(len(addresses)-answers.answerCount)
+	return answers
 }
 
-// askWitnesses adds the answers of nodes to answers, and reports whether that has requiredCount of them.
-func (w *Worker) askWitnesses(ctx context.Context, nodes []*pb.Witness, claims []*pb.Claim, requiredCount int, answers *survey) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		address  string
-		response *pb.WitnessResponse
-		err      error
-	}
-	received := make(chan answer, len(nodes))
-	for _, node := range nodes {
-		go func() {
-			response, err := w.submitClaims(ctx, node.Address, claims, true)
-			received <- answer{node.Address, response, err}
-		}()
-	}
-	for range nodes {
-		next := <-received
-		answers.conflicts = append(answers.conflicts, next.response.Conflicts...)
-		answers.highestVolumeID = max(answers.highestVolumeID, next.response.HighestVolumeId)
-		if next.err != nil {
-			answers.silentAddresses = append(answers.silentAddresses, next.address)
-		} else if answers.answerCount++; answers.answerCount == requiredCount {
-			defer time.AfterFunc(minorityTimeout, cancel).Stop()
+// askWitnesses adds the answers of addresses to answers, and reports whether that has requiredCount of them.
+func (w *Worker) askWitnesses(ctx context.Context, addresses []string, claims []*pb.Claim, requiredCount int, answers *survey) bool {
+	var mutex sync.Mutex
+	responses := callWitnesses(ctx, addresses, requiredCount-answers.answerCount, func(ctx context.Context, address string) (uint64, error) {
+		// An incomplete answer may have conflicts too.
+		response, err := w.submitClaims(ctx, address, claims, true)
+		mutex.Lock()
+		defer mutex.Unlock()
+		answers.Conflicts = append(answers.Conflicts, response.Conflicts...)
+		return response.HighestVolumeId, err
+	})
+	for _, address := range addresses {
+		if highestVolumeID, hasAnswered := responses[address]; hasAnswered {
+			answers.answerCount, answers.highestVolumeID = answers.answerCount+1, max(answers.highestVolumeID, highestVolumeID)
+		} else {
+			answers.silentAddresses = append(answers.silentAddresses, address)
 		}
 	}
 	return answers.answerCount >= requiredCount
@@ -172,8 +160,8 @@ func (w *Worker) askWitnesses(ctx context.Context, nodes []*pb.Witness, claims [
 func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolumeID uint64) (_ keys.RangeKey, command []byte, err error) {
 	span := witness.GetSpan(history.Range)
 	switch volumeKey := keys.MakeVolumeKey(highestVolumeID); {
-	case history.History == nil:
-		// The range is new, or has served only with a release that had no witnesses.
+	case history.History == nil || history.IsIntact:
+		// The range is new, has served only with a release that had no witnesses, or has lost nothing.
 		return nil, nil, nil
 	case span.Contains(volumeKey) && highestVolumeID != 0:
 		// The planner allocates above the highest record. The tombstone has no effect if the record exists.

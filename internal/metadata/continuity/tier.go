@@ -66,19 +66,19 @@ func (w *Worker) checkLocalRanges(ctx context.Context, list *pb.WitnessList) (*p
 	}
 	check.IsElecting = decidedCount < len(reports)
 	check.IsRolledBack = slices.ContainsFunc(histories, func(history replica.RangeHistory) bool {
-		return history.History.GetForgottenMark().GetBlocksSystemRange()
+		return history.History.GetForgottenMark().GetBlocksSystemRange() && !history.IsResumable()
 	})
 	waiting := slices.DeleteFunc(histories, func(history replica.RangeHistory) bool {
-		return history.Suspension != pb.Suspension_SUSPENSION_AWAITING_WITNESSES
+		return !history.IsResumable() || history.Override.GetAcceptLoss()
 	})
 	if len(waiting) == 0 {
 		return check, nil
 	}
 	// A survey without a majority may still have found a conflict.
-	answers, _ := w.surveyWitnesses(ctx, list, waiting)
-	for _, mark := range answers.conflicts {
+	answers := w.surveyWitnesses(ctx, list, waiting)
+	for _, mark := range answers.Conflicts {
 		mark.BlocksSystemRange, check.IsRolledBack = true, true
 	}
-	w.reportConflicts(answers.conflicts)
+	w.reportConflicts(answers.Conflicts)
 	return check, nil
 }

@@ -1,14 +1,14 @@
 // Package continuity connects the ranges that a store leads to their witnesses: it publishes their
-// progress, and resumes those that have restarted once the witnesses raise no objection.
+// progress, resumes those that have restarted once the witnesses raise no objection, and registers the store's boot.
 //
 // Invariants:
 //
 //  1. No request waits for a mark to be published, and an idle range costs no message.
 //  2. Marks go to a bounded number of storage nodes, whatever the size of the cluster.
 //  3. A range resumes only after a majority of the witnesses has answered, and none with a conflict.
-//     A conflict that arrives later still suspends it.
+//     A conflict that arrives later still suspends it. Only an operator overrides either.
 //  4. Commands that no witness has seen may be lost unnoticed. Resuming keeps their IDs from being
-//     issued again, and their chunks from being swept.
+//     issued again, and their chunks from being swept, unless the disks are proven current.
 package continuity
 
 import (
@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -28,8 +29,6 @@ import (
 )
 
 const (
-	// witnessCount is how many storage nodes, by rank, receive marks.
-	witnessCount   = 31
 	requestTimeout = 3 * time.Second
 	// maxClaimCount bounds the size of one request.
 	maxClaimCount = 512
@@ -40,6 +39,7 @@ type Cluster interface {
 	GetTime() *pb.CommandTime
 	GetSettings() *pb.Settings
 	GetSettledUptime() int64
+	GetClusterVersion() clusterversion.Version
 }
 
 // Controller is the part of *metadataclient.Client that the worker uses.
@@ -89,12 +89,13 @@ type Worker struct {
 	witnesses atomic.Pointer[pb.WitnessList]
 	// The system range has its own resumer, because the other ranges wait for its controller.
 	systemResumer, resumer resumer
+	bootWakeup             Signal
 	tasks                  sync.WaitGroup
 }
 
 // New registers the handler of a Worker, which otherwise does nothing until Run.
 func New(options Options) *Worker {
-	w := &Worker{Options: options}
+	w := &Worker{Options: options, bootWakeup: NewSignal()}
 	w.systemResumer = resumer{Worker: w, isSystem: true, wakeup: NewSignal()}
 	w.resumer = resumer{Worker: w, wakeup: NewSignal()}
 	checkRanges.Handle(options.Server, w.checkLocalRanges)
@@ -106,6 +107,7 @@ func (w *Worker) Run(ctx context.Context) {
 	w.tasks.Go(func() { w.systemResumer.runResumer(ctx) })
 	w.tasks.Go(func() { w.resumer.runResumer(ctx) })
 	w.tasks.Go(func() { w.refreshWitnesses(ctx) })
+	w.tasks.Go(func() { w.runBootRounds(ctx) })
 	(&publisher{Worker: w}).runPublisher(ctx)
 	w.tasks.Wait()
 }

@@ -54,15 +54,15 @@ func readFrames(fileSystem volumefile.FS, directory string) (frames []*pb.Witnes
 	return frames, err
 }
 
-// createFile atomically and durably replaces the file in directory by one with marks.
-func createFile(fileSystem volumefile.FS, directory string, clusterID uint64, marks []*pb.Mark) (*markFile, error) {
+// createFile atomically and durably replaces the file in directory by one with marks and boots.
+func createFile(fileSystem volumefile.FS, directory string, clusterID uint64, marks []*pb.Mark, boots []*pb.BootEntry) (*markFile, error) {
 	path := filepath.Join(directory, fileName)
 	created, err := fileSystem.CreateFile(path + ".new")
 	if err != nil {
 		return nil, err
 	}
 	file := &markFile{File: created}
-	if err = errors.Join(file.appendMarks(clusterID, marks), file.Sync()); err == nil {
+	if err = errors.Join(file.appendMarks(clusterID, marks, boots), file.Sync()); err == nil {
 		err = errors.Join(fileSystem.RenameFile(path+".new", path), fileSystem.SyncDirectory(directory))
 	}
 	if err != nil {
@@ -73,9 +73,15 @@ func createFile(fileSystem volumefile.FS, directory string, clusterID uint64, ma
 }
 
 // appendMarks does not sync.
-func (f *markFile) appendMarks(clusterID uint64, marks []*pb.Mark) error {
+func (f *markFile) appendMarks(clusterID uint64, marks []*pb.Mark, boots []*pb.BootEntry) error {
+	var frames []*pb.WitnessFrame
 	for batch := range slices.Chunk(marks, maxFrameMarkCount) {
-		frame := &pb.WitnessFrame{ClusterId: clusterID, Marks: batch}
+		frames = append(frames, &pb.WitnessFrame{ClusterId: clusterID, Marks: batch})
+	}
+	for batch := range slices.Chunk(boots, maxFrameMarkCount) {
+		frames = append(frames, &pb.WitnessFrame{ClusterId: clusterID, Boots: batch})
+	}
+	for _, frame := range frames {
 		end := frameHeaderSize + frame.SizeVT()
 		blocks := volumefile.AllocateBlocks(end)
 		if _, err := frame.MarshalToSizedBufferVT(blocks[frameHeaderSize:end]); err != nil {

@@ -1,11 +1,12 @@
-// Package marks is the witness in a storage node: it keeps the highest known progress of every range.
+// Package marks is the witness in a storage node: it keeps the highest known progress of every range, and the
+// latest boot of every metadata store.
 //
 // Invariants:
 //
 //  1. A mark is replaced only by a claim whose history contains it, so a rolled-back range erases no evidence.
 //  2. Losing marks, to damage or an old disk, can hide a rollback but never reports one. Leaders send
 //     all marks again after the node restarts.
-//  3. Answers come from memory. A slow, full or failed disk does not delay them.
+//  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot is synced before it is acknowledged.
 package marks
 
 import (
@@ -52,17 +53,21 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Keeper serves witness.SubmitClaims.
+// Keeper serves witness.SubmitClaims and witness.RegisterBoot.
 type Keeper struct {
 	options Options
 	// loaded is closed when the files of all disks have been read.
 	loaded  chan struct{}
 	changed chan struct{}
+	// syncRequests receives channels for the outcome of the next sync.
+	syncRequests chan chan bool
 
 	mutex sync.Mutex
 	table witness.Table
 	// unwritten holds the marks that are not in the file, by start key and end key.
 	unwritten map[[2]string]*pb.Mark
+	// unwrittenBoots holds the entries that are not in the file, by store ID.
+	unwrittenBoots map[uint64]*pb.BootEntry
 
 	// These belong to the goroutine of Run. Each failure moves the file to the next disk.
 	file *markFile
@@ -75,8 +80,10 @@ type Keeper struct {
 // New registers the handler of a Keeper, which answers once Run has read the disks.
 func New(options Options) *Keeper {
 	options.FS = cmp.Or[volumefile.FS](options.FS, volumefile.OSFS{})
-	k := &Keeper{options: options, loaded: make(chan struct{}), changed: make(chan struct{}, 1), unwritten: map[[2]string]*pb.Mark{}}
+	k := &Keeper{options: options, loaded: make(chan struct{}), changed: make(chan struct{}, 1), unwritten: map[[2]string]*pb.Mark{},
+		syncRequests: make(chan chan bool), unwrittenBoots: map[uint64]*pb.BootEntry{}}
 	witness.SubmitClaims.Handle(options.Server, k.submitClaims)
+	witness.RegisterBoot.Handle(options.Server, k.registerBoot)
 	return k
 }
 
@@ -106,6 +113,56 @@ func (k *Keeper) submitClaims(ctx context.Context, request *pb.WitnessRequest) (
 	return response, nil
 }
 
+func (k *Keeper) registerBoot(ctx context.Context, request *pb.BootRequest) (*pb.BootResponse, error) {
+	select {
+	case <-k.loaded:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	k.mutex.Lock()
+	response, hasChanged := k.table.RegisterBoot(request)
+	if hasChanged {
+		k.unwrittenBoots[response.Entry.StoreId] = response.Entry
+	}
+	k.mutex.Unlock()
+	// A node that has not joined has no earlier entry on its disks, so it cannot confirm an old boot if it loses this one.
+	if request.IsReadOnly || k.options.Disks.GetClusterID() == 0 {
+		return response, nil
+	}
+	isSynced := make(chan bool, 1)
+	select {
+	case k.syncRequests <- isSynced:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	select {
+	case isDurable := <-isSynced:
+		if !isDurable {
+			return nil, object.NewError(object.ServiceUnavailable, "the node cannot write its witness file")
+		}
+		return response, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// syncForRequests answers first and all requests that are waiting with one sync.
+func (k *Keeper) syncForRequests(first chan bool) {
+	requests := []chan bool{first}
+	for isWaiting := true; isWaiting; {
+		select {
+		case request := <-k.syncRequests:
+			requests = append(requests, request)
+		default:
+			isWaiting = false
+		}
+	}
+	k.writeMarks(true)
+	for _, request := range requests {
+		request <- !k.isFailing
+	}
+}
+
 // Run reads the marks, and then writes their changes until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	k.loadMarks(ctx)
@@ -121,6 +178,8 @@ func (k *Keeper) Run(ctx context.Context) {
 			if k.writeMarks(false); syncDue == nil {
 				syncDue = time.After(syncInterval)
 			}
+		case request := <-k.syncRequests:
+			k.syncForRequests(request)
 		case <-diskChecks.C:
 			if k.closeFileOnFailedDisk(); k.isFailing && syncDue == nil {
 				syncDue = time.After(0)
@@ -169,6 +228,9 @@ func (k *Keeper) loadMarks(ctx context.Context) {
 				for _, mark := range frame.Marks {
 					k.table.MergeMark(mark)
 				}
+				for _, entry := range frame.Boots {
+					k.table.MergeBoot(entry)
+				}
 			}
 			finished <- struct{}{}
 		}()
@@ -188,21 +250,24 @@ func (k *Keeper) loadMarks(ctx context.Context) {
 func (k *Keeper) writeMarks(shouldSync bool) {
 	needsRewrite := k.file == nil || k.file.needsRewrite()
 	k.mutex.Lock()
-	marks := slices.Collect(maps.Values(k.unwritten))
-	if clear(k.unwritten); needsRewrite && (len(marks) > 0 || k.isFailing) {
-		marks = k.table.ListMarks()
+	marks, boots := slices.Collect(maps.Values(k.unwritten)), slices.Collect(maps.Values(k.unwrittenBoots))
+	clear(k.unwrittenBoots)
+	if clear(k.unwritten); needsRewrite && (len(marks)+len(boots) > 0 || k.isFailing) {
+		marks, boots = k.table.ListMarks(), k.table.ListBoots()
 	}
 	k.mutex.Unlock()
 
 	var err error
 	if disks, clusterID := k.listWorkingDisks(), k.options.Disks.GetClusterID(); len(disks) == 0 {
+		k.closeFile()
+		k.isFailing = true
 		return
-	} else if needsRewrite && len(marks) > 0 {
+	} else if needsRewrite && len(marks)+len(boots) > 0 {
 		k.closeFile()
 		k.fileDisk = disks[k.failureCount%len(disks)]
-		k.file, err = createFile(k.options.FS, k.fileDisk.Path, clusterID, marks)
+		k.file, err = createFile(k.options.FS, k.fileDisk.Path, clusterID, marks, boots)
 	} else if k.file != nil {
-		if err = k.file.appendMarks(clusterID, marks); err == nil && shouldSync {
+		if err = k.file.appendMarks(clusterID, marks, boots); err == nil && shouldSync {
 			err = k.file.Sync()
 		}
 	}

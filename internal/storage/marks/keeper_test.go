@@ -105,3 +105,26 @@ func TestFileStaysSmallAndMovesOffAFailingDisk(t *testing.T) {
 	k.closeFile()
 	require.Len(t, runKeeper(t, disks, makeClaims(1, 1, lastProgress-1)...), 1)
 }
+
+func TestBootIsSyncedBeforeItIsAcknowledged(t *testing.T) {
+	fileSystem, disks := volumefile.NewMemoryFS(), fakeDisks{1, []string{"/"}}
+	registerBoot := func(fileSystem volumefile.FS, request *pb.BootRequest) (*pb.BootResponse, error) {
+		k := New(Options{Server: rpctest.Start(t, "", nil).Server, FS: fileSystem, Disks: disks, Logger: slog.New(slog.DiscardHandler)})
+		go k.Run(t.Context())
+		return k.registerBoot(t.Context(), request)
+	}
+	// The second entry is appended to the file that the first one has created.
+	k := New(Options{Server: rpctest.Start(t, "", nil).Server, FS: fileSystem, Disks: disks, Logger: slog.New(slog.DiscardHandler)})
+	go k.Run(t.Context())
+	for number := range uint64(2) {
+		_, err := k.registerBoot(t.Context(), &pb.BootRequest{Entry: &pb.BootEntry{StoreId: 5, Number: number + 1, BootId: 10 + number}})
+		require.NoError(t, err)
+	}
+	response, err := registerBoot(fileSystem.CloneAfterCrash(nil), &pb.BootRequest{Entry: &pb.BootEntry{StoreId: 5, Number: 2, BootId: 99}})
+	require.NoError(t, err)
+	require.True(t, response.Entry.EqualVT(&pb.BootEntry{StoreId: 5, Number: 2, BootId: 11, ReplacedBootId: 10}), "%v", response)
+
+	fileSystem.SetInterceptor(func(volumefile.Operation, string) error { return os.ErrPermission })
+	_, err = k.registerBoot(t.Context(), &pb.BootRequest{Entry: &pb.BootEntry{StoreId: 5, Number: 3, BootId: 12}})
+	require.ErrorContains(t, err, "cannot write its witness file")
+}

@@ -1,0 +1,92 @@
+package continuity
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+const (
+	// The pause after a round without an answer doubles from minBootInterval to maxBootInterval.
+	minBootInterval = 5 * time.Millisecond
+	maxBootInterval = 320 * time.Millisecond
+	// maxSpanCount bounds the size of one request.
+	maxSpanCount = 512
+)
+
+// runBootRounds checks and registers the store's boot at the witnesses, and again whenever they change.
+func (w *Worker) runBootRounds(ctx context.Context) {
+	boot := w.Store.GetBoot()
+	for interval := time.Duration(0); w.bootWakeup.waitForNotification(ctx, interval); {
+		round, err := boot.PlanRound()
+		if err != nil {
+			return // The store has stopped.
+		}
+		interval = min(max(2*interval, minBootInterval), maxBootInterval)
+		if round == nil {
+			continue
+		}
+		answers := callWitnesses(ctx, round.Addresses, 1, func(ctx context.Context, address string) (*pb.BootResponse, error) {
+			return w.registerBoot(ctx, address, round)
+		})
+		if boot.FinishRound(round, answers); len(answers) > 0 {
+			interval = 0
+		}
+	}
+}
+
+func (w *Worker) registerBoot(ctx context.Context, address string, round *replica.BootRound) (*pb.BootResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var marks []*pb.Mark
+	for spans := round.Request.Spans; ; {
+		count := min(len(spans), maxSpanCount)
+		request := &pb.BootRequest{Entry: round.Request.Entry, IsReadOnly: round.Request.IsReadOnly, Spans: spans[:count]}
+		response, err := witness.RegisterBoot.Call(ctx, w.Client, address, request)
+		if err != nil {
+			return nil, err
+		}
+		if marks, spans = slices.Concat(marks, response.Marks), spans[count:]; len(spans) == 0 {
+			return &pb.BootResponse{Entry: response.Entry, Marks: marks}, nil
+		}
+	}
+}
+
+// callWitnesses returns the responses by address. After requiredCount of them, the others have minorityTimeout.
+func callWitnesses[Response any](ctx context.Context, addresses []string, requiredCount int,
+	call func(context.Context, string) (Response, error),
+) map[string]Response {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		address  string
+		response Response
+		err      error
+	}
+	received, responses := make(chan answer, len(addresses)), map[string]Response{}
+	for _, address := range addresses {
+		go func() {
+			response, err := call(ctx, address)
+			received <- answer{address, response, err}
+		}()
+	}
+	for range addresses {
+		if next := <-received; next.err == nil {
+			if responses[next.address] = next.response; len(responses) == requiredCount {
+				defer time.AfterFunc(minorityTimeout, cancel).Stop()
+			}
+		}
+	}
+	return responses
+}
+
+func listAddresses(witnesses []*pb.Witness) (addresses []string) {
+	for _, listed := range witnesses {
+		addresses = append(addresses, listed.Address)
+	}
+	return addresses
+}

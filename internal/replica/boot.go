@@ -1,0 +1,272 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/evidence"
+)
+
+const (
+	// obstacleTicks is how long after its start a store first reports what it waits for.
+	obstacleTicks = 2 * ticksPerSecond
+	// overrideTicks is how long an operator's override applies to suspended ranges.
+	overrideTicks = 60 * ticksPerSecond
+)
+
+var (
+	bootRecordKey     = []byte{prefixStore, 8}
+	sequenceRecordKey = []byte{prefixStore, 9}
+)
+
+// syncSequence commits the synced batches of a store. In a numbered boot it counts them, on the disk and then in host memory.
+type syncSequence struct {
+	mutex sync.Mutex
+	page  *evidence.Page
+	// mark has no boot ID until the boot is numbered.
+	mark evidence.Mark
+}
+
+// commitSynced returns once batch is durable, and no older copy of the disk can pass for the current one.
+func (q *syncSequence) commitSynced(batch *pebble.Batch) error { return q.commitWithRecord(batch, nil) }
+
+// commitWithRecord also stores record, unless it is nil.
+func (q *syncSequence) commitWithRecord(batch *pebble.Batch, record *pb.BootRecord) (err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if record != nil {
+		q.mark.BootID, q.mark.Number = record.BootId, record.Number
+		err = putRecord(batch, bootRecordKey, record)
+	}
+	if q.mark.BootID != 0 {
+		q.mark.Sequence++
+		err = errors.Join(err, putRecord(batch, sequenceRecordKey, &pb.SequenceRecord{Sequence: q.mark.Sequence}))
+	}
+	if err == nil {
+		err = batch.Commit(pebble.Sync)
+	}
+	if err == nil && q.mark.BootID != 0 {
+		q.page.WriteMark(q.mark)
+	}
+	return err
+}
+
+// syncEarlierWrites is commitSynced for everything that db has committed or ingested.
+func (q *syncSequence) syncEarlierWrites(db *pebble.DB) error {
+	batch := db.NewBatch()
+	defer batch.Close()
+	if err := batch.LogData(nil, nil); err != nil {
+		return err
+	}
+	return q.commitSynced(batch)
+}
+
+// Boot connects a store to its evidence.Tracker. One goroutine alternates PlanRound and FinishRound.
+type Boot struct {
+	store   *Store
+	verdict atomic.Pointer[evidence.Verdict]
+	// recovered has the records of the earlier boots, by range ID. It is immutable.
+	recovered map[uint64]*pb.RecoveredRecord
+	// isVersionReached is set once the cluster is known to have version 3.
+	isVersionReached atomic.Bool
+
+	mutex   sync.Mutex
+	tracker *evidence.Tracker
+	// request applies to suspended ranges until requestExpiryTick.
+	request           *pb.StoreRequest
+	requestExpiryTick uint64
+}
+
+// BootRound is one request for several witnesses.
+type BootRound struct {
+	*evidence.Round
+	Request *pb.BootRequest
+}
+
+// GetBoot returns the current boot of the store.
+func (s *Store) GetBoot() *Boot { return &s.boot }
+
+func (b *Boot) loadEvidence(s *Store, isFormatted bool) (err error) {
+	start := evidence.Start{StoreID: s.storeID, BootID: s.bootID, IsFormatted: isFormatted}
+	previous, sequence := &pb.BootRecord{}, &pb.SequenceRecord{}
+	isNumbered, bootErr := getRecord(s.db, bootRecordKey, previous)
+	_, sequenceErr := getRecord(s.db, sequenceRecordKey, sequence)
+	b.recovered, err = loadLocalRecords[pb.RecoveredRecord](s.db, prefixRecovered)
+	if err := errors.Join(err, bootErr, sequenceErr, s.syncs.page.Close()); err != nil {
+		return err
+	}
+	if s.syncs.page = nil; s.options.OpenMarkPage != nil {
+		if s.syncs.page, err = s.options.OpenMarkPage(s.storeID); err != nil {
+			s.logger.Warn("the store keeps no mark in host memory, so it will need restart recovery after a crash", "error", err)
+		}
+	}
+	if isNumbered {
+		start.Previous = previous
+	}
+	start.Sequence, start.Mark = sequence.Sequence, s.syncs.page.ReadMark()
+	s.syncs.mark.Sequence = start.Sequence
+	b.store, b.tracker = s, evidence.NewTracker(start)
+	b.isVersionReached.Store(isNumbered)
+	b.verdict.Store(b.tracker.GetVerdict())
+	return nil
+}
+
+// closeEvidence follows the last write of the store. It records a clean shutdown unless the store has failed.
+func (b *Boot) closeEvidence(hasFailed bool) (err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if record := b.tracker.MakeClosedRecord(); record != nil && !hasFailed {
+		batch := b.store.db.NewBatch()
+		defer batch.Close()
+		// The sequence stays, because the disk has every acknowledged write without this record too.
+		err = errors.Join(putRecord(batch, bootRecordKey, record), batch.Commit(pebble.Sync))
+	}
+	return errors.Join(err, b.store.syncs.page.Close())
+}
+
+func (b *Boot) getVerdict() *evidence.Verdict { return b.verdict.Load() }
+
+// updateTracker runs change under the mutex, and publishes the verdict.
+func (b *Boot) updateTracker(change func(*evidence.Tracker)) {
+	b.mutex.Lock()
+	change(b.tracker)
+	next := b.tracker.GetVerdict()
+	hasChanged := !reflect.DeepEqual(next, b.getVerdict())
+	if hasChanged {
+		b.verdict.Store(next)
+	}
+	b.mutex.Unlock()
+	if hasChanged {
+		b.store.logger.Info("the boot has advanced", "may_vote", next.MayVote, "is_numbered", next.IsNumbered,
+			"is_proven_current", len(next.ProvenBootIDs) > 0, "is_stale", next.IsStale, "witness_count", len(next.WitnessAddresses))
+		b.store.scheduleAllReplicas()
+	}
+}
+
+// SetWitnesses takes the addresses of all storage nodes in rank order. The cluster version must be at least 3.
+func (b *Boot) SetWitnesses(addresses []string) {
+	b.isVersionReached.Store(true)
+	b.updateTracker(func(tracker *evidence.Tracker) { tracker.SetWitnesses(addresses) })
+}
+
+// stampBatch adds what peers need to know of the boot.
+func (b *Boot) stampBatch(batch *pb.RaftBatch) {
+	verdict := b.getVerdict()
+	if len(verdict.ProvenBootIDs) > 0 {
+		batch.ProvenBootId = verdict.ProvenBootIDs[0]
+	}
+	if len(batch.RecoveryReports) > 0 {
+		batch.WitnessAddresses = verdict.WitnessAddresses
+	}
+}
+
+// adoptWitnesses precedes the recovery reports of the batch that names addresses.
+func (b *Boot) adoptWitnesses(addresses []string) {
+	if len(addresses) > 0 && len(b.getVerdict().WitnessAddresses) == 0 {
+		b.isVersionReached.Store(true)
+		b.updateTracker(func(tracker *evidence.Tracker) { tracker.AdoptWitnesses(addresses) })
+	}
+}
+
+// PlanRound returns the next request for the witnesses, or nil. It may wait for the disk.
+func (b *Boot) PlanRound() (*BootRound, error) {
+	s := b.store
+	if err := s.beginUse(); err != nil {
+		return nil, err
+	}
+	defer s.endUse()
+	var record *pb.BootRecord
+	var round *evidence.Round
+	var progress evidence.Progress
+	if verdict := b.getVerdict(); !verdict.MayVote || verdict.IsStale {
+		progress = b.summarizeReplicas(verdict)
+	}
+	b.updateTracker(func(tracker *evidence.Tracker) { record, round = tracker.PlanRound(progress) })
+	if record != nil {
+		batch := s.db.NewBatch()
+		defer batch.Close()
+		if err := s.syncs.commitWithRecord(batch, record); err != nil {
+			s.failStore(fmt.Errorf("record the boot: %w", err))
+			return nil, err
+		}
+		b.updateTracker(func(tracker *evidence.Tracker) { tracker.SetSyncedRecord(record) })
+	}
+	if round == nil {
+		return nil, nil
+	}
+	request := &pb.BootRequest{Entry: round.Entry, IsReadOnly: round.IsReadOnly}
+	if round.NeedsMarks {
+		for _, entry := range s.registry.listRoutes() {
+			request.Spans = append(request.Spans, &pb.Claim{StartKey: entry.span.Start, EndKey: entry.span.End})
+		}
+	}
+	return &BootRound{round, request}, nil
+}
+
+// FinishRound takes the responses to round, by address.
+func (b *Boot) FinishRound(round *BootRound, answers map[string]*pb.BootResponse) {
+	b.updateTracker(func(tracker *evidence.Tracker) { tracker.RecordAnswers(round.Round, answers) })
+}
+
+func (b *Boot) summarizeReplicas(verdict *evidence.Verdict) evidence.Progress {
+	routes := b.store.registry.listRoutes()
+	progress := evidence.Progress{CanVote: len(routes) == 0, IsRecovered: true}
+	for _, entry := range routes {
+		current := entry.replica.getStatus()
+		// A replica that has not seen its floor yet may lack it.
+		lacksFloor := verdict.Floors[entry.replica.rangeID] != nil && current.floor != floorReached
+		progress.LacksWitnessedEntry = progress.LacksWitnessedEntry || lacksFloor
+		progress.CanVote = progress.CanVote || current.hasFinishedRounds
+		progress.IsRecovered = progress.IsRecovered && !current.isRecovering
+	}
+	return progress
+}
+
+// GetObstacle returns what the store's replicas wait for, besides absent voters.
+func (b *Boot) GetObstacle() pb.BootObstacle {
+	isRecovering := false
+	for _, entry := range b.store.registry.listRoutes() {
+		current := entry.replica.getStatus()
+		if isRecovering = isRecovering || current.isRecovering; current.floor == floorLost {
+			return pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK
+		}
+	}
+	switch verdict := b.getVerdict(); {
+	case b.store.getTick() < obstacleTicks:
+		return pb.BootObstacle_BOOT_OBSTACLE_NONE
+	case verdict.AwaitsWitnesses:
+		return pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES
+	case verdict.IsStale && isRecovering:
+		return pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK
+	default:
+		return pb.BootObstacle_BOOT_OBSTACLE_NONE
+	}
+}
+
+// ApplyRequest takes the statements of an operator. A false one can lose acknowledged writes.
+func (b *Boot) ApplyRequest(request *pb.StoreRequest) {
+	b.store.logger.Warn("the operator has overridden the checks of this boot", "confirm_disk", request.ConfirmDisk,
+		"recheck_witnesses", request.RecheckWitnesses, "skip_absent_witnesses", request.SkipAbsentWitnesses, "accept_loss", request.AcceptLoss)
+	b.updateTracker(func(tracker *evidence.Tracker) {
+		tracker.ApplyOverride(evidence.Override{IsConfirmed: request.ConfirmDisk, SkipsAbsentWitnesses: request.SkipAbsentWitnesses,
+			AcceptsLoss: request.AcceptLoss})
+		b.request, b.requestExpiryTick = request, b.store.getTick()+overrideTicks
+	})
+	b.store.notifyHistoryChange()
+}
+
+// getRequest returns the operator's request if it still applies, or nil.
+func (b *Boot) getRequest() *pb.StoreRequest {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.store.getTick() >= b.requestExpiryTick {
+		return nil
+	}
+	return b.request
+}

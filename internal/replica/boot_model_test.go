@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/evidence"
+)
+
+// simulatedHost is the memory of a host, by store ID.
+type simulatedHost map[uint64]*evidence.Page
+
+func (n *simulatedNode) openMarkPage(storeID uint64) (*evidence.Page, error) {
+	if n.host[storeID] == nil {
+		n.host[storeID] = evidence.NewHeapPage()
+	}
+	page := n.host[storeID]
+	if mark := page.ReadMark(); n.simulation.defect == defectNoSequence {
+		page.WriteMark(evidence.Mark{BootID: mark.BootID, Number: mark.Number})
+	}
+	return page, nil
+}
+
+// applyOpenDefect runs before the replicas of a new boot do any work.
+func (n *simulatedNode) applyOpenDefect() {
+	if n.simulation.defect != defectEvidenceEndsRecovery {
+		return
+	}
+	for _, entry := range n.registry.listRoutes() {
+		r := entry.replica
+		n.boot.recovered[r.rangeID] = &pb.RecoveredRecord{ReplicaId: r.replicaID, BootId: n.boot.tracker.Previous.GetBootId()}
+	}
+}
+
+func (n *simulatedNode) confirmDisk() {
+	n.boot.ApplyRequest(&pb.StoreRequest{ConfirmDisk: true, AcceptLoss: n.simulation.defect == defectConfirmedStaleDisk})
+}
+
+// stopCleanly returns the disk after a clean shutdown. The caller restarts the node.
+func (n *simulatedNode) stopCleanly() *vfs.MemFS {
+	requireNoError(n.Close())
+	return n.takeImage()
+}
+
+// enableNumbering acts as if the cluster had reached version 3.
+func (s *simulation) enableNumbering() {
+	s.isNumberingEnabled = true
+	s.runTicks(1, s.listAll()...)
+}
+
+// runBootRounds does the work of package continuity, and reports whether any witness answered.
+func (n *simulatedNode) runBootRounds() (hasWorked bool) {
+	s := n.simulation
+	// The list comes from the controller, which a store that has just started may not reach.
+	hasController := n.boot.getVerdict().MayVote && n.isRecovered() || s.isControllerUp
+	if s.isNumberingEnabled && hasController && !slices.Equal(n.listedWitnesses, s.listedWitnesses) {
+		n.listedWitnesses = s.listedWitnesses
+		n.boot.SetWitnesses(n.listedWitnesses)
+	}
+	verdict := n.boot.getVerdict()
+	round, err := n.boot.PlanRound()
+	if requireNoError(err); round == nil {
+		return verdict != n.boot.getVerdict()
+	}
+	answers := map[string]*pb.BootResponse{}
+	for _, address := range round.Addresses {
+		if w := s.witnesses[address]; !w.isDown {
+			if response := n.askWitness(w, round.Request); !s.areAnswersLost || s.witnessRandom.IntN(3) > 0 {
+				answers[address] = response
+			}
+		}
+	}
+	if s.defect == defectOneConfirmation && round.IsReadOnly && len(answers) > 0 {
+		first := answers[slices.Min(slices.Collect(maps.Keys(answers)))]
+		for _, address := range round.Addresses {
+			answers[address] = cmp.Or(answers[address], first)
+		}
+	}
+	n.boot.FinishRound(round, answers)
+	return len(answers) > 0 && !s.areAnswersLost || verdict != n.boot.getVerdict()
+}
+
+func (n *simulatedNode) isRecovered() bool {
+	return !slices.ContainsFunc(n.registry.listRoutes(), func(entry route) bool { return entry.replica.isRecovering() })
+}
+
+func (n *simulatedNode) askWitness(w *simulatedWitness, request *pb.BootRequest) *pb.BootResponse {
+	response, _ := w.RegisterBoot(request.CloneVT())
+	response = response.CloneVT()
+	switch previous := n.boot.tracker.Previous; n.simulation.defect {
+	case defectNoBootNumbers:
+		if request.IsReadOnly && previous != nil {
+			response.Entry = &pb.BootEntry{Number: response.Entry.GetNumber(), BootId: previous.BootId, WitnessAddresses: previous.WitnessAddresses}
+		}
+	case defectNoFloors, defectNoWitnessComparison:
+		response.Marks = nil
+	case defectNoWitnessPointer:
+		if response.Entry != nil && previous != nil {
+			response.Entry.WitnessAddresses = previous.WitnessAddresses
+		}
+	}
+	return response
+}
+
+// changeHost erases the memory of the node's host or moves the node to its other host, before a restart.
+func (m *modelRun) changeHost(node *simulatedNode) {
+	switch m.random.IntN(6) {
+	case 0:
+		node.host = simulatedHost{}
+	case 1:
+		node.host, node.otherHost = node.otherHost, node.host
+	}
+}
+
+// restartCleanly also keeps the stopped disk of a victim as an image.
+func (m *modelRun) restartCleanly(*simulatedNode, keys.RangeKey) {
+	index := m.random.IntN(len(m.nodes))
+	if m.random.IntN(2) == 0 {
+		index = m.victims[m.random.IntN(len(m.victims))]
+	}
+	image := m.nodes[index].stopCleanly()
+	if slices.Contains(m.victims, index) {
+		m.images[index] = append(m.images[index], image)
+	}
+	m.changeHost(m.nodes[index])
+	m.nodes[index].restartFrom(image)
+}
+
+// changeWitnesses starts the numbering, or replaces one listed witness, or erases or restores the one that is unreliable.
+func (m *modelRun) changeWitnesses(*simulatedNode, keys.RangeKey) {
+	m.areAnswersLost, m.isControllerUp = m.random.IntN(3) == 0, m.random.IntN(3) == 0
+	switch choice := m.random.IntN(4); {
+	case !m.isNumberingEnabled:
+		if m.mayEnableNumbering {
+			m.reconnectWitnesses()
+			m.enableNumbering()
+		}
+	case choice == 0:
+		if added := getWitnessAddress(m.random.IntN(len(m.witnesses))); !slices.Contains(m.listedWitnesses, added) {
+			m.listedWitnesses = append(slices.Clone(m.listedWitnesses[1:]), added)
+			m.coverage.witnessChanges.Add(1)
+		}
+	case choice == 1:
+		m.witnessImages = append(m.witnessImages, m.witnesses[unreliableWitness].cloneWitness())
+	case choice == 2:
+		m.witnesses[unreliableWitness] = m.witnessImages[m.random.IntN(len(m.witnessImages))].cloneWitness()
+		for _, node := range m.nodes {
+			node.listedWitnesses = nil
+		}
+	}
+}
+
+// boot_test.go has scripts for the rules whose removal few schedules expose.
+func TestModelCheckFailsWithoutBootNumbers(t *testing.T) {
+	requireModelViolation(t, defectNoBootNumbers)
+}
+
+func TestModelCheckFailsWithoutSequence(t *testing.T) { requireModelViolation(t, defectNoSequence) }

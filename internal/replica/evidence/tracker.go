@@ -1,0 +1,326 @@
+// Package evidence decides whether a restarted store has lost no synced write, so that its replicas may skip restart recovery.
+//
+// Local evidence shows that the disk has every synced write of the boot that it names: either a Mark in host memory, or
+// the record of a clean shutdown. The witnesses show that no later boot has voted.
+//
+// Invariants:
+//
+//  1. The successor of a numbered boot votes only after a majority of that boot's witnesses has synced a higher number.
+//  2. A boot changes no evidence before it is numbered. Starting an old disk that cannot recover thus harms no newer one.
+//  3. Evidence needs no objection, and two confirmations in every majority of its witnesses, so that one may be restored.
+//  4. A record names other witnesses only after a majority of the former ones points to them.
+//  5. A disk that is behind its mark or its witnesses is stale until all its replicas have recovered, across restarts.
+package evidence
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+// maxProvenBootCount bounds pb.BootRecord.ProvenBootIds. A replica that is older recovers.
+const maxProvenBootCount = 4
+
+// Start is what a store finds when it opens.
+type Start struct {
+	StoreID, BootID uint64
+	// IsFormatted is set if this boot has created the store.
+	IsFormatted bool
+	// Previous is nil if no boot on this disk was numbered.
+	Previous *pb.BootRecord
+	Sequence uint64
+	Mark     Mark
+}
+
+// Override holds the statements of an operator.
+type Override struct {
+	// IsConfirmed states that the disk was not restored. It has no effect on a stale disk.
+	IsConfirmed bool
+	// SkipsAbsentWitnesses lets the witnesses that answer stand for a majority.
+	SkipsAbsentWitnesses bool
+	// AcceptsLoss makes the disk current, whatever the evidence.
+	AcceptsLoss bool
+}
+
+// Progress summarizes the replicas of the store.
+type Progress struct {
+	// LacksWitnessedEntry is set while a range has a witnessed log position that no voter is known to have.
+	LacksWitnessedEntry bool
+	// CanVote is set if any replica waits for nothing but the boot number, or if there is none.
+	CanVote bool
+	// IsRecovered is set if no replica is in recovery.
+	IsRecovered bool
+}
+
+// Round is one request to several witnesses.
+type Round struct {
+	Addresses []string
+	Entry     *pb.BootEntry
+	// IsReadOnly asks for the stored entry. NeedsMarks also asks for the marks of the store's ranges.
+	IsReadOnly, NeedsMarks bool
+	// isForced is set if the round was planned after the operator had excused the absent witnesses.
+	isForced bool
+}
+
+// Verdict is what the replicas of the store may do. It is immutable.
+type Verdict struct {
+	// MayVote lets replicas that have recovered handle Raft messages and snapshots.
+	MayVote bool
+	// IsNumbered is set once the disk records this boot.
+	IsNumbered bool
+	// DefersRecovery is set while the witnesses are asked about local evidence.
+	DefersRecovery bool
+	// IsTrusted exempts every replica from recovery.
+	IsTrusted bool
+	IsStale   bool
+	// AwaitsWitnesses is set while too few witnesses have answered for the store to vote.
+	AwaitsWitnesses bool
+	// ProvenBootIDs are the preceding boots whose recovered replicas stay recovered, latest first.
+	ProvenBootIDs    []uint64
+	WitnessAddresses []string
+	// Floors has the highest witnessed mark of each range, by range ID.
+	Floors map[uint64]*pb.Mark
+}
+
+// Tracker is the state machine of one boot. It does no I/O, and is not safe for concurrent use.
+type Tracker struct {
+	Start
+	override Override
+	// hasMark and isClosed are the two forms of local evidence.
+	hasMark, isClosed bool
+	// needsNumber is set if an earlier boot may have been numbered.
+	needsNumber           bool
+	isStale, hasObjection bool
+	// isChecked is set once majorities have answered, and isRegistered once they have synced this boot.
+	isChecked, isRegistered bool
+
+	// namedAddresses are the witnesses that the record names. requiredSets holds them, and those that entries point to.
+	namedAddresses []string
+	requiredSets   [][]string
+	// listedAddresses are all storage nodes in rank order, or nil before the controller has listed them.
+	listedAddresses []string
+	// highestNumber is the highest known number of another boot.
+	highestNumber uint64
+	// entry is nil until this boot is numbered, and record until that is durable.
+	entry  *pb.BootEntry
+	record *pb.BootRecord
+
+	answered, confirmed, acknowledged map[string]bool
+	floors                            map[uint64]*pb.Mark
+}
+
+// NewTracker compares the disk with the mark.
+func NewTracker(start Start) *Tracker {
+	previous, mark := start.Previous, start.Mark
+	t := &Tracker{Start: start, isClosed: previous.GetIsClosed(), highestNumber: max(previous.GetNumber(), mark.Number),
+		answered: map[string]bool{}, confirmed: map[string]bool{}, acknowledged: map[string]bool{}, floors: map[uint64]*pb.Mark{}}
+	if mark.BootID != 0 && mark.Number >= previous.GetNumber() {
+		t.hasMark = mark.BootID == previous.GetBootId() && start.Sequence >= mark.Sequence
+		t.hasObjection = !t.hasMark
+	}
+	t.isStale = t.hasObjection || previous.GetIsStale()
+	t.AdoptWitnesses(previous.GetWitnessAddresses())
+	return t
+}
+
+// AdoptWitnesses takes the witnesses of a peer, unless the store knows some. The disk may be an image from before
+// its first numbered boot. It reports whether the verdict has changed.
+func (t *Tracker) AdoptWitnesses(addresses []string) bool {
+	if t.IsFormatted || len(t.requiredSets) > 0 || len(addresses) == 0 {
+		return false
+	}
+	t.needsNumber, t.namedAddresses, t.requiredSets = true, addresses, [][]string{addresses}
+	return true
+}
+
+// SetWitnesses takes all storage nodes in rank order, and starts numbering. The boot is registered
+// again after each call, because a witness may have lost its disk.
+func (t *Tracker) SetWitnesses(addresses []string) {
+	if len(addresses) > 0 {
+		t.listedAddresses = addresses
+		clear(t.acknowledged)
+	}
+}
+
+// ApplyOverride adds statements, which last until the end of the boot.
+func (t *Tracker) ApplyOverride(added Override) {
+	o := &t.override
+	o.AcceptsLoss = o.AcceptsLoss || added.AcceptsLoss
+	o.SkipsAbsentWitnesses = o.SkipsAbsentWitnesses || added.SkipsAbsentWitnesses || o.AcceptsLoss
+	o.IsConfirmed = o.IsConfirmed || added.IsConfirmed || o.AcceptsLoss
+	t.isStale = t.isStale && !o.AcceptsLoss
+}
+
+// isForced reports whether absent witnesses are excused. A mark can be outdated only by a boot on another
+// host, which a confirmation excludes.
+func (t *Tracker) isForced() bool {
+	return t.override.SkipsAbsentWitnesses || t.override.IsConfirmed && t.hasMark && !t.hasObjection
+}
+
+func (t *Tracker) hasLocalEvidence() bool { return (t.hasMark || t.isClosed) && !t.hasObjection }
+
+func (t *Tracker) isProven() bool {
+	addresses := t.Previous.GetWitnessAddresses()
+	requiredCount := min(len(addresses), len(addresses)-getMajority(addresses)+2)
+	return t.hasLocalEvidence() && (countMembers(addresses, t.confirmed) >= requiredCount || t.hasMark && t.override.IsConfirmed)
+}
+
+func getMajority(addresses []string) int { return len(addresses)/2 + 1 }
+
+func countMembers(addresses []string, members map[string]bool) (count int) {
+	for _, address := range addresses {
+		if members[address] {
+			count++
+		}
+	}
+	return count
+}
+
+// getTarget returns the witnesses that this boot should name, or nil.
+func (t *Tracker) getTarget() []string {
+	if t.listedAddresses != nil || len(t.requiredSets) == 0 {
+		return t.listedAddresses[:min(len(t.listedAddresses), witness.MaxCount)]
+	}
+	return t.requiredSets[len(t.requiredSets)-1]
+}
+
+func (t *Tracker) listSets() [][]string { return append(slices.Clone(t.requiredSets), t.getTarget()) }
+
+// hasMajorities reports whether members has a majority of every set. Decommissioned nodes do not count.
+func (t *Tracker) hasMajorities(members map[string]bool) bool {
+	return !slices.ContainsFunc(t.listSets(), func(addresses []string) bool {
+		remaining := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+			return t.listedAddresses != nil && !slices.Contains(t.listedAddresses, address)
+		})
+		return len(remaining) > 0 && countMembers(remaining, members) < getMajority(remaining)
+	})
+}
+
+// mayBeNumbered delays the loss of the newer disk's evidence until this disk can be of use.
+func (t *Tracker) mayBeNumbered(progress Progress) bool {
+	isTrusted := t.override.IsConfirmed && !t.isStale
+	return t.isChecked && (!t.needsNumber || t.isProven() || isTrusted || !progress.LacksWitnessedEntry && (!t.isStale || progress.CanVote))
+}
+
+// PlanRound returns the next round, or nil. If record is not nil, the caller first syncs it and calls SetSyncedRecord.
+func (t *Tracker) PlanRound(progress Progress) (record *pb.BootRecord, round *Round) {
+	target := t.getTarget()
+	if len(target) == 0 {
+		return nil, nil
+	}
+	round, finished := &Round{Entry: t.entry, isForced: t.isForced()}, t.acknowledged
+	if t.entry == nil && !t.mayBeNumbered(progress) {
+		round.Entry, round.IsReadOnly, round.NeedsMarks = &pb.BootEntry{StoreId: t.StoreID}, true, t.needsNumber && !t.isChecked
+		finished = t.answered
+	} else {
+		if t.entry.GetNumber() <= t.highestNumber || !slices.Equal(t.entry.WitnessAddresses, target) {
+			number := max(t.entry.GetNumber(), t.highestNumber) + 1
+			t.entry = &pb.BootEntry{StoreId: t.StoreID, Number: number, BootId: t.BootID, WitnessAddresses: target}
+			round.Entry = t.entry
+			clear(t.acknowledged)
+		}
+		t.isStale = t.isStale && (!t.isRegistered || !progress.IsRecovered)
+		if record = t.makeRecord(); record.EqualVT(t.record) {
+			record = nil
+		}
+	}
+	round.Addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.listSets()...))))
+	round.Addresses = slices.DeleteFunc(round.Addresses, func(address string) bool { return finished[address] })
+	if len(round.Addresses) == 0 && t.isChecked && (t.entry == nil || t.isRegistered) {
+		round = nil
+	}
+	return record, round
+}
+
+func (t *Tracker) makeRecord() *pb.BootRecord {
+	if t.namedAddresses == nil {
+		t.namedAddresses, t.requiredSets = t.entry.WitnessAddresses, append(t.requiredSets, t.entry.WitnessAddresses)
+	}
+	record := &pb.BootRecord{Number: t.entry.Number, BootId: t.BootID, WitnessAddresses: t.namedAddresses, IsStale: t.isStale}
+	if t.isProven() {
+		earlier := t.Previous.ProvenBootIds
+		record.ProvenBootIds = append([]uint64{t.Previous.BootId}, earlier[:min(len(earlier), maxProvenBootCount-1)]...)
+	}
+	return record
+}
+
+// SetSyncedRecord reports that a record from PlanRound is durable.
+func (t *Tracker) SetSyncedRecord(record *pb.BootRecord) { t.record = record }
+
+// MakeClosedRecord returns the record of a clean shutdown, or nil if the boot is not numbered.
+func (t *Tracker) MakeClosedRecord() *pb.BootRecord {
+	record := t.record.CloneVT()
+	if record != nil {
+		record.IsClosed = true
+	}
+	return record
+}
+
+// RecordAnswers ends the round that PlanRound has returned last. answers has the responses by address.
+func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootResponse) {
+	for _, address := range slices.Sorted(maps.Keys(answers)) {
+		t.answered[address] = true
+		t.recordEntry(address, answers[address].Entry)
+		for _, mark := range answers[address].Marks {
+			if known := t.floors[mark.RangeId]; known == nil || witness.CompareMarks(mark, known) > 0 {
+				t.floors[mark.RangeId] = mark
+			}
+		}
+	}
+	// An entry may have pointed to witnesses that were not asked yet.
+	isExcused := round.isForced && !slices.ContainsFunc(slices.Concat(t.listSets()...), func(address string) bool {
+		return !t.answered[address] && !slices.Contains(round.Addresses, address)
+	})
+	switch {
+	case round.IsReadOnly:
+		t.isChecked = t.isChecked || isExcused || t.hasMajorities(t.answered)
+	case t.entry.Number <= t.highestNumber || !slices.Equal(t.entry.WitnessAddresses, t.getTarget()):
+	case t.hasMajorities(t.acknowledged):
+		t.isRegistered, t.namedAddresses, t.requiredSets = true, t.entry.WitnessAddresses, [][]string{t.entry.WitnessAddresses}
+	case isExcused:
+		t.isRegistered = true
+	}
+}
+
+func (t *Tracker) recordEntry(address string, stored *pb.BootEntry) {
+	if stored == nil {
+		return
+	}
+	if stored.BootId == t.BootID {
+		t.acknowledged[address] = stored.Number == t.entry.GetNumber()
+		t.confirmed[address] = t.confirmed[address] || t.Previous != nil && stored.ReplacedBootId == t.Previous.BootId
+		return
+	}
+	if stored.Number < t.Previous.GetNumber() {
+		t.confirmed[address] = t.confirmed[address] || stored.BootId == t.Previous.BootId
+		return
+	}
+	if stored.BootId == t.Previous.GetBootId() {
+		t.confirmed[address] = true
+	} else if hasVoted := t.isRegistered || !t.needsNumber; !hasVoted {
+		t.hasObjection, t.isStale = true, !t.override.AcceptsLoss
+	} else if len(t.record.GetProvenBootIds()) == 0 {
+		t.hasObjection = true
+	}
+	t.highestNumber = max(t.highestNumber, stored.Number)
+	if !slices.ContainsFunc(t.requiredSets, func(set []string) bool { return slices.Equal(set, stored.WitnessAddresses) }) {
+		t.requiredSets = append(t.requiredSets, stored.WitnessAddresses)
+	}
+}
+
+// GetVerdict returns the current verdict.
+func (t *Tracker) GetVerdict() *Verdict {
+	verdict := &Verdict{MayVote: t.isRegistered || !t.needsNumber, IsNumbered: t.record != nil, IsStale: t.isStale,
+		DefersRecovery: t.hasLocalEvidence() && (!t.isChecked || t.isProven() && !t.isRegistered), WitnessAddresses: t.namedAddresses}
+	verdict.IsTrusted = verdict.MayVote && (t.IsFormatted || t.override.IsConfirmed && !t.isStale)
+	verdict.AwaitsWitnesses = !verdict.MayVote && (!t.isChecked || t.entry != nil)
+	if verdict.MayVote {
+		verdict.ProvenBootIDs = t.record.GetProvenBootIds()
+	}
+	if t.isChecked && !t.override.AcceptsLoss {
+		verdict.Floors = t.floors
+	}
+	return verdict
+}

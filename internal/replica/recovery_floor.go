@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/evidence"
+)
+
+// acceptedLossTermCount is added to the term of a position that the operator gives up, so that a
+// log that has it cannot win an election if it returns.
+const acceptedLossTermCount = 1 << 10
+
+// witnessedFloor is the committed log position that the witnesses knew when the store started. The replica votes for no log
+// behind it. So a rolled-back majority elects nobody and appends nothing, and the newest log wins whenever it returns.
+type witnessedFloor struct {
+	position position
+	// mark is the source of position, or nil.
+	mark *pb.Mark
+	// reported has the log positions of the other voters, by replica ID, from the queries with nonce.
+	reported         map[uint64]position
+	nonce, queryTick uint64
+}
+
+type floorStatus uint8
+
+const (
+	// floorUnknown is the status before the witnesses have answered, and while too few voters have.
+	floorUnknown floorStatus = iota
+	floorReached
+	// floorLost means that a majority of the voters answers, and is behind.
+	floorLost
+)
+
+// updateFloor adopts the mark of verdict. It returns the term to skip to if the operator has given up the floor, or 0.
+func (f *witnessedFloor) updateFloor(verdict *evidence.Verdict, rangeID, epoch uint64, last position) (skippedTerm uint64) {
+	mark := verdict.Floors[rangeID]
+	if mark == nil && last.isBehind(f.position) {
+		skippedTerm = f.position.term + acceptedLossTermCount
+	}
+	if f.mark, f.position = mark, (position{}); mark.GetEpoch() >= epoch {
+		f.position = position{mark.GetTerm(), mark.GetIndex()}
+	}
+	return skippedTerm
+}
+
+func (f *witnessedFloor) recordReport(report *pb.RecoveryReport) {
+	if f.nonce != 0 && report.Nonce == f.nonce {
+		f.reported[report.ReplicaId] = position{report.LastTerm, report.LastIndex}
+	}
+}
+
+// needsFloorQuery reports whether the replica has to find out if any voter can be elected.
+func (r *replica) needsFloorQuery() bool {
+	return r.log.last.isBehind(r.recovery.floor.position) && !r.isLeader() && !r.hasUsableLeader()
+}
+
+func (r *replica) queryFloor() {
+	f, tick := &r.recovery.floor, r.store.getTick()
+	if !r.needsFloorQuery() {
+		f.nonce, f.reported = 0, nil
+		return
+	}
+	if f.nonce == 0 {
+		f.nonce, f.reported, f.queryTick = r.store.newID(), map[uint64]position{}, 0
+	}
+	if tick >= f.queryTick {
+		f.queryTick = tick + recoveryRetryTicks
+		for _, listed := range r.newest.Replicas {
+			r.sendRecoveryRequest(listed, f.nonce, 0)
+		}
+	}
+}
+
+func (r *replica) getFloorStatus() floorStatus {
+	f := &r.recovery.floor
+	switch {
+	case f.mark == nil:
+		return floorUnknown
+	case !r.needsFloorQuery():
+		return floorReached
+	}
+	isReached := false
+	hasAnswers := hasQuorum(r.newest, func(replicaID uint64) bool {
+		reported, hasReported := f.reported[replicaID]
+		hasReported = hasReported && !r.store.getPeer(r.newest.Replicas[findReplicaIndex(r.newest, replicaID)]).isSilent()
+		isReached = isReached || hasReported && !reported.isBehind(f.position)
+		return hasReported || replicaID == r.replicaID
+	})
+	switch {
+	case isReached:
+		return floorReached
+	case hasAnswers:
+		return floorLost
+	default:
+		return floorUnknown
+	}
+}
+
+// contradictsCommittedEntry reports whether an append comes from another continuation of the log, which only the
+// loss of committed entries on a majority can create. Raft would acknowledge it without a comparison.
+func (r *replica) contradictsCommittedEntry(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgApp || m.GetIndex() >= r.log.commit {
+		return false
+	}
+	compared := position{m.GetLogTerm(), m.GetIndex()}
+	if count := min(uint64(len(m.Entries)), r.log.commit-m.GetIndex()); count > 0 {
+		compared = position{m.Entries[count-1].GetTerm(), m.GetIndex() + count}
+	}
+	term, err := r.log.Term(compared.index)
+	return err == nil && term != compared.term
+}

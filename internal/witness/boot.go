@@ -1,0 +1,48 @@
+package witness
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+// RegisterBoot returns the latest boot of a metadata store that a storage node knows, after syncing a later one.
+// It is of cluster version 3.
+var RegisterBoot = rpc.NewMethod[pb.BootRequest, pb.BootResponse](183, rpc.LaneCommand)
+
+// RegisterBoot answers request from memory, and reports whether that has changed the table.
+func (t *Table) RegisterBoot(request *pb.BootRequest) (response *pb.BootResponse, hasChanged bool) {
+	stored := t.boots[request.Entry.GetStoreId()]
+	if added := request.Entry.CloneVT(); !request.IsReadOnly && added.GetNumber() > stored.GetNumber() {
+		if added.ReplacedBootId = stored.GetBootId(); added.ReplacedBootId == added.BootId {
+			added.ReplacedBootId = stored.GetReplacedBootId()
+		}
+		t.MergeBoot(added)
+		stored, hasChanged = added, true
+	}
+	response = &pb.BootResponse{Entry: stored}
+	for _, span := range request.Spans {
+		for _, mark := range t.listOverlapping(GetSpan(span)) {
+			if mark.RangeId != 0 {
+				response.Marks = append(response.Marks,
+					&pb.Mark{Epoch: mark.Epoch, Progress: mark.Progress, RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index})
+			}
+		}
+	}
+	return response, hasChanged
+}
+
+// MergeBoot keeps added unless the table has a later entry of its store.
+func (t *Table) MergeBoot(added *pb.BootEntry) {
+	if t.boots == nil {
+		t.boots = map[uint64]*pb.BootEntry{}
+	}
+	if added.Number > t.boots[added.StoreId].GetNumber() {
+		t.boots[added.StoreId] = added
+	}
+}
+
+// ListBoots returns the latest entry of every store.
+func (t *Table) ListBoots() []*pb.BootEntry { return slices.Collect(maps.Values(t.boots)) }

@@ -1,0 +1,69 @@
+# Proving that a restarted disk is current
+
+## Problem
+
+[Restart recovery](recovery-quorum.md) treats every restart as a possible restore. One dead node and one restart stopped a range of 3 until an
+operator confirmed the disk, and so did a crash of all nodes with one of 5 absent. Each such stop also quarantined the chunks of interrupted uploads for good.
+
+Worse, four histories had no exit:
+
+| History | Cause |
+|---|---|
+| A lost WAL tail, a lagging replica and a truthful confirmation, before the current replica returns | The two elected a leader, which committed the conflict with the witnesses in a higher term. That log then won every election. |
+| One old copy that had been started, beside two current disks | The same |
+| A restore of all disks but one storage node's, which returns late | The conflict was replicated state that nothing cleared. |
+| A restart with half of the storage nodes gone | No majority of the witnesses, and no controller to decommission them |
+
+The model check had never run the witnesses: a missing callback switched the protocol off. With them it found a relative of the first history at seed 129:
+restored disks elected a leader in an idle range, where no progress differs, and it exchanged messages forever with a follower that had committed another entry.
+
+## Ask the witnesses before the election
+
+| Option | Verdict |
+|---|---|
+| Undo the entries of a suspended leader | Needs a rewind of committed entries, and comes too late: that leader may have overwritten the last copy of an entry whose commit a follower had not learned. |
+| Compare each candidate's progress | Progress counts applied entries. For the rest of the log it depends on splits and generations. |
+| Marks carry a log position, and a restarted replica votes for no log behind it | Chosen. It is Raft's own comparison, and a rolled-back majority changes nothing but its terms. |
+
+The position is that of the last applied entry, not of the last command; otherwise idle ranges still fork. A store without evidence also votes nowhere while
+any of its ranges lacks its witnessed entry on all voters that answer. Otherwise the ranges that are not behind would run on, and outdate the newer disks.
+
+## Evidence
+
+| Question | Decision |
+|---|---|
+| What is counted | A record of its own in every synced batch. Pebble's sequence number was rejected: the MANIFEST can be ahead of a lost WAL tail. Snapshots count too, because their response is an acknowledgment. |
+| The mark | Three stores to a mapped tmpfs page after each sync: 9 ns, and no system call. |
+| Why the mark is not enough | The disk can run on another host, and return as an old image. Hence the boot numbers at the witnesses. |
+| When a boot takes its number | As late as possible. An old copy that cannot recover then leaves the evidence of the current disk intact. |
+| An unfinished recovery | A record per replica says in which boot it had recovered. A list of the unrecovered ones would have to be synced before each snapshot. |
+| Confirmations that arrive late | Storage nodes start at different times. A witness remembers the boot that it has replaced, so it can confirm after the registration too. |
+| Changing witnesses | The former majority stores the new list first. Without that an old image registers at former witnesses, and the disk that it has replaced still passes for current. |
+| An image from before the first number | It does not know that it needs one. Recovery reports carry the witnesses of their senders. |
+
+The price: a restarted node votes only once a majority of the storage nodes has answered. Keeping the numbers at the peers would avoid that, but a peer that is restored and recovers
+forgets them, and a dead peer may be the only one that knows.
+
+## Exits
+
+A plain confirmation excuses absent witnesses only for a store with a mark. A clean shutdown does not suffice, because copies are made of stopped nodes.
+Without a mark it takes a flag, so that no history that was refused before is served now by the same command.
+
+A late witness still suspends a serving range: to serve on would sweep the bytes of the lost writes before anyone has decided. `--accept-loss` raises the epoch.
+A plain confirmation resumes it only if all witnesses answer and none objects any more.
+
+## Checking
+
+The model check has 10 witnesses of which 5 are listed, replaces them, restores one, loses answers, moves nodes between two hosts, erases host memory, and stops nodes cleanly. A fifth
+of its schedules stays at cluster version 2, and a fifth reaches version 3 on the way. 3,000 schedules had no failure, with 36,254 writes, 5,934 restores of two disks,
+679 replaced witnesses, 3,508 crashes of proven boots and 2,717 refused rollbacks.
+
+Random schedules expose the removal of the boot numbers and of the count within seconds. "Evidence ends an unfinished recovery" took hundreds of schedules, so it and five other rules have scripts.
+Most schedules must lose their marks: otherwise the witnessed positions prevent the loss that a broken rule would cause, and hide it.
+
+## Not covered
+
+- An image from before the first number is noticed only if a peer that answers it is numbered, which all are within about a second of `init` or `upgrade finalize`.
+- A boot that the operator has let skip its witnesses is numbered at those that answer, and at the others when they return.
+- A copy that has *served*, because its witnesses were restored with it, and is later mixed with current disks, can win an election by its term. Followers
+  refuse appends that contradict what they have committed, but nothing repairs that range.

@@ -1,0 +1,260 @@
+package operator
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+)
+
+var (
+	metadataNames = []string{"metadata-0", "metadata-1", "metadata-2"}
+	storageNames  = []string{"storage-0", "storage-1", "storage-2", "storage-3"}
+	allNames      = slices.Concat(metadataNames, storageNames)
+	remedyCommand = regexp.MustCompile("`rangestore ([^`]+)`")
+)
+
+// outage is a cluster with the object "old", which a test brings into a state in which it refuses.
+type outage struct {
+	*testing.T
+	cluster *devtest.Cluster
+	client  *s3.Client
+}
+
+func startOutage(t *testing.T) *outage {
+	t.Parallel()
+	o := &outage{T: t, cluster: devtest.Start(t, devtest.Options{StorageNodeCount: len(storageNames)})}
+	o.cluster.WaitUntilHealthy(t)
+	o.client = o.cluster.NewS3Client(len(storageNames) - 2)
+	createBucket(t, o.client)
+	o.putObject("old")
+	waitUntilNumbered(t, o.cluster)
+	return o
+}
+
+// waitUntilNumbered returns once the first boot of every metadata node is registered at all storage nodes.
+func waitUntilNumbered(t *testing.T, cluster *devtest.Cluster) {
+	storageCount := 0
+	for _, node := range cluster.Nodes {
+		if node.Role == "storage" {
+			storageCount++
+		}
+	}
+	for _, node := range cluster.Nodes[:len(cluster.Nodes)-storageCount] {
+		waitUntil(t, node.Name+" is numbered", func() bool {
+			return strings.Contains(string(readFile(t, node.LogFile)), fmt.Sprintf(`"witness_count":%d`, storageCount))
+		})
+	}
+}
+
+// eraseHostMemory makes the next start of the metadata nodes one after a power loss.
+func eraseHostMemory(cluster *devtest.Cluster, names ...string) {
+	for _, name := range names {
+		node := cluster.GetNode(name)
+		node.Arguments = append(node.Arguments, "--tmpfs-dir=")
+	}
+}
+
+func (o *outage) putObject(key string) {
+	waitUntil(o.T, "the cluster stores "+key, func() bool { return putObject(o.Context(), o.client, key, key) == nil })
+}
+
+func (o *outage) requireService(keys ...string) {
+	for _, key := range keys {
+		waitUntil(o.T, "the cluster serves "+key, func() bool {
+			content, err := getObject(o.Context(), o.client, key)
+			return err == nil && content == key
+		})
+	}
+	o.putObject("after the remedy")
+}
+
+func (o *outage) getStatus() admin.Status {
+	p := startProcess(o.T, "status", "--json", "--dir", o.cluster.Directory)
+	p.waitForExitCode()
+	return decodeJSON[admin.Status](o.T, p.output.Bytes())
+}
+
+// waitForRemedy returns the remedy of a check once `status` reports it.
+func (o *outage) waitForRemedy(code string) string {
+	var check *admin.Check
+	waitUntil(o.T, "status reports "+code, func() bool {
+		check = findCheck(o.getStatus(), code)
+		return check != nil
+	})
+	return check.Remedy
+}
+
+// runLastCommand runs the last resort that the remedy of a check names.
+func (o *outage) runLastCommand(code string) {
+	commands := remedyCommand.FindAllStringSubmatch(o.waitForRemedy(code), -1)
+	require.NotEmpty(o, commands, "the remedy of %s names no command", code)
+	startProcess(o.T, append(strings.Fields(commands[len(commands)-1][1]), "--dir", o.cluster.Directory)...).requireSuccess(o.T)
+}
+
+// copyDisks stops the nodes, copies their directories, and starts them.
+func (o *outage) copyDisks(names ...string) {
+	killNodes(o.cluster, names...)
+	for _, name := range names {
+		directory := o.cluster.GetNode(name).DataDirectory
+		require.NoError(o, os.CopyFS(directory+".copy", os.DirFS(directory)))
+	}
+	startNodes(o.T, o.cluster, names...)
+}
+
+// swapDisks exchanges the directories of stopped nodes with their copies.
+func (o *outage) swapDisks(names ...string) {
+	for _, name := range names {
+		directory := o.cluster.GetNode(name).DataDirectory
+		require.NoError(o, os.Rename(directory, directory+".swap"))
+		require.NoError(o, os.Rename(directory+".copy", directory))
+		require.NoError(o, os.Rename(directory+".swap", directory+".copy"))
+	}
+}
+
+// restoreMetadataTier loses the object "new", of which the witnesses know.
+func (o *outage) restoreMetadataTier() {
+	o.copyDisks(metadataNames...)
+	o.putObject("new")
+	o.cluster.WaitUntilHealthy(o.T)
+	killNodes(o.cluster, metadataNames...)
+	o.swapDisks(metadataNames...)
+	startNodes(o.T, o.cluster, metadataNames...)
+}
+
+func TestClusterResumesWithoutOneNodeOfEachTierAfterACrash(t *testing.T) {
+	o := startOutage(t)
+	killNodes(o.cluster, allNames...)
+	startNodes(t, o.cluster, "metadata-0", "metadata-2", "storage-1", "storage-2", "storage-3")
+	o.requireService("old")
+}
+
+func TestCleanRestartNeedsNoMarkInHostMemory(t *testing.T) {
+	o := startOutage(t)
+	killNodes(o.cluster, "metadata-0")
+	o.cluster.GetNode("metadata-1").SendSignal(syscall.SIGTERM)
+	o.cluster.GetNode("metadata-1").WaitForExit()
+	eraseHostMemory(o.cluster, "metadata-1")
+	startNodes(t, o.cluster, "metadata-1")
+	o.requireService("old")
+}
+
+func TestRemedyForAMissingMajority(t *testing.T) {
+	o := startOutage(t)
+	killNodes(o.cluster, "metadata-0", "metadata-1")
+	require.Contains(t, o.waitForRemedy("controller_unavailable"), "Start or reconnect the named metadata nodes")
+	require.Contains(t, o.waitForRemedy("ranges_unavailable"), "Start or reconnect the named metadata nodes")
+	startNodes(t, o.cluster, "metadata-1")
+	o.requireService("old")
+}
+
+func TestRemedyForRecoveringReplicas(t *testing.T) {
+	o := startOutage(t)
+	killNodes(o.cluster, metadataNames...)
+	eraseHostMemory(o.cluster, metadataNames...)
+	startNodes(t, o.cluster, "metadata-0", "metadata-1")
+	o.runLastCommand("replicas_recovering")
+	o.requireService("old")
+}
+
+func TestRemediesForAbsentWitnesses(t *testing.T) {
+	o := startOutage(t)
+	killNodes(o.cluster, slices.Concat(metadataNames, storageNames[:2])...)
+	eraseHostMemory(o.cluster, metadataNames...)
+	startNodes(t, o.cluster, metadataNames...)
+	require.Contains(t, o.waitForRemedy("ranges_awaiting_witnesses"), "Start or reconnect a majority of the storage nodes")
+	startNodes(t, o.cluster, "storage-1")
+	o.requireService("old")
+
+	killNodes(o.cluster, append(slices.Clone(metadataNames), "storage-1")...)
+	startNodes(t, o.cluster, "metadata-0", "metadata-1")
+	o.runLastCommand("ranges_awaiting_witnesses")
+	o.requireService("old")
+}
+
+func TestRemedyForAStaleDiskBesideALostOne(t *testing.T) {
+	o := startOutage(t)
+	o.copyDisks("metadata-1")
+	o.cluster.WaitUntilHealthy(t)
+	o.putObject("new")
+	o.cluster.WaitUntilHealthy(t)
+	killNodes(o.cluster, "metadata-0", "metadata-1")
+	o.swapDisks("metadata-1")
+	startNodes(t, o.cluster, "metadata-1")
+	o.waitForRemedy("disks_stale")
+	requireFailure(t, "metadata-1 has a stale disk", "node", "confirm-disk", "--all", "--dir", o.cluster.Directory)
+	o.runLastCommand("disks_stale")
+	o.requireService("old")
+}
+
+// The old copy that stays in place has been started once.
+func TestRemedyForARollbackIsAMajorityOfNewerDisks(t *testing.T) {
+	o := startOutage(t)
+	o.restoreMetadataTier()
+	require.Contains(t, o.waitForRemedy("ranges_rolled_back"), "put back the newest copy")
+	requireFailure(t, "some were restored", "node", "confirm-disk", "--all", "--dir", o.cluster.Directory)
+	killNodes(o.cluster, "metadata-0", "metadata-1")
+	o.swapDisks("metadata-0", "metadata-1")
+	startNodes(t, o.cluster, "metadata-0", "metadata-1")
+	o.requireService("old", "new")
+	o.cluster.WaitUntilHealthy(t)
+}
+
+func TestRemedyForARollbackWithoutNewerDisks(t *testing.T) {
+	o := startOutage(t)
+	o.restoreMetadataTier()
+	o.runLastCommand("ranges_rolled_back")
+	o.requireService("old")
+	killNodes(o.cluster, allNames...)
+	startNodes(t, o.cluster, allNames...)
+	o.requireService("old", "after the remedy")
+	o.cluster.WaitUntilHealthy(t)
+}
+
+// All disks but that of storage-3 are restored, and the cluster has served again when that node returns.
+func TestRemediesForALateWitness(t *testing.T) {
+	for name, applyRemedy := range map[string]func(*outage){
+		"accept the loss": func(o *outage) { o.runLastCommand("ranges_rolled_back") },
+		"erase the witness": func(o *outage) {
+			eraseNodes(o.T, o.cluster, "storage-3")
+			o.cluster.RunCommand(o.T, "node", "confirm-disk", "--all")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o, restored := startOutage(t), allNames[:len(allNames)-1]
+			o.copyDisks(restored...)
+			o.putObject("lost")
+			o.cluster.WaitUntilHealthy(t)
+			o.cluster.GetNode("storage-3").SendSignal(syscall.SIGTERM)
+			o.cluster.GetNode("storage-3").WaitForExit()
+			killNodes(o.cluster, restored...)
+			o.swapDisks(restored...)
+			startNodes(t, o.cluster, restored...)
+			o.putObject("new")
+
+			startNodes(t, o.cluster, "storage-3")
+			o.waitForRemedy("ranges_rolled_back")
+			requireFailure(t, "some were restored", "node", "confirm-disk", "--all", "--dir", o.cluster.Directory)
+			applyRemedy(o)
+			o.requireService("old", "new")
+			o.cluster.WaitUntilHealthy(t)
+		})
+	}
+}
+
+func TestRemedyForUnavailableData(t *testing.T) {
+	o := startOutage(t)
+	killNodes(o.cluster, storageNames...)
+	require.Contains(t, o.waitForRemedy("data_unavailable"), "Start or reconnect the dead storage nodes")
+	startNodes(t, o.cluster, storageNames...)
+	o.requireService("old")
+}
