@@ -82,3 +82,7 @@ stores the request, and only a request that weakens neither its mode nor its dat
 
 Commands below cluster version 3 keep their effect. Until then a gateway checks the maximum itself and sends the change as an unbounded one, without
 its bypass if the date is within the default. A lock that was raised before has no stored request, so it cannot be extended to an earlier date.
+
+Below cluster version 3 the gateway checks the bounds of a retention change itself, and may drop its bypass. At first it did so before it
+computed the token's fingerprint, so a retry after `upgrade finalize` got `IdempotentParameterMismatch`, and one after a lowered maximum got
+403 for a change that had succeeded. The token now comes first, and the gateway's refusal is proposed, as that of a copy is.

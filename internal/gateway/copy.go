@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/rangestore/rangestore/internal/checksum"
-	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -59,11 +58,7 @@ func (g *Gateway) copyOnce(
 	}
 	// Another attempt may have succeeded before the source changed, or may still be running.
 	rejection := &pb.Command{Token: token, Operation: &pb.Command_RejectRequest{RejectRequest: object.EncodeError(err)}}
-	err = g.runInBucket(ctx, target.Bucket, func(bucketID uint64) (err error) {
-		outcome, err = g.proposeCommand(ctx, caller, keys.MakeObjectKey(bucketID, target.Key), rejection)
-		return err
-	})
-	return outcome, err
+	return g.proposeInBucket(ctx, caller, target, rejection)
 }
 
 func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, attempt *copyAttempt) (*pb.Outcome, error) {

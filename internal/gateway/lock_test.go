@@ -77,3 +77,32 @@ func TestDateConditionsAfterAStepBack(t *testing.T) {
 		require.Equal(t, test.expectsFailure, err != nil, name)
 	}
 }
+
+func TestRetryOfARetentionChangeKeepsItsOutcomeDuringAnUpgrade(t *testing.T) {
+	const governance, compliance = pb.RetentionMode_RETENTION_MODE_GOVERNANCE, pb.RetentionMode_RETENTION_MODE_COMPLIANCE
+	for name, beforeRetry := range map[string]func(*fakeCluster){
+		"finalized":       func(c *fakeCluster) { c.isUpgrading = false },
+		"default removed": func(c *fakeCluster) { c.changeConfig(func(config *pb.BucketConfig) { config.DefaultRetention = nil }) },
+		"maximum lowered": func(c *fakeCluster) {
+			c.changeConfig(func(config *pb.BucketConfig) {
+				config.DefaultRetention.Days, config.MaxRetention = 5, &pb.RetentionPeriod{Days: 5}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, g := newFakeCluster(t)
+			c.isUpgrading = true
+			c.changeConfig(func(config *pb.BucketConfig) { config.IsLockEnabled = true })
+			putBytes(t, g, testName.Key, []byte("a"))
+			c.changeConfig(func(config *pb.BucketConfig) {
+				config.DefaultRetention = &pb.DefaultRetention{Mode: compliance, Days: 30}
+			})
+			retention := &pb.Retention{Mode: governance, RetainUntilUs: object.AddPeriod(c.GetTime().WallUs, &pb.RetentionPeriod{Days: 10})}
+			_, err := g.PutRetention(t.Context(), testCaller, VersionName{ObjectName: testName}, retention, true)
+			require.NoError(t, err)
+			beforeRetry(c)
+			_, err = g.PutRetention(t.Context(), testCaller, VersionName{ObjectName: testName}, retention, true)
+			require.NoError(t, err)
+		})
+	}
+}

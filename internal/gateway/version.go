@@ -88,13 +88,27 @@ func (g *Gateway) deleteItem(ctx context.Context, caller *Caller, bucket string,
 
 // PutRetention sets the retention of a version, or removes it if retention is nil.
 func (g *Gateway) PutRetention(ctx context.Context, caller Caller, name VersionName, retention *pb.Retention, bypassGovernance bool) (VersionResult, error) {
-	operation := &pb.PutRetention{Retention: retention, BypassGovernance: bypassGovernance}
+	versionID, err := parseVersionID(name.VersionID)
+	if err != nil {
+		return VersionResult{}, err
+	}
+	operation := &pb.PutRetention{Version: versionID, Retention: retention, BypassGovernance: bypassGovernance}
+	command := &pb.Command{Operation: &pb.Command_PutRetention{PutRetention: operation}}
+	// The token describes the client's request, which boundRetention may change.
+	if command.Token, err = g.newToken(&caller, 0, command, ""); err != nil {
+		return VersionResult{}, err
+	}
 	if !caller.MayConfigureLock && retention != nil && g.cluster.GetClusterVersion() < clusterversion.Third {
-		if err := g.boundRetention(ctx, &caller, name.Bucket, operation); err != nil {
+		if err := g.boundRetention(ctx, &caller, name.Bucket, operation); err != nil && isRejection(err) {
+			// An earlier attempt may have an outcome.
+			command.Operation = &pb.Command_RejectRequest{RejectRequest: object.EncodeError(err)}
+		} else if err != nil {
 			return VersionResult{}, err
 		}
 	}
-	return g.updateVersion(ctx, &caller, name, &operation.Version, &pb.Command{Operation: &pb.Command_PutRetention{PutRetention: operation}})
+	command.IsRetentionBounded = !caller.MayConfigureLock
+	outcome, err := g.proposeInBucket(ctx, &caller, name.ObjectName, command)
+	return describeVersion(outcome.GetVersion(), outcome.GetVersioning()), err
 }
 
 // boundRetention checks the retention bounds and exempts caller from those of apply, which raises operation to the
