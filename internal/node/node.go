@@ -23,6 +23,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/metadataclient"
@@ -186,7 +187,10 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 	}
 	options.OnClusterID = func(id uint64) error {
 		if err := storeClusterID(id); err != nil {
-			n.reportFailure(err)
+			// After a transient error the next heartbeat repeats the call.
+			if diskerror.ClassifyError(err) != diskerror.Transient {
+				n.reportFailure(err)
+			}
 			return err
 		}
 		n.credentials.SetClusterID(id)

@@ -110,12 +110,22 @@ func (d *disk) getClusterID() uint64 {
 	return d.identity.ClusterID
 }
 
-// joinCluster durably sets the cluster ID.
-func (d *disk) joinCluster(clusterID uint64) error {
+// setClusterID changes the identity in memory, and returns the previous ID.
+func (d *disk) setClusterID(clusterID uint64) (previousID uint64) {
 	d.identityMutex.Lock()
-	d.identity.ClusterID = clusterID
-	d.identityMutex.Unlock()
-	return d.saveIdentity()
+	defer d.identityMutex.Unlock()
+	previousID, d.identity.ClusterID = d.identity.ClusterID, clusterID
+	return previousID
+}
+
+// joinCluster durably sets the cluster ID. After an error the disk has its previous one.
+func (d *disk) joinCluster(clusterID uint64) error {
+	previousID := d.setClusterID(clusterID)
+	err := d.saveIdentity()
+	if err != nil {
+		d.setClusterID(previousID)
+	}
+	return err
 }
 
 // saveIdentity rewrites each identity file that is missing, damaged or outdated.

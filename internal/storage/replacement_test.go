@@ -320,3 +320,23 @@ func TestOtherClusterKeyIsNeverOverwritten(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, original, preserved)
 }
+
+func TestLackOfDescriptorsPostponesJoiningAndFailsNoDisk(t *testing.T) {
+	fileSystem := volumefile.NewMemoryFS()
+	node := storagetest.Start(t, storage.Options{FS: fileSystem})
+	fileSystem.SetInterceptor(func(_ volumefile.Operation, path string) error {
+		if strings.HasSuffix(path, ".new") {
+			return &os.PathError{Op: "open", Path: path, Err: syscall.EMFILE}
+		}
+		return nil
+	})
+	for range 2 {
+		require.ErrorIs(t, node.Service.SetClusterID(testClusterID), syscall.EMFILE)
+		require.Zero(t, node.Service.GetClusterID())
+	}
+	fileSystem.SetInterceptor(nil)
+	require.NoError(t, node.Service.SetClusterID(testClusterID))
+	require.False(t, node.Service.ListDisks()[0].IsFailed)
+	node.Stop(t)
+	require.EqualValues(t, testClusterID, storagetest.Start(t, node.Options).Service.GetClusterID())
+}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/mountpoint"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -127,7 +128,7 @@ func Open(options Options) (_ *Service, err error) {
 func (s *Service) GetClusterID() uint64 { return s.clusterID.Load() }
 
 // SetClusterID durably assigns the disks to a cluster. It fails if one belongs to another.
-// A disk that cannot store the ID is reported as failed.
+// A disk that cannot store the ID is reported as failed, unless the cause is transient: then the call fails, and can be repeated.
 func (s *Service) SetClusterID(clusterID uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -138,7 +139,9 @@ func (s *Service) SetClusterID(clusterID uint64) error {
 	}
 	for _, d := range s.listDisks() {
 		if d.getClusterID() == 0 && d.store.GetFailure() == nil {
-			if err := d.joinCluster(clusterID); err != nil {
+			if err := d.joinCluster(clusterID); diskerror.ClassifyError(err) == diskerror.Transient {
+				return fmt.Errorf("store the cluster ID in %q: %w", d.directory, err)
+			} else if err != nil {
 				_ = d.store.FailDisk(err)
 			}
 		}
