@@ -99,7 +99,8 @@ func TestRestartWithClocksAheadIsUnverifiedUntilConfirmed(t *testing.T) {
 func TestRestartsWithWrongAndCorrectedClocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
-		for index, step := range []struct{ offset, expectedOffset, expectedExtension time.Duration }{
+		var previousUnmeasured time.Duration
+		for _, step := range []struct{ offset, expectedOffset, expectedExtension time.Duration }{
 			{0, 0, 0},
 			{tenYears, tenYears, tenYears},
 			{0, 0, 0},
@@ -115,9 +116,11 @@ func TestRestartsWithWrongAndCorrectedClocks(t *testing.T) {
 			now := c.nodes[1].GetTime()
 			require.WithinDuration(t, time.Now().Add(step.expectedOffset), time.UnixMicro(now.WallUs+now.ElapsedUs), time.Second, "%+v", step)
 			// Each restart also adds the time that no node measured, which is under 2 s.
-			unmeasured := toDuration(now.UnverifiedOffsetUs) - step.expectedExtension
+			unmeasured := toDuration(now.UnverifiedOffsetUs) - step.expectedExtension - min(0, step.expectedOffset)
 			require.Positive(t, unmeasured, "%+v", step)
-			require.Less(t, unmeasured, time.Duration(index+1)*2*time.Second, "%+v", step)
+			require.GreaterOrEqual(t, unmeasured, previousUnmeasured, "%+v", step)
+			require.Less(t, unmeasured, previousUnmeasured+2*time.Second, "%+v", step)
+			previousUnmeasured = unmeasured
 		}
 	})
 }

@@ -72,8 +72,8 @@ func TestSlowDownloadFinishes(t *testing.T) {
 				require.NoError(t, err)
 				defer response.Body.Close()
 				var received bytes.Buffer
-				for range 32 {
-					time.Sleep(timeout / 16)
+				for range 16 {
+					time.Sleep(timeout / 4)
 					_, err := io.CopyN(&received, response.Body, 32<<10)
 					require.NoError(t, err)
 				}

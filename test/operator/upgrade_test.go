@@ -1,8 +1,6 @@
 package operator
 
 import (
-	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,11 +13,7 @@ import (
 
 // buildNextRelease returns an executable that supports one more cluster version.
 func buildNextRelease(t *testing.T) string {
-	overlay := seededbug.WriteOverlay(t, "../../internal/clusterversion/version.go", "Latest Version = ", "Latest Version = 1 + ")
-	executable := filepath.Join(t.TempDir(), "rangestore")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", executable, "../../cmd/rangestore").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return executable
+	return seededbug.BuildExecutable(t, "../../internal/clusterversion/version.go", "Latest Version = ", "Latest Version = 1 + ")
 }
 
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {

@@ -4,6 +4,7 @@ package seededbug
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -26,4 +27,13 @@ func WriteOverlay(t *testing.T, path, original, replacement string) string {
 	require.NoError(t, os.WriteFile(modifiedPath, []byte(strings.Replace(string(source), original, replacement, 1)), 0o644))
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o644))
 	return overlayPath
+}
+
+// BuildExecutable returns the path of a rangestore binary with the substitution of WriteOverlay.
+func BuildExecutable(t *testing.T, path, original, replacement string) string {
+	overlay, executable := WriteOverlay(t, path, original, replacement), filepath.Join(t.TempDir(), "rangestore")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", executable,
+		"github.com/rangestore/rangestore/cmd/rangestore").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return executable
 }
