@@ -22,12 +22,24 @@ const (
 	throttledPauseTime = 180 * time.Millisecond
 	// slowUploadCount uploads of 8 MiB exceed the default buffers of one gateway.
 	slowUploadCount = 40
+	// uploadTimeout is how long the server waits for the next byte of a request body.
+	uploadTimeout = 50 * time.Second
 )
 
-// getSlowness returns the behavior of slow clients. The long run's stalls can exceed the server's 20 s progress timeout.
+// getSlowness returns the behavior of slow clients. The long run's stalls can exceed the commit floor.
 func getSlowness() client.Slowness {
 	return client.Slowness{MaxTransferTime: selectSize(time.Second, 3*time.Second), MaxStallTime: selectSize(2*time.Second, 25*time.Second),
 		DisconnectProbability: 0.2}
+}
+
+// newStalledClients returns, in the long run, slow clients of whose stalls a fifth exceeds the server's upload timeout.
+func newStalledClients(config workload.Config) *workload.SlowClients {
+	// Each attempt of an operation may stall again.
+	const maxStallCount = 7
+	slowness := getSlowness()
+	slowness.MaxStallTime = selectSize(slowness.MaxStallTime, uploadTimeout*5/4)
+	config.Client.OperationTimeout = max(config.Client.OperationTimeout, maxStallCount*slowness.MaxStallTime)
+	return workload.NewSlowClients("stalled-clients", config, slowness)
 }
 
 // getLoadFaultTime is long enough, in the long run, for a slow node to be excluded while the fault lasts.

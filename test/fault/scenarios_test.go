@@ -246,7 +246,8 @@ func TestMixedFaults(t *testing.T) {
 	config := s.getWorkloadConfig()
 	bursts := workload.NewBursts(config)
 	s.setUpWorkloads(workload.NewManifest(config, 10), workload.NewRegisters(config), workload.NewListings(config, 2000),
-		workload.NewLocks(config, true), workload.NewObjects(config, true), workload.NewSlowClients(config, getSlowness()), bursts,
+		workload.NewLocks(config, true), workload.NewObjects(config, true), bursts,
+		workload.NewSlowClients("slow-clients", config, getSlowness()), newStalledClients(config),
 		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 1000, PartSize: partSize, LifecycleDay: lifecycleDay}))
 	s.startLoad()
 	faults := append(listAllFaults(),

@@ -16,10 +16,10 @@ type SlowClients struct {
 	slowness client.Slowness
 }
 
-// NewSlowClients returns the workload. Only Run is slow.
-func NewSlowClients(config Config, slowness client.Slowness) *SlowClients {
+// NewSlowClients returns a workload whose bucket starts with name. Only Run is slow.
+func NewSlowClients(name string, config Config, slowness client.Slowness) *SlowClients {
 	config.Client.AttemptTimeout += slowness.MaxTransferTime + slowness.MaxStallTime
-	return &SlowClients{Objects: &Objects{base: newBase("slow-clients", config)}, slowness: slowness}
+	return &SlowClients{Objects: &Objects{base: newBase(name, config)}, slowness: slowness}
 }
 
 // Run implements Workload.
