@@ -111,6 +111,23 @@ func interruptStarts(t *testing.T, directory string) {
 	}
 }
 
+func checkKilledFixture(t *testing.T, cluster *devtest.Cluster, expected killedFixtureRecord) {
+	client := cluster.NewS3Client(0)
+	require.Equal(t, expected.TokenOutcomes, sendTokenRequests(t, client))
+	checkFixture(t, client, expected.Versions)
+
+	agent := newClientWithKey(cluster, expected.AgentKey, expected.AgentSecret)
+	requireObject(t, agent, "manifest", "manifest 1")
+	_, err := getObject(t.Context(), agent, "compliance")
+	require.ErrorContains(t, err, "AccessDenied")
+	_, err = getObject(t.Context(), newClientWithKey(cluster, expected.DeletedKey, expected.DeletedSecret), "manifest")
+	require.ErrorContains(t, err, "InvalidAccessKeyId")
+
+	cluster.WaitUntilHealthy(t)
+	cluster.RunCommand(t, "verify", bucket)
+	require.NotContains(t, readLogs(t, cluster.Nodes), `"level":"ERROR"`)
+}
+
 func TestMigrationFromFormat1(t *testing.T) {
 	expected := decodeJSON[killedFixtureRecord](t, readFile(t, killedFixtureRecordPath))
 	for name, prepare := range map[string]func(*testing.T, string){"at once": func(*testing.T, string) {}, "interrupted": interruptStarts} {
@@ -119,20 +136,7 @@ func TestMigrationFromFormat1(t *testing.T) {
 			directory := extractFixture(t, killedFixturePath)
 			prepare(t, directory)
 			cluster := devtest.Start(t, devtest.Options{Directory: directory})
-			client := cluster.NewS3Client(0)
-			require.Equal(t, expected.TokenOutcomes, sendTokenRequests(t, client))
-			checkFixture(t, client, expected.Versions)
-
-			agent := newClientWithKey(cluster, expected.AgentKey, expected.AgentSecret)
-			requireObject(t, agent, "manifest", "manifest 1")
-			_, err := getObject(t.Context(), agent, "compliance")
-			require.ErrorContains(t, err, "AccessDenied")
-			_, err = getObject(t.Context(), newClientWithKey(cluster, expected.DeletedKey, expected.DeletedSecret), "manifest")
-			require.ErrorContains(t, err, "InvalidAccessKeyId")
-
-			cluster.WaitUntilHealthy(t)
-			cluster.RunCommand(t, "verify", bucket)
-			require.NotContains(t, readLogs(t, cluster.Nodes), `"level":"ERROR"`)
+			checkKilledFixture(t, cluster, expected)
 			waitUntil(t, "no disk holds a secret", func() bool {
 				return len(findFilesWithText(t, cluster.Nodes, cluster.SecretKey, expected.DeletedSecret, expected.AgentSecret)) == 0
 			})
