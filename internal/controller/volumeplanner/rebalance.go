@@ -13,7 +13,11 @@ const (
 	minImbalanceSize = 1 << 20
 	// rebalanceInterval lets the reports reflect one round's moves and drops before the next round.
 	rebalanceInterval = 3 * time.Second
-	maxMovesPerDisk   = 8
+	// A cluster whose stored bytes grow by maxGrowth per rebalanceInterval is minutes old. New writes would undo its moves and
+	// wait for them, so rounds begin only for a disk that has urgentFill, or one that has been added.
+	maxGrowth       = 0.005
+	urgentFill      = 0.5
+	maxMovesPerDisk = 8
 	// A round examines at most sourceSampleSize members of a source, each against targetSampleSize disks.
 	sourceSampleSize = 256
 	targetSampleSize = 8
@@ -28,6 +32,12 @@ type rebalancer struct {
 	// moves holds the unfinished moves of the current round.
 	moves       map[*volume]move
 	rebalanceAt time.Duration
+	// isForced means that a disk has been added, and that every round since has had a move.
+	isForced     bool
+	maxDiskCount int
+	// measuredSize is the stored bytes of all disks at measuredAt, the last attempt to start a round.
+	measuredSize float64
+	measuredAt   time.Duration
 }
 
 // projection is a disk's fill, stored bytes per capacity, after the moves planned so far.
@@ -62,7 +72,14 @@ func (p *Planner) planMoves() {
 			}
 		}
 	}
+	isGrowing := stored > p.measuredSize*(1+maxGrowth*float64(p.now-p.measuredAt)/float64(rebalanceInterval))
+	p.isForced = p.isForced || p.measuredSize > 0 && len(projections) > p.maxDiskCount
+	p.measuredSize, p.measuredAt, p.maxDiskCount = stored, p.now, max(p.maxDiskCount, len(projections))
 	mean := stored / max(capacity, 1)
+	isUrgent := func(t *projection) bool { return t.fill >= urgentFill }
+	if isGrowing && !p.isForced && !slices.ContainsFunc(projections, isUrgent) {
+		return
+	}
 	slices.SortStableFunc(projections, func(a, b *projection) int { return cmp.Compare(a.fill, b.fill) })
 	targets := slices.DeleteFunc(slices.Clone(projections), func(t *projection) bool { return !t.disk.canTakeMember(p.now) })
 	// The sources take turns, because a disk that serves clients sends at a limited rate.
@@ -77,6 +94,7 @@ func (p *Planner) planMoves() {
 		}
 		sources = remaining
 	}
+	p.isForced = p.isForced && len(p.moves) > 0
 }
 
 // planSourceMove plans at most one move from source, and returns the targets as planMove does.

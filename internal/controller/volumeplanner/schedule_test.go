@@ -146,6 +146,35 @@ func TestFillEvensOutAfterGrowthAndThenNothingMoves(t *testing.T) {
 	})
 }
 
+func TestFastGrowthPostponesMovesUnlessADiskIsNew(t *testing.T) {
+	for _, hasNewDisk := range []bool{false, true} {
+		runSimulation(t, 4, 1, func(s *simulator) {
+			for index := range 40 {
+				s.addSealedVolume(1<<20, 0, 1, 2+index%2)
+			}
+			growing := s.addSealedVolume(1<<20, 0, 1, 2)
+			s.startPlanner()
+			for second := range 15 {
+				if hasNewDisk && second == 5 {
+					s.addNode(1)
+				}
+				s.changeNode(0, func(n *simulatedNode) {
+					for _, d := range n.disks {
+						if member := d.members[growing]; member != nil {
+							member.StoredBytes += 1 << 20
+						}
+					}
+				})
+				advanceTime(time.Second)
+			}
+			require.Equal(t, hasNewDisk, len(s.takeRepairs()) > 0)
+			advanceTime(time.Minute)
+			sizes := s.listStoredBytes()
+			require.Less(t, float64(slices.Max(sizes)), 1.3*float64(slices.Min(sizes)))
+		})
+	}
+}
+
 // A disk that serves clients sends at a limited rate, so a round with one source would be slow.
 func TestRoundOfMovesUsesManySources(t *testing.T) {
 	runSimulation(t, maxMovesPerDisk, 1, func(s *simulator) {
