@@ -110,7 +110,9 @@ type OpenVolumes struct {
 	// Empty while too few nodes are live for the erasure code.
 	Coded []*Volume `protobuf:"bytes,2,rep,name=coded,proto3" json:"coded,omitempty"`
 	// No volume can be opened because the disks are full.
-	IsFull        bool `protobuf:"varint,3,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	IsFull bool `protobuf:"varint,3,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// Further replicated volumes, for small chunks while the first ones answer slowly.
+	Alternatives  []*Volume `protobuf:"bytes,4,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,13 @@ func (x *OpenVolumes) GetIsFull() bool {
 		return x.IsFull
 	}
 	return false
+}
+
+func (x *OpenVolumes) GetAlternatives() []*Volume {
+	if x != nil {
+		return x.Alternatives
+	}
+	return nil
 }
 
 type VolumeControlRequest struct {
@@ -525,13 +534,14 @@ const file_volume_control_proto_rawDesc = "" +
 	"\rlocal_address\x18\x02 \x01(\tR\flocalAddress\x12*\n" +
 	"\x11closed_volume_ids\x18\x03 \x03(\x04R\x0fclosedVolumeIds\x12+\n" +
 	"\x11avoided_addresses\x18\x04 \x03(\tR\x10avoidedAddresses\x12%\n" +
-	"\x0eslow_addresses\x18\x05 \x03(\tR\rslowAddresses\"\x84\x01\n" +
+	"\x0eslow_addresses\x18\x05 \x03(\tR\rslowAddresses\"\xbc\x01\n" +
 	"\vOpenVolumes\x122\n" +
 	"\n" +
 	"replicated\x18\x01 \x03(\v2\x12.rangestore.VolumeR\n" +
 	"replicated\x12(\n" +
 	"\x05coded\x18\x02 \x03(\v2\x12.rangestore.VolumeR\x05coded\x12\x17\n" +
-	"\ais_full\x18\x03 \x01(\bR\x06isFull\"k\n" +
+	"\ais_full\x18\x03 \x01(\bR\x06isFull\x126\n" +
+	"\falternatives\x18\x04 \x03(\v2\x12.rangestore.VolumeR\falternatives\"k\n" +
 	"\x14VolumeControlRequest\x12F\n" +
 	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
 	"\toperation\"S\n" +
@@ -592,15 +602,16 @@ var file_volume_control_proto_goTypes = []any{
 var file_volume_control_proto_depIdxs = []int32{
 	7, // 0: rangestore.OpenVolumes.replicated:type_name -> rangestore.Volume
 	7, // 1: rangestore.OpenVolumes.coded:type_name -> rangestore.Volume
-	0, // 2: rangestore.VolumeControlRequest.get_open_volumes:type_name -> rangestore.GetOpenVolumes
-	1, // 3: rangestore.VolumeControlResponse.open_volumes:type_name -> rangestore.OpenVolumes
-	6, // 4: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
-	5, // 5: rangestore.VolumeStatus.disk_drains:type_name -> rangestore.DiskDrain
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 2: rangestore.OpenVolumes.alternatives:type_name -> rangestore.Volume
+	0, // 3: rangestore.VolumeControlRequest.get_open_volumes:type_name -> rangestore.GetOpenVolumes
+	1, // 4: rangestore.VolumeControlResponse.open_volumes:type_name -> rangestore.OpenVolumes
+	6, // 5: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
+	5, // 6: rangestore.VolumeStatus.disk_drains:type_name -> rangestore.DiskDrain
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_volume_control_proto_init() }

@@ -99,16 +99,21 @@ func (f *shardFetch) selectSlot() int {
 		}) {
 			continue
 		}
-		rank := 1
+		rank, readCount := 1, disk.reads.started.Load()
 		switch {
 		case disk.isNodeStalled():
-			rank = 4
+			rank = 6
 		case disk.isSlow():
-			rank = 3
+			rank = 5
 		case disk.isNodeRecovering():
-			rank = 2
+			rank = 4
 		case f.prefersLocal && disk.address == f.client.options.LocalAddress:
 			rank = 0
+		case f.prefersLocal && f.client.latencies.isDiskLagging(&disk.latency):
+			rank = 3
+		case f.prefersLocal && (readCount == 0 || readCount != disk.reads.finished.Load()):
+			// The first read from a node waits for a new connection, so an idle one that has served reads comes first.
+			rank = 2
 		}
 		if best < 0 || rank < bestRank {
 			best, bestRank = slot, rank

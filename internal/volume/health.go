@@ -85,6 +85,7 @@ type diskHealth struct {
 	node *nodeHealth
 	// Reads are counted separately because cached reads succeed on a disk that cannot write.
 	writes, reads callCounter
+	latency       diskLatency
 	isStalled     atomic.Bool
 	isUnreachable atomic.Bool
 	isProbing     atomic.Bool

@@ -32,7 +32,9 @@ type openVolume struct {
 // openVolumeSet is an immutable answer of the controller.
 type openVolumeSet struct {
 	replicated, coded []*openVolume
-	isFull            bool
+	// candidates is replicated, followed by the controller's alternatives.
+	candidates []*openVolume
+	isFull     bool
 }
 
 func (c *Client) requestRefresh() {
@@ -70,7 +72,7 @@ func (c *Client) refreshOpenVolumes() error {
 	request := &pb.GetOpenVolumes{NodeName: c.options.NodeName, LocalAddress: c.options.LocalAddress}
 	request.AvoidedAddresses, request.SlowAddresses = c.health.listStalledAddresses(c.listOpenDisks())
 	known := map[uint64]*openVolume{}
-	for _, volume := range slices.Concat(previous.replicated, previous.coded) {
+	for _, volume := range slices.Concat(previous.candidates, previous.coded) {
 		if known[volume.Id] = volume; volume.isClosed.Load() {
 			request.ClosedVolumeIds = append(request.ClosedVolumeIds, volume.Id)
 		}
@@ -85,7 +87,9 @@ func (c *Client) refreshOpenVolumes() error {
 		return err
 	}
 	offered := response.GetVolume().GetOpenVolumes()
-	next := &openVolumeSet{c.adoptVolumes(offered.GetReplicated(), known), c.adoptVolumes(offered.GetCoded(), known), offered.GetIsFull()}
+	next := &openVolumeSet{
+		replicated: c.adoptVolumes(offered.GetReplicated(), known), coded: c.adoptVolumes(offered.GetCoded(), known), isFull: offered.GetIsFull(),
+	}
 	if len(next.replicated)+len(next.coded) == 0 && !next.isFull {
 		// A new controller may have nothing to offer yet.
 		next.replicated, next.coded = previous.replicated, previous.coded
@@ -94,8 +98,9 @@ func (c *Client) refreshOpenVolumes() error {
 		// The avoided nodes may answer again before copies are due.
 		next.coded = previous.coded
 	}
+	next.candidates = slices.Concat(next.replicated, c.adoptVolumes(offered.GetAlternatives(), known))
+	c.openVolumes.Store(next)
 	if !slices.Equal(next.replicated, previous.replicated) || !slices.Equal(next.coded, previous.coded) || next.isFull != previous.isFull {
-		c.openVolumes.Store(next)
 		c.health.broadcastChange()
 	}
 	return nil

@@ -43,6 +43,8 @@ func TestGatewaySetsAreLocalBoundedStableAndFair(t *testing.T) {
 				for index, n := range s.nodes {
 					volumes := s.getVolumes(index)
 					require.True(t, volumes.EqualVT(s.getVolumes(index)))
+					require.LessOrEqual(t, len(volumes.Alternatives), min(maxAlternativeCount, totalAlternativeCount/size.nodeCount))
+					require.GreaterOrEqual(t, len(volumes.Replicated)+len(volumes.Alternatives), min(size.nodeCount, minAlternativeCount))
 					require.Equal(t, size.nodeCount >= minCodedNodeCount, len(volumes.Coded) > 0)
 					for kind, records := range [][]*pb.Volume{volumes.Replicated, volumes.Coded} {
 						if len(records) == 0 {

@@ -23,6 +23,9 @@ const (
 	minLocalCount = 3
 	maxLocalCount = 8
 	remoteCount   = 8
+	// A gateway also gets alternatives: totalAlternativeCount for all nodes together, within these limits for each.
+	minAlternativeCount, maxAlternativeCount = 8, 96
+	totalAlternativeCount                    = 8192
 	// extraVolumeCount bounds how far volumes opened on demand grow a pool beyond twice its target.
 	extraVolumeCount = 8
 )
@@ -78,6 +81,7 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 	}
 	if len(volumes.Replicated) > 0 {
 		delete(p.lacksVolumeSince, request.NodeName)
+		volumes.Alternatives = p.selectAlternatives(request.NodeName, avoided, volumes.Replicated)
 		return volumes
 	}
 	if p.isOutOfSpace(nil) {
@@ -183,12 +187,29 @@ func (p *Planner) selectMatchingVolumes(
 		minCount = remoteCount
 	}
 	pool := p.pools[kind]
-	nameHash := sha256.Sum256([]byte(request.NodeName))
-	start := findPosition(pool, binary.BigEndian.Uint64(nameHash[:]))
+	start := findGatewayPosition(pool, request.NodeName)
 	for offset := 0; offset < len(pool) && (len(records) < minCount || len(common) > 0); offset++ {
 		open := pool[(start+offset)%len(pool)]
 		if len(records) < minCount || slices.ContainsFunc(common, func(d *disk) bool { return !open.hasMemberOn(d.node) }) {
 			addVolume(open)
+		}
+	}
+	return records
+}
+
+func findGatewayPosition(pool []*openVolume, nodeName string) int {
+	nameHash := sha256.Sum256([]byte(nodeName))
+	return findPosition(pool, binary.BigEndian.Uint64(nameHash[:]))
+}
+
+// selectAlternatives returns replicated volumes besides selected, in an order that differs between gateways.
+func (p *Planner) selectAlternatives(nodeName string, avoided map[*node]bool, selected []*pb.Volume) (records []*pb.Volume) {
+	pool := p.pools[poolReplicated]
+	start := findGatewayPosition(pool, nodeName)
+	for offset := range min(len(pool), max(totalAlternativeCount/len(p.nodeList), minAlternativeCount), maxAlternativeCount) {
+		open := pool[(start+offset)%len(pool)]
+		if open.record != nil && open.avoidsNodes(avoided) && !open.hasSlowMember() && !slices.Contains(selected, open.record) {
+			records = append(records, open.record)
 		}
 	}
 	return records
