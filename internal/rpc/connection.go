@@ -42,7 +42,6 @@ type clientConnection struct {
 func newClientConnection(client *Client, address string, slot *atomic.Pointer[clientConnection]) *clientConnection {
 	connection := &clientConnection{client: client, address: address, slot: slot, stop: make(chan error, 1)}
 	connection.queue.wakeup, connection.queue.callCount = make(chan struct{}, 1), &connection.calls.callCount
-	connection.queue.canLinger = true
 	return connection
 }
 

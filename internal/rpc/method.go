@@ -2,8 +2,7 @@
 //
 // A frame is a protobuf message and an optional payload that bypasses protobuf. Each connection has
 // one writer that sends whatever is queued when its previous write ends, so calls batch by
-// themselves; only a connection with many calls in progress delays requests briefly. Connections
-// open on demand and close when idle.
+// themselves, and no frame waits for a timer. Connections open on demand and close when idle.
 //
 // Invariants:
 //

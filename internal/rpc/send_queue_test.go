@@ -3,12 +3,9 @@ package rpc
 import (
 	"bytes"
 	"crypto/tls"
-	"math"
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,49 +15,9 @@ import (
 
 // newTestQueue returns the queue of a client connection with callCount calls in progress and no writer.
 func newTestQueue(callCount int64) *sendQueue {
-	queue := &sendQueue{wakeup: make(chan struct{}, 1), callCount: new(atomic.Int64), canLinger: true}
+	queue := &sendQueue{wakeup: make(chan struct{}, 1), callCount: new(atomic.Int64)}
 	queue.callCount.Store(callCount)
 	return queue
-}
-
-// measureLinger queues frameCount requests, takes them as the writer does, and returns its wait.
-func measureLinger(t *testing.T, queue *sendQueue, frameCount, payloadSize int) time.Duration {
-	start := time.Now()
-	for range frameCount {
-		require.NoError(t, queue.enqueueFrame(frameHeader{}, nil, buffer.Slice{Bytes: make([]byte, payloadSize)}))
-	}
-	<-queue.wakeup
-	_, err := queue.takeBatch(math.MaxInt)
-	require.NoError(t, err)
-	require.Equal(t, frameCount, queue.writing.frameCount)
-	queue.writing.resetBatch()
-	return time.Since(start)
-}
-
-func TestRequestsLingerOnlyInASmallBatchOfABusyConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const fullFrameCount = 100
-		busy := newTestQueue(fullFrameCount * lingerDivisor)
-		require.Equal(t, maxLingerTime, measureLinger(t, busy, fullFrameCount-1, 0))
-		require.Zero(t, measureLinger(t, busy, fullFrameCount, 0))
-		require.Zero(t, measureLinger(t, busy, 1, socketWriteSize))
-		time.Sleep(2 * maxLingerTime)
-		require.Empty(t, busy.wakeup, "the timer of a sent batch has fired")
-		require.Zero(t, measureLinger(t, newTestQueue(minLingerCallCount-1), 1, 0))
-		busy.canLinger = false
-		require.Zero(t, measureLinger(t, busy, 1, 0))
-	})
-}
-
-func TestLingeringPausesAfterAWaitThatCollectsFewFrames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue := newTestQueue(1000)
-		require.Equal(t, maxLingerTime, measureLinger(t, queue, minLingerFrameCount-1, 0))
-		for range lingerBackoffCount {
-			require.Zero(t, measureLinger(t, queue, 1, 0))
-		}
-		require.Equal(t, maxLingerTime, measureLinger(t, queue, 1, 0))
-	})
 }
 
 // Callers resend to a node that answers SlowDown, and avoid one that is unreachable.
@@ -99,7 +56,7 @@ func TestInlineWritesNeverBlockAndKeepTheirOrder(t *testing.T) {
 		payload := buffer.Slice{Bytes: bytes.Repeat([]byte{byte(index)}, payloadSize)}
 		require.NoError(t, queue.enqueueFrame(frameHeader{callID: index}, nil, payload))
 	}
-	require.Less(t, queue.queued.frameCount, frameCount, "no frame was written inline")
+	require.Less(t, len(queue.queued.attachments), frameCount, "no frame was written inline")
 	require.True(t, raw.hasOutput(), "no write was partial")
 
 	defer queue.closeQueue(net.ErrClosed)
