@@ -45,14 +45,16 @@ type partLog struct {
 
 // partBuffer holds the part records of one upload that supersede those in its packs.
 type partBuffer struct {
-	key      keys.RangeKey
-	uploadID identifier
-	slot     int
-	// No pack has a part number above storedNumber.
-	storedNumber uint32
-	// parts ascend by number.
+	// parts ascend by number. They are nil once the buffer has left the log.
 	parts []bufferedPart
 	data  []byte
+	slot  int
+	// No pack has a part number above storedNumber.
+	storedNumber uint32
+	// highestNumber is that of the last of parts.
+	highestNumber uint32
+	key           keys.RangeKey
+	uploadID      identifier
 }
 
 // bufferedPart locates a record in partBuffer.data. An empty record removes its part.
@@ -69,8 +71,8 @@ func (b *partBuffer) searchParts(number uint32) (index int, found bool) {
 func (b *partBuffer) setPart(number uint32, record []byte) {
 	part := bufferedPart{number: number, start: uint32(len(b.data)), end: uint32(len(b.data) + len(record))}
 	b.data = append(b.data, record...)
-	if len(b.parts) == 0 || b.parts[len(b.parts)-1].number < number {
-		b.parts = append(b.parts, part)
+	if number > b.highestNumber {
+		b.parts, b.highestNumber = append(b.parts, part), number
 	} else if index, found := b.searchParts(number); found {
 		b.parts[index] = part
 	} else {
@@ -90,7 +92,7 @@ func (l *partLog) addBuffer(key keys.RangeKey, uploadID identifier, storedNumber
 
 func (l *partLog) removeBuffer(buffer *partBuffer) {
 	delete(l.buffers, buffer.uploadID)
-	l.slots[buffer.slot] = nil
+	l.slots[buffer.slot], buffer.parts, buffer.data = nil, nil, nil
 }
 
 func (l *partLog) beginItem(kind int, buffer *partBuffer) []byte {
@@ -99,13 +101,17 @@ func (l *partLog) beginItem(kind int, buffer *partBuffer) []byte {
 
 // logPart adds a part record of upload, before upload marks its number.
 func (l *partLog) logPart(key keys.RangeKey, upload *openUpload, number uint32, record []byte) {
-	buffer := l.buffers[upload.id]
+	buffer := upload.buffer
+	if buffer == nil || buffer.parts == nil {
+		buffer = l.buffers[upload.id]
+	}
 	if buffer == nil {
 		buffer = l.addBuffer(key, upload.id, upload.highestNumber)
 		l.openSegment = packed.AppendField(append(l.beginItem(itemOpen, buffer), upload.id[:]...), key)
 	}
 	l.openSegment = appendNumberedPart(l.beginItem(itemPart, buffer), number, record)
 	buffer.setPart(number, record)
+	upload.buffer = buffer
 }
 
 // logClose drops buffer, whose parts the caller has written to packs.
@@ -179,6 +185,7 @@ func (t *transaction) writeOutPartLog() {
 	for _, buffer := range l.slots {
 		if buffer != nil {
 			t.writePacks(buffer)
+			l.removeBuffer(buffer)
 		}
 	}
 	nextSequence := l.firstSequence + uint64(l.segmentCount)

@@ -191,8 +191,8 @@ func (s partSet) scanParts(firstNumber uint32, visit func(*partRecord) bool) {
 
 // findHighestNumber returns 0 if there is no part.
 func (s partSet) findHighestNumber() (highestNumber uint32) {
-	if s.buffer != nil && len(s.buffer.parts) > 0 {
-		highestNumber = s.buffer.parts[len(s.buffer.parts)-1].number
+	if s.buffer != nil {
+		highestNumber = s.buffer.highestNumber
 	}
 	for recordKey, value := range s.reader.scanRecordsBackward(getPartBounds(s.key, s.contentID, 1)) {
 		s.reader.visitStoredParts(parsePartNumber(recordKey), value, func(number uint32, _ []byte) bool {
@@ -238,7 +238,7 @@ func (t *transaction) sealParts(key keys.RangeKey, uploadID identifier, isPacked
 	}
 	buffer := t.openParts(key, uploadID).buffer
 	if buffer != nil {
-		t.partLog.logClose(buffer)
+		defer t.partLog.logClose(buffer)
 	} else {
 		buffer = &partBuffer{key: key, uploadID: uploadID, storedNumber: object.MaxPartCount}
 	}
