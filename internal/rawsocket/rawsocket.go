@@ -1,9 +1,5 @@
-// Package rawsocket reads and writes sockets without telling the Go scheduler of each system call.
-//
-// The sockets of package net never block, yet each call wakes the runtime's monitor thread, which
-// then polls every 20 µs and hands the caller's processor to another thread. On a virtual machine
-// those wake-ups cost as much as the call; see journal/wake-ups.md. Waiting, deadlines and Close
-// remain those of package net.
+// Package rawsocket adds to a TCP connection the calls that package net lacks: a write that does not wait, and a
+// read that takes its buffer only once bytes have arrived. Waiting, deadlines and Close remain those of package net.
 package rawsocket
 
 import (
@@ -13,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/rangestore/rangestore/internal/buffer"
 )
@@ -31,7 +29,7 @@ type transfer struct {
 	head, tail []byte
 	shouldWait bool
 	count      int
-	errno      syscall.Errno
+	err        error
 	// A read without head takes a buffer of bufferSize bytes, and leaves it in received.
 	bufferSize int
 	received   *buffer.Buffer
@@ -59,48 +57,50 @@ func (t *transfer) tryRead(descriptor uintptr) (isDone bool) {
 }
 
 // readOnce and writeOnce prefer the socket calls, which bypass the kernel's file layer.
+// callSocket calls recvfrom or sendto, which bypass the kernel's file layer. Package unix allocates for the first, and drops the
+// count of the second.
+func callSocket(trap, descriptor uintptr, data []byte, flags uintptr) (int, error) {
+	count, _, errno := syscall.Syscall6(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}
+
 func (t *transfer) readOnce(descriptor uintptr, destination []byte) (isDone bool) {
 	for {
-		count, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, descriptor,
-			uintptr(unsafe.Pointer(&destination[0])), uintptr(len(destination)), 0, 0, 0)
-		switch errno {
-		case 0:
-			t.count = int(count)
-		case syscall.EINTR:
-			continue
-		case syscall.EAGAIN:
+		switch count, err := callSocket(unix.SYS_RECVFROM, descriptor, destination, 0); err {
+		case nil:
+			t.count = count
+			return true
+		case unix.EINTR:
+		case unix.EAGAIN:
 			return false
+		default:
+			t.err = err
+			return true
 		}
-		t.errno = errno
-		return true
 	}
 }
 
-func (t *transfer) writeOnce(descriptor uintptr) (count uintptr, errno syscall.Errno) {
+func (t *transfer) writeOnce(descriptor uintptr) (int, error) {
 	if len(t.tail) == 0 {
-		count, _, errno = syscall.RawSyscall6(syscall.SYS_SENDTO, descriptor,
-			uintptr(unsafe.Pointer(&t.head[0])), uintptr(len(t.head)), syscall.MSG_NOSIGNAL, 0, 0)
-		return count, errno
+		return callSocket(unix.SYS_SENDTO, descriptor, t.head, unix.MSG_NOSIGNAL)
 	}
-	vectors := [2]syscall.Iovec{{Base: unsafe.SliceData(t.head)}, {Base: unsafe.SliceData(t.tail)}}
-	vectors[0].SetLen(len(t.head))
-	vectors[1].SetLen(len(t.tail))
-	count, _, errno = syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors)), uintptr(len(vectors)))
-	return count, errno
+	return unix.Writev(int(descriptor), [][]byte{t.head, t.tail})
 }
 
 func (t *transfer) writeRest(descriptor uintptr) (isDone bool) {
 	for len(t.head)+len(t.tail) > 0 {
-		count, errno := t.writeOnce(descriptor)
-		switch errno {
-		case 0:
-			headCount := min(int(count), len(t.head))
-			t.head, t.tail, t.count = t.head[headCount:], t.tail[int(count)-headCount:], t.count+int(count)
-		case syscall.EINTR:
-		case syscall.EAGAIN:
+		switch count, err := t.writeOnce(descriptor); err {
+		case nil:
+			headCount := min(count, len(t.head))
+			t.head, t.tail, t.count = t.head[headCount:], t.tail[count-headCount:], t.count+count
+		case unix.EINTR:
+		case unix.EAGAIN:
 			return !t.shouldWait
 		default:
-			t.errno = errno
+			t.err = err
 			return true
 		}
 	}
@@ -109,10 +109,10 @@ func (t *transfer) writeRest(descriptor uintptr) (isDone bool) {
 
 // takeResult resets the transfer. waitErr is a timeout, or the use of a closed connection.
 func (t *transfer) takeResult(operation string, waitErr error) (int, error) {
-	count, errno := t.count, t.errno
-	t.head, t.tail, t.count, t.errno = nil, nil, 0, 0
-	if errno != 0 {
-		return count, os.NewSyscallError(operation, errno)
+	count, err := t.count, t.err
+	t.head, t.tail, t.count, t.err = nil, nil, 0, nil
+	if err != nil {
+		return count, os.NewSyscallError(operation, err)
 	}
 	return count, waitErr
 }

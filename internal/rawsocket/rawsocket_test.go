@@ -17,7 +17,7 @@ import (
 // overflowSize exceeds the kernel's buffers at both ends.
 const overflowSize = 64 << 20
 
-func connectPair(t *testing.T) (dialed, accepted *Conn) {
+func connectPair(t testing.TB) (dialed, accepted *Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -72,4 +72,36 @@ func TestCloseAndResetFailARead(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ECONNRESET)
 	_, err = peer.Write([]byte{1})
 	require.ErrorIs(t, err, syscall.EPIPE)
+}
+
+func TestReadBufferReturnsWhatHasArrivedAndThenTheEnd(t *testing.T) {
+	sender, receiver := connectPair(t)
+	require.NoError(t, receiver.SetReadDeadline(time.Now().Add(time.Millisecond)))
+	received, err := receiver.ReadBuffer(2)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.Nil(t, received)
+	require.NoError(t, receiver.SetReadDeadline(time.Time{}))
+	_, err = sender.Write([]byte("abc"))
+	require.NoError(t, err)
+	require.NoError(t, sender.CloseWrite())
+	for _, expected := range []string{"ab", "c"} {
+		received, err = receiver.ReadBuffer(2)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(received.Bytes))
+	}
+	_, err = receiver.ReadBuffer(2)
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func BenchmarkSmallTransfer(b *testing.B) {
+	sender, receiver := connectPair(b)
+	data := make([]byte, 200)
+	b.ReportAllocs()
+	for b.Loop() {
+		_, _ = sender.Write(data)
+		_, _ = sender.WritePair(data, data)
+		_, _ = io.ReadFull(receiver, data)
+		_, _ = io.ReadFull(receiver, data)
+		_, _ = io.ReadFull(receiver, data)
+	}
 }
