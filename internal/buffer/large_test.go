@@ -1,12 +1,16 @@
 package buffer
 
 import (
+	"os"
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"testing/synctest"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestLargeBuffersSurviveCollectionsUntilTheyAreUnused(t *testing.T) {
@@ -32,4 +36,13 @@ func TestFreeBytesAreBounded(t *testing.T) {
 		list.putBuffer(released)
 	}
 	require.Equal(t, maxFreeBytes, list.freeBytes)
+}
+
+func TestNewLargeBufferIsMappedBeforeItsUse(t *testing.T) {
+	debug.FreeOSMemory()
+	memory := new(freeList).takeBuffer(23).memory
+	pageStates := make([]byte, (len(memory)+os.Getpagesize()-1)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&memory[0])), uintptr(len(memory)), uintptr(unsafe.Pointer(&pageStates[0])))
+	require.Zero(t, errno)
+	require.NotContains(t, pageStates, byte(0))
 }
