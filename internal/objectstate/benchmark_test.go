@@ -147,6 +147,24 @@ func BenchmarkGetEndOfLargeImage(b *testing.B) {
 	timeQuery(b, store, "image", makeGetQuery(&pb.GetObject{Range: &pb.ByteRange{Last: new(int64(100))}, MaxParts: 100}))
 }
 
+// BenchmarkGetObject reads keys with a Zipf distribution from a store that has tables in several levels and a partly full memtable.
+func BenchmarkGetObject(b *testing.B) {
+	const objectCount = 700_000
+	store := newLockedBucket(b, objectstatetest.NewDiskStore(b))
+	putObjects(b, store, objectCount, makeImageKey)
+	query, err := makeGetQuery(&pb.GetObject{MaxParts: 100}).MarshalVT()
+	require.NoError(b, err)
+	popularity := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, objectCount-1)
+	b.ReportAllocs()
+	for b.Loop() {
+		key := makeKey(makeImageKey(int(popularity.Uint64() * 7919 % objectCount)))
+		store.ReadRange(key, func(view statemachine.View) error {
+			_, err := objectstate.RunQuery(view, key, query)
+			return err
+		})
+	}
+}
+
 func BenchmarkListPage(b *testing.B) {
 	store := newLockedBucket(b, objectstatetest.NewDiskStore(b))
 	putObjects(b, store, 100_000, makeImageKey)

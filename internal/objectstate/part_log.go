@@ -15,11 +15,15 @@ import (
 // Segments are replicated records like any other, and the state of the range alone decides when they are written out
 // to packs. So views, restarts, snapshots and checksums need no special case. See journal/part-log.md.
 
-// Every replica must write the log out at the same entry, so these limits are part of the format. They bound the memory
-// of a range, the duration of a write-out, and what a query about an open upload reads.
+// A log is written out above a size that grows with its open uploads, so that a write-out fills their packs instead of
+// rewriting each for a few parts. The limit bounds the memory of a range, the duration of a write-out, and what a query
+// about an open upload reads. Every replica must write out at the same entry, so these values are part of the format.
 const (
-	maxPartLogSize         = 512 << 10
-	maxPartLogSegmentCount = 2048
+	partLogSizePerUpload = 4 << 10
+	minPartLogSizeLimit  = 512 << 10
+	maxPartLogSizeLimit  = 4 << 20
+	// segmentOverhead is added to the size of each segment.
+	segmentOverhead = 128
 )
 
 // A segment is a sequence of items. Each starts with the varint slot<<itemKindBits | kind, where slot identifies an upload.
@@ -171,7 +175,8 @@ func (r *reader) getPartLog() *partLog {
 // storeOpenSegment ends an entry. A log that is full, or that no upload needs, is written out instead.
 func (t *transaction) storeOpenSegment() {
 	l := t.partLog
-	if len(l.buffers) == 0 || l.segmentCount == maxPartLogSegmentCount || l.size+len(l.openSegment) > maxPartLogSize {
+	sizeLimit := min(max(len(l.buffers)*partLogSizePerUpload, minPartLogSizeLimit), maxPartLogSizeLimit)
+	if len(l.buffers) == 0 || l.size+len(l.openSegment)+l.segmentCount*segmentOverhead > sizeLimit {
 		t.writeOutPartLog()
 		return
 	}

@@ -45,10 +45,10 @@ func (u *trackedUpload) verifyParts(t *testing.T, store *objectstatetest.Store, 
 	}
 }
 
-// The entries are small enough to reach the limit of segments, or large enough to reach that of bytes. One replica
-// keeps its memory, and the other replays its log from the records at random entries.
+// Both small and large entries fill the log several times. One replica keeps its memory, and the other
+// replays its log from the records at random entries.
 func TestPartLogIsBoundedAndEqualOnReplicas(t *testing.T) {
-	for _, testCase := range []struct{ entryCount, maxCommandCount int }{{5000, 1}, {150, 400}} {
+	for _, testCase := range []struct{ entryCount, maxCommandCount int }{{8000, 1}, {150, 400}} {
 		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
 			t.Parallel()
 			random, now := rand.New(rand.NewPCG(uint64(testCase.entryCount), 0)), makeTime(0)
@@ -125,12 +125,25 @@ func (u *trackedUpload) generateCommand(random *rand.Rand, now *pb.CommandTime) 
 }
 
 func requireBoundedPartLog(t *testing.T, store *objectstatetest.Store) {
-	records, size := store.DumpRecords(keys.ColumnPartLog), 0
-	for _, value := range records {
-		size += len(value)
+	size := 0
+	for _, value := range store.DumpRecords(keys.ColumnPartLog) {
+		size += len(value) + 128
 	}
-	require.LessOrEqual(t, len(records), 1+2048)
-	require.LessOrEqual(t, size, 10+512<<10)
+	require.Less(t, size, 513<<10)
+}
+
+// With a fixed size of the log, each write-out would rewrite every pack for one or two parts.
+func TestManyUploadsInOneRangeWriteFewBytesPerPart(t *testing.T) {
+	const uploadCount, partCount = 3000, 64
+	store, uploadIDs := newLockedBucket(t, objectstatetest.NewStore(t)), make([][]byte, uploadCount)
+	for index := range uploadIDs {
+		uploadIDs[index] = applySuccessfully(t, store, makeImageKey(index), objectstatetest.NewCreateUpload(makeTime(0), nil)).UploadId
+	}
+	applyInBatches(t, store, uploadCount*partCount, func(index int) (string, *pb.Command) {
+		part := objectstatetest.NewPart(uint32(1+index/uploadCount), 4096, startUptime, testVolumeID)
+		return makeImageKey(index % uploadCount), objectstatetest.NewCommitPart(makeTime(0), uploadIDs[index%uploadCount], part)
+	})
+	require.Less(t, store.DB.Metrics().WAL.BytesIn/(uploadCount*partCount), uint64(150))
 }
 
 func TestUploadOfVersion2HasOneRecordPerPart(t *testing.T) {
