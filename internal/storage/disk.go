@@ -125,7 +125,7 @@ func (s *Service) openDisk(directory string, policy openPolicy) (_ *disk, err er
 	_ = readStateFile(options.FS, filepath.Join(directory, mountsFileName), &d.storedMounts) // The other disks have it too.
 	d.store, err = volumefile.Open(volumefile.Options{
 		FS: s.metrics.newMeteredFS(options.FS, directory), Directory: d.getMemberDirectory(), DiskID: d.id,
-		MaxMemberSize: options.MaxMemberSize, Meter: options.Meter, Logger: options.Logger,
+		MaxMemberSize: options.MaxMemberSize, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, err

@@ -51,10 +51,7 @@ type Member struct {
 	queue []*commitGroup
 	// isCommitting means that a goroutine is draining queue.
 	isCommitting bool
-	// batchStartedAt belongs to that goroutine, and closing lingerEnded ends its lingerIfDue.
-	batchStartedAt time.Time
-	lingerEnded    chan struct{}
-	isSealed       bool
+	isSealed     bool
 	// closeErr is returned for every operation once the member is removed or closed.
 	closeErr error
 	// acceptedBytes and acceptedCount measure the client writes, to detect that the member is full.

@@ -17,7 +17,6 @@ import (
 	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/slownode/syncmeter"
-	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 const (
@@ -46,9 +45,7 @@ type Options struct {
 	// IdleDelay is how long a member must stay unchanged before it is rewritten for a small gain, or
 	// while open. The default is 5 seconds.
 	IdleDelay time.Duration
-	// Meter, if set, makes batches larger while the process waits for CPUs.
-	Meter  *starvation.Meter
-	Logger *slog.Logger
+	Logger    *slog.Logger
 }
 
 // Store holds the members in one directory.
