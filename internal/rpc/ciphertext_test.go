@@ -47,15 +47,19 @@ func (s *recordingStream) Write(source []byte) (int, error) {
 	return s.stream.Write(source)
 }
 
-func (s *recordingStream) TryWrite(source []byte) (int, error) { return s.Write(source) }
+func (s *recordingStream) TryWritePair(head, tail []byte) (int, error) {
+	return s.WritePair(head, tail)
+}
 
 func (s *recordingStream) WritePair(head, tail []byte) (int, error) {
-	if size := len(tail); s.damagePayload != nil {
+	size := len(tail)
+	if size > 0 && s.damagePayload != nil {
 		if tail = s.damagePayload(slices.Clone(tail)); len(tail) < size {
 			defer s.Close()
 		}
 	}
-	return s.Write(slices.Concat(head, tail))
+	_, err := s.Write(slices.Concat(head, tail))
+	return len(head) + size, err
 }
 
 // findContent reports in which directions content was visible.
@@ -140,7 +144,7 @@ func TestOnlyDeclaredCiphertextBypassesTLSAndOnlyBetweenCurrentReleases(t *testi
 			if test.response {
 				method = method.WithUnverifiedResponse()
 			}
-			for seed, size := range []int{minBypassSize, 1 << 20} {
+			for seed, size := range []int{maxCopiedPayloadSize + 1, 64 << 10, 1 << 20} {
 				message, payload := makeRandomBytes(100, 32), makeRandomBytes(byte(seed), size)
 				pair.checkMirror(t, method, message, payload)
 				require.Equal(t, test.expectedVisibility, pair.wire.findContent(payload[:32]))

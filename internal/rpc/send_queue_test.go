@@ -33,6 +33,11 @@ func TestClosedQueueReportsItsErrorEvenIfItWasFull(t *testing.T) {
 
 // The peer reads nothing until the kernel's buffers are full, so one inline write is partial.
 func TestInlineWritesNeverBlockAndKeepTheirOrder(t *testing.T) {
+	t.Run("inside TLS", func(t *testing.T) { checkInlineWrites(t, 0) })
+	t.Run("outside TLS", func(t *testing.T) { checkInlineWrites(t, flagBypass) })
+}
+
+func checkInlineWrites(t *testing.T, flags frameFlags) {
 	const frameCount, payloadSize = 1024, 64 << 10
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -47,21 +52,23 @@ func TestInlineWritesNeverBlockAndKeepTheirOrder(t *testing.T) {
 	defer accepted.Close()
 	queue, raw := newTestQueue(0), newSocket(dialed, new(atomic.Bool))
 	queue.secured, queue.raw = tls.Client(raw, credentials.config), raw
-	receiver, handshakes := tls.Server(accepted, credentials.config), make(chan error, 1)
+	receiving := newSocket(accepted, new(atomic.Bool))
+	receiver, handshakes := tls.Server(receiving, credentials.config), make(chan error, 1)
 	go func() { handshakes <- receiver.Handshake() }()
 	require.NoError(t, queue.secured.Handshake())
 	require.NoError(t, <-handshakes)
+	queue.attachConnection(queue.secured, raw)
 
 	for index := range uint64(frameCount) {
 		payload := buffer.Slice{Bytes: bytes.Repeat([]byte{byte(index)}, payloadSize)}
-		require.NoError(t, queue.enqueueFrame(frameHeader{callID: index}, nil, payload))
+		require.NoError(t, queue.enqueueFrame(frameHeader{callID: index, flags: flags}, nil, payload))
 	}
 	require.Less(t, len(queue.queued.attachments), frameCount, "no frame was written inline")
 	require.True(t, raw.hasOutput(), "no write was partial")
 
 	defer queue.closeQueue(net.ErrClosed)
 	go func() { _ = queue.runWriter() }()
-	reader := frameReader{secured: receiver}
+	reader := frameReader{secured: receiver, raw: receiving}
 	for index := range uint64(frameCount) {
 		header, _, payload, err := reader.readFrame()
 		require.NoError(t, err)

@@ -118,7 +118,9 @@ func (c *memoryConnection) Write(source []byte) (int, error) {
 	return c.output.content.Write(source)
 }
 
-func (c *memoryConnection) TryWrite(source []byte) (int, error) { return c.Write(source) }
+func (c *memoryConnection) TryWritePair(head, tail []byte) (int, error) {
+	return c.WritePair(head, tail)
+}
 
 func (c *memoryConnection) WritePair(head, tail []byte) (int, error) {
 	return c.Write(slices.Concat(head, tail))
