@@ -1,6 +1,8 @@
 package clusterversion
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -14,15 +16,24 @@ type Command interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
+// MaxEncodingOverhead is how much longer than its SizeVT an encoded command can be.
+const MaxEncodingOverhead = 3
+
 // EncodeCommand marshals a command for the log. It requires version Base unless it names a version itself.
 func EncodeCommand(command Command) ([]byte, error) {
-	size := command.SizeVT()
-	encoded := make([]byte, 0, size+4)
-	if command.GetRequiredVersion() == 0 {
-		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, requiredVersionField, protowire.VarintType), uint64(Base))
-	}
-	start := len(encoded)
-	encoded = encoded[:start+size]
-	_, err := command.MarshalToSizedBufferVT(encoded[start:])
+	_, encoded, err := AppendCommandField(nil, command)
 	return encoded, err
+}
+
+// AppendCommandField appends the result of EncodeCommand with a varint length, and also returns it as a part of extended.
+func AppendCommandField(destination []byte, command Command) (extended, encoded []byte, err error) {
+	prefix := make([]byte, 0, MaxEncodingOverhead)
+	if command.GetRequiredVersion() == 0 {
+		prefix = protowire.AppendVarint(protowire.AppendTag(prefix, requiredVersionField, protowire.VarintType), uint64(Base))
+	}
+	size := len(prefix) + command.SizeVT()
+	extended = protowire.AppendVarint(slices.Grow(destination, protowire.SizeBytes(size)), uint64(size))
+	encoded = extended[len(extended):][:size:size]
+	_, err = command.MarshalToSizedBufferVT(encoded[copy(encoded, prefix):])
+	return extended[:len(extended)+size], encoded, err
 }

@@ -1,6 +1,7 @@
 package clusterversion
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -12,7 +13,17 @@ type Schema struct {
 	name protoreflect.FullName
 	// fields is indexed by field number, and has nil for the unknown ones.
 	fields []*fieldSchema
+	// shortFields is indexed by a tag of one byte.
+	shortFields [0x80]shortKind
 }
+
+// shortKind is nonzero for a field whose value needs no check.
+type shortKind uint8
+
+const (
+	shortVarint shortKind = 1 + iota
+	shortBytes
+)
 
 type fieldSchema struct {
 	wireType                    protowire.Type
@@ -45,14 +56,32 @@ func buildSchema(descriptor protoreflect.MessageDescriptor) *Schema {
 		}
 		schema.fields = append(schema.fields, make([]*fieldSchema, max(0, int(field.Number())+1-len(schema.fields)))...)
 		schema.fields[field.Number()] = entry
+		if tag := protowire.EncodeTag(field.Number(), entry.wireType); tag < uint64(len(schema.shortFields)) {
+			schema.shortFields[tag] = entry.getShortKind()
+		}
 	}
 	return schema
+}
+
+func (f *fieldSchema) getShortKind() shortKind {
+	switch {
+	case f.message != nil || f.enum != nil || f.isRequiredVersion:
+	case f.wireType == protowire.VarintType:
+		return shortVarint
+	case f.wireType == protowire.BytesType:
+		return shortBytes
+	}
+	return 0
 }
 
 // CheckMessage returns ErrUnsupported unless this build knows every field and enum value of an encoded message, and
 // supports its required_version. It reads the wire format, because reflection would cost as much as applying a command.
 func (s *Schema) CheckMessage(encoded []byte) error {
 	for len(encoded) > 0 {
+		if size := s.measureShortField(encoded); size > 0 {
+			encoded = encoded[size:]
+			continue
+		}
 		number, wireType, size := protowire.ConsumeTag(encoded)
 		if size < 0 || int(number) >= len(s.fields) || s.fields[number] == nil {
 			return fmt.Errorf("%w: %s has the unknown field %d", ErrUnsupported, s.name, number)
@@ -63,6 +92,27 @@ func (s *Schema) CheckMessage(encoded []byte) error {
 		}
 	}
 	return nil
+}
+
+// measureShortField returns the size of the first field if that is valid, has a tag of one byte, and is an unconstrained varint
+// or a short byte string. Most fields are such. Otherwise it returns 0.
+func (s *Schema) measureShortField(encoded []byte) int {
+	if len(encoded) < 2 || encoded[0] >= 0x80 {
+		return 0
+	}
+	switch tag := encoded[0]; s.shortFields[tag] {
+	case shortVarint:
+		for index := 1; index < min(len(encoded), binary.MaxVarintLen64); index++ {
+			if encoded[index] < 0x80 {
+				return index + 1
+			}
+		}
+	case shortBytes:
+		if end := 2 + int(encoded[1]); encoded[1] < 0x80 && end <= len(encoded) {
+			return end
+		}
+	}
+	return 0
 }
 
 var errMalformed = fmt.Errorf("%w: the encoding is unknown", ErrUnsupported)
