@@ -6,13 +6,18 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
 )
 
 // checkPrecondition returns an encoded pb.Outcome, which is empty for "proceed".
-func (s *service) checkPrecondition(ctx context.Context, key keys.RangeKey, body []byte) ([]byte, error) {
+func (s *service) checkPrecondition(ctx context.Context, label admission.Label, key keys.RangeKey, body []byte) ([]byte, error) {
+	if err := checkCommand(key, body); err != nil {
+		return nil, err
+	}
 	command := new(pb.Command)
 	if err := command.UnmarshalVT(body); err != nil {
 		return nil, err
@@ -29,7 +34,7 @@ func (s *service) checkPrecondition(ctx context.Context, key keys.RangeKey, body
 		case err != nil:
 			return nil, err
 		case !wouldProceed:
-			result, err := s.logRejection(ctx, key, body)
+			result, err := s.logRejection(ctx, label, key, body)
 			if err == nil {
 				// The jitter keeps the losers of one round from returning together.
 				time.Sleep(backoff - rand.N(backoff/4+1) - time.Since(start))
@@ -60,13 +65,13 @@ func (s *service) previewPrecondition(key keys.RangeKey, command *pb.Command) (w
 }
 
 // logRejection proposes a check that is expected to fail, and returns its outcome.
-func (s *service) logRejection(ctx context.Context, key keys.RangeKey, command []byte) ([]byte, error) {
+func (s *service) logRejection(ctx context.Context, label admission.Label, key keys.RangeKey, command []byte) ([]byte, error) {
 	type outcome struct {
 		result []byte
 		err    error
 	}
 	outcomes := make(chan outcome, 1)
-	s.Store.Propose(key, command, func(result []byte, err error) { outcomes <- outcome{result, err} })
+	s.Store.ProposeWithLabel(label, key, command, replica.ResultFunc(func(result []byte, err error) { outcomes <- outcome{result, err} }))
 	select {
 	case applied := <-outcomes:
 		return applied.result, applied.err

@@ -93,6 +93,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	n.joinCluster(membership.Options{
 		ListRanges: store.ListReplicas, OnNewerRanges: store.LearnDescriptors,
 		OnConfig: func(config *pb.ClusterConfig) {
+			store.SetClusterVersion(config.ClusterVersion)
 			store.SetRangeMaxSize(config.Settings.RangeMaxSize)
 			store.SetScrubInterval(time.Duration(config.Settings.ScrubIntervalUs) * time.Microsecond)
 		},

@@ -581,7 +581,8 @@ func (x *RangeResponse) GetIsDiverged() bool {
 // CommandBatch is the commands of one class that a caller has for one node. It requires cluster version 3.
 type CommandBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each command: its tenant and its timeout in milliseconds as varints, then its key and its body, each with a varint length.
+	// A varint count. Then for each command: its tenant and its timeout in milliseconds as varints, and its key and its body,
+	// each with a varint length.
 	Commands      []byte `protobuf:"bytes,1,opt,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

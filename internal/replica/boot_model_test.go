@@ -132,6 +132,30 @@ func (m *modelRun) restartCleanly(*simulatedNode, keys.RangeKey) {
 	m.nodes[index].restartFrom(image)
 }
 
+// writeAndRestoreStoppedDisks is writeAndRestore with images that have a shutdown marker, on hosts without a mark. Only the boot
+// numbers show that they are stale.
+func (m *modelRun) writeAndRestoreStoppedDisks(key keys.RangeKey) {
+	images := map[int]*vfs.MemFS{}
+	for _, index := range m.victims {
+		images[index] = m.nodes[index].stopCleanly()
+		m.nodes[index].restartFrom(images[index])
+	}
+	m.runTicks(2*silenceTicks, m.listAll()...)
+	leader := m.findLeader(key)
+	if leader == nil {
+		return
+	}
+	m.writeKey(leader, key)
+	m.deliverAll(append([]int{leader.index}, m.victims...)...)
+	m.inFlight = nil
+	for _, index := range m.victims {
+		m.nodes[index].host = simulatedHost{}
+		m.nodes[index].restartFrom(images[index])
+	}
+	m.connected = m.chooseGroup(m.victims[0])
+	m.runTicks(m.random.IntN(4*silenceTicks), m.connected...)
+}
+
 // changeWitnesses starts the numbering, or replaces one listed witness, or erases or restores the one that is unreliable.
 func (m *modelRun) changeWitnesses(*simulatedNode, keys.RangeKey) {
 	m.areAnswersLost, m.isControllerUp = m.random.IntN(3) == 0, m.random.IntN(3) == 0

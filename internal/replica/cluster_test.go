@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -134,6 +135,7 @@ func (n *testNode) startStore() {
 		},
 	})
 	require.NoError(t, err)
+	s.SetClusterVersion(clusterversion.Latest)
 	n.store.Store(s)
 	n.resumeRanges()
 	file, err := n.listener.File()

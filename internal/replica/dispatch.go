@@ -22,6 +22,10 @@ func (s *Store) receiveBatch(batch *pb.RaftBatch) {
 	if s.isStopped() || s.handleReplacement(batch) || batch.ClusterId != s.clusterID.Load() {
 		return
 	}
+	if hasProbes(batch) {
+		s.prober.receiveBatch(batch)
+		return
+	}
 	sender := s.transport.getPeer(batch.FromStoreId, batch.FromAddress)
 	if !sender.recordBatch(batch) {
 		return

@@ -8,7 +8,7 @@
 //  2. A range boundary falls only between range keys, and a split is one atomic batch.
 //  3. The spans of a store's replicas are disjoint, and the store has no record outside them.
 //  4. A read is confirmed by a quorum after it arrived. Its bounds check and the opening of its
-//     iterator are atomic with respect to splits, snapshots and removal.
+//     iterator are atomic with respect to splits, snapshots and removal; see term_probe.go.
 //  5. A replica that can have existed in an earlier boot handles no Raft message until it has
 //     recovered, because its disk may have been restored from an old image. Replicas that have not
 //     recovered do not vouch for each other. Package evidence proves when a disk is current; every synced write
@@ -23,8 +23,8 @@
 //     while another voter can restore them; see damage.go and repair.go.
 //  11. A replica whose records are in doubt neither serves nor sends a snapshot; see unconfirmed.go.
 //
-// Lock order: Store.installMutex, replica.mutex, logWriter.flushMutex, registry.mutex, then the
-// leaf locks (apply permits, inbox, status, peer, queue).
+// Lock order: Store.installMutex, replica.mutex, logWriter.flushMutex, registry.mutex, probeTracker.mutex,
+// then the leaf locks (apply permits, inbox, rounds, status, peer, queue).
 //
 // All work runs in functions that do one step and return (runTick, processInbox, flushWrites, ...).
 // Store.startWorkers calls them from goroutines; the model check calls them in a seeded order.

@@ -6,27 +6,31 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// Heartbeat responses for an earlier read arrive again after the leader has been deposed.
+// Heartbeat responses, or answers to a probe, for an earlier read arrive again after the leader has been deposed.
 func TestDelayedHeartbeatResponsesDoNotConfirmLaterRead(t *testing.T) {
-	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
-		first := s.nodes[1].startRead(key)
-		s.deliverOneWay(1, 0)
-		delayed := slices.Clone(s.inFlight)
-		s.deliverAll(0, 1, 2)
-		require.True(t, first.isSuccess())
+	for _, version := range []clusterversion.Version{clusterversion.Base, clusterversion.Third} {
+		requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+			s.nodes[1].SetClusterVersion(version)
+			first := s.nodes[1].startRead(key)
+			s.deliverOneWay(1, 0)
+			delayed := slices.Clone(s.inFlight)
+			s.deliverAll(0, 1, 2)
+			require.True(t, first.isSuccess())
 
-		s.electLeader(key, 2, 0)
-		require.True(t, s.writeAmong(key, 2, 0).isSuccess())
-		second := s.nodes[1].startRead(key)
-		s.deliverAll(1)
-		s.inFlight = delayed
-		s.deliverOneWay(0, 1)
-		require.False(t, second.isAnswered)
-	})
+			s.electLeader(key, 2, 0)
+			require.True(t, s.writeAmong(key, 2, 0).isSuccess())
+			second := s.nodes[1].startRead(key)
+			s.deliverAll(1)
+			s.inFlight = delayed
+			s.deliverOneWay(0, 1)
+			require.False(t, second.isAnswered)
+		})
+	}
 }
 
 // The commit index on disk is behind the applied index, because it is written only with entries.

@@ -8,10 +8,20 @@ type inbox struct {
 	localResponses     []*raftpb.Message
 	finishedWriteCount int
 	proposals          []proposal
-	reads              []read
+	// heldProposals wait for the end of the store's round.
+	heldProposals []proposal
+	reads         []read
 	// calls run under the replica's mutex.
 	calls                                   []func()
 	hasTick, isQueryDue, hasLivenessChanged bool
+}
+
+func (in *inbox) releaseHeldProposals() {
+	if len(in.proposals) == 0 {
+		in.proposals, in.heldProposals = in.heldProposals, in.proposals
+	} else {
+		in.proposals, in.heldProposals = append(in.proposals, in.heldProposals...), recycleSlice(in.heldProposals)
+	}
 }
 
 // postToInbox changes the inbox and schedules the replica.
@@ -43,6 +53,7 @@ func (r *replica) processInbox() {
 	r.inboxMutex.Lock()
 	in := r.inbox
 	r.inbox, r.hasNewWork = r.spareInbox, false
+	r.inbox.heldProposals = in.heldProposals
 	r.inboxMutex.Unlock()
 
 	if size := getMessageDataSize(in.messages); size > 0 {
@@ -58,7 +69,7 @@ func (r *replica) processInbox() {
 		messages: recycleSlice(in.messages), localResponses: recycleSlice(in.localResponses),
 		proposals: recycleSlice(in.proposals), reads: recycleSlice(in.reads),
 	}
-	r.mutex.Unlock()
+	applied := r.unlockReplica()
 
 	r.inboxMutex.Lock()
 	hasNewWork := r.hasNewWork
@@ -67,6 +78,7 @@ func (r *replica) processInbox() {
 	if hasNewWork {
 		r.store.scheduler.pushItem(r)
 	}
+	r.sendResults(applied)
 }
 
 // recycleSlice empties a slice for reuse, unless it is too large for thousands of replicas to keep.

@@ -289,8 +289,7 @@ func (r *replica) proposeControl(control *pb.RangeControl, isMembershipChange bo
 		// Raft would silently replace a membership change by an empty entry.
 		return errBusy
 	}
-	r.requests.lastID++
-	control.ProposalId = r.requests.lastID
+	control.ProposalId = r.requests.allocateEntryID()
 	data, err := control.MarshalVT()
 	if err != nil {
 		return err

@@ -54,6 +54,18 @@ func (r *replica) recordLoad(proposals []proposal, reads []read) {
 	}
 }
 
+// recordProbedLoad counts reads that term probes have confirmed. sampledKeys has one key per readsPerCommand reads.
+func (r *replica) recordProbedLoad(count int, sampledKeys []keys.RangeKey) {
+	if !r.isLeader() {
+		return
+	}
+	r.load.advanceWindow(r.store.getTick())
+	r.load.requestCount += count - len(sampledKeys)
+	for _, key := range sampledKeys {
+		r.load.recordKey(key)
+	}
+}
+
 // recordKey samples at even intervals, once the window has some load.
 func (l *loadState) recordKey(key keys.RangeKey) {
 	l.requestCount++

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -110,6 +111,7 @@ func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
 	for _, other := range m.nodes {
 		other.isDiskSlow, other.areReadersBusy = m.random.IntN(16) == 0, m.random.IntN(8) == 0
 		other.applyPermits.setLimit(min(1, m.random.IntN(8)))
+		m.chooseRequestPaths(other)
 	}
 	m.connected = m.chooseGroup(node.index)
 	startEvent(node, key)
@@ -129,6 +131,15 @@ func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
 	}
 	if m.random.IntN(16) == 0 {
 		m.takeTierImage()
+	}
+}
+
+// chooseRequestPaths decides whether node holds commands for rounds, and whether it confirms reads by term probes.
+func (m *modelRun) chooseRequestPaths(node *simulatedNode) {
+	node.rounds.duration.Store(m.pathRandom.Int64N(2))
+	node.isRoundLong = m.pathRandom.IntN(8) == 0
+	if node.SetClusterVersion(clusterversion.Third); m.pathRandom.IntN(4) == 0 {
+		node.SetClusterVersion(clusterversion.Base)
 	}
 }
 
@@ -183,6 +194,10 @@ func (m *modelRun) restoreImages(*simulatedNode, keys.RangeKey) {
 
 // writeAndRestore writes to the victims and one more node, restores them, and gives a random group time to elect a leader.
 func (m *modelRun) writeAndRestore(node *simulatedNode, key keys.RangeKey) {
+	if m.isNumberingEnabled && m.pathRandom.IntN(3) == 0 {
+		m.writeAndRestoreStoppedDisks(key)
+		return
+	}
 	m.takeImages()
 	m.writeKey(node, key)
 	m.deliverAll(append([]int{node.index}, m.victims...)...)

@@ -37,6 +37,10 @@ func (r *replica) handleReady() {
 	if r.isLeader() {
 		r.refreshFollowers()
 	}
+	// Term probes rely on the status, so it must not lag behind a message.
+	if r.status.term != r.log.term || r.status.canProbe && !r.canProbe() {
+		r.publishStatus()
+	}
 
 	for _, m := range ready.Messages {
 		switch m.GetType() {
@@ -62,7 +66,7 @@ func (r *replica) queueLogWrite(m *raftpb.Message, previous logState) {
 	} else if len(m.Responses) == 0 {
 		return
 	}
-	completion := logCompletion{replica: r, localResponses: m.Responses[:0]}
+	completion := logCompletion{replica: r, localResponses: m.Responses[:0], canWait: !r.isApplyUrgent()}
 	for _, response := range m.Responses {
 		if response.GetTo() == r.replicaID {
 			completion.localResponses = append(completion.localResponses, response)

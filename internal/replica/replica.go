@@ -47,6 +47,8 @@ type replica struct {
 	isScheduled bool
 	hasNewWork  bool
 
+	probes probeTracker
+
 	statusMutex sync.RWMutex
 	status      status
 
@@ -176,7 +178,7 @@ func (r *replica) isLeader() bool { return r.role == raft.StateLeader }
 // The caller keeps the engine open.
 func (r *replica) updateUnderMutex(change func()) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	defer func() { r.sendResults(r.unlockReplica()) }()
 	if !r.isStopped && !r.store.isStopped() {
 		r.runAndAdvance(change)
 	}
@@ -337,7 +339,18 @@ func (r *replica) stopReplica() {
 		r.log.evictEntries(r.log.last.index)
 	}
 	r.store.applyPermits.releasePermit(r)
+	r.queueUnscheduledRequests()
 	r.redirectQueuedRequests(^uint64(0))
+}
+
+// queueUnscheduledRequests takes the requests that wait for a round or a probe, which a stopped store does not finish.
+func (r *replica) queueUnscheduledRequests() {
+	r.probes.mutex.Lock()
+	defer r.probes.mutex.Unlock()
+	r.inboxMutex.Lock()
+	defer r.inboxMutex.Unlock()
+	r.queueRequests(r.inbox.heldProposals, append(r.probes.takeAllReads(), r.inbox.reads...))
+	r.inbox.heldProposals, r.inbox.reads = nil, nil
 }
 
 // detachRaftNode precedes resetRaftNode. The log writer must have no write of this replica.

@@ -10,7 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -25,6 +27,8 @@ type simulation struct {
 	nodes  []*simulatedNode
 	defect recoveryDefect
 	witnessTier
+	// pathRandom is a stream of its own, so that the choice of request paths changes no other event of a seed.
+	pathRandom *rand.Rand
 
 	inFlight []simulatedBatch
 	// connected are the nodes that exchange batches and snapshots now. Other batches stay delayed.
@@ -101,6 +105,8 @@ type simulatedNode struct {
 	fs         *vfs.MemFS
 	// isDiskSlow leaves log writes queued.
 	isDiskSlow bool
+	// isRoundLong leaves bulk commands held.
+	isRoundLong bool
 	// areReadersBusy leaves confirmed reads queued.
 	areReadersBusy bool
 	changes        []simulatedChange
@@ -138,6 +144,7 @@ func newSimulation(seed uint64, nodeCount int) *simulation {
 		leaderBoots: map[rangeEvent]uint64{}, entryTerms: map[rangeEvent]uint64{},
 	}
 	s.witnessTier = newWitnessTier(seed)
+	s.pathRandom = rand.New(rand.NewPCG(seed, 2))
 	for index := range nodeCount {
 		node := &simulatedNode{simulation: s, index: index, fs: vfs.NewCrashableMem(), host: simulatedHost{}, otherHost: simulatedHost{}}
 		s.nodes = append(s.nodes, node)
@@ -211,6 +218,7 @@ func (n *simulatedNode) openStore() {
 		OnFatal: func(err error) { panic(err) }, OnHistoryChange: func() { n.hasHistoryChanged = true }, OpenMarkPage: n.openMarkPage,
 	}, n, func() uint64 { return 1 + s.random.Uint64N(1<<62) })
 	requireNoError(err)
+	store.SetClusterVersion(clusterversion.Latest)
 	n.Store, n.changes, n.listedWitnesses, n.isBootRoundDue = store, nil, nil, true
 	n.applyOpenDefect()
 }
@@ -311,6 +319,8 @@ func (n *simulatedNode) runUntilIdle() {
 		hasWorked = n.isBootRoundDue || hasWorked
 		hasWorked = !n.areReadersBusy && n.readQueue.drainItems() > 0 || hasWorked
 		hasWorked = n.systemReadQueue.drainItems() > 0 || hasWorked
+		hasWorked = n.prober.sendProbes() || hasWorked
+		hasWorked = !n.isRoundLong && n.rounds.endRound() || hasWorked
 		n.transport.flushOutboxes()
 		hasWorked = !n.isDiskSlow && n.logWriter.flushWrites() || hasWorked
 		hasWorked = n.snapshotQueue.handleNextItem(false) || hasWorked
@@ -453,7 +463,8 @@ func (n *simulatedNode) startWrite(key keys.RangeKey) *requestOutcome {
 	s := n.simulation
 	s.commandCount++
 	outcome := &requestOutcome{}
-	startProposal(n.Store, key, fmt.Append(nil, s.commandCount), s.makeResultCheck(key, s.acknowledged[string(key)]+1, outcome))
+	done := makeProposalCallback(s.makeResultCheck(key, s.acknowledged[string(key)]+1, outcome))
+	n.ProposeWithLabel(admission.Label{Class: admission.ClassBulk}, key, fmt.Append(nil, s.commandCount), ResultFunc(done))
 	return outcome
 }
 
@@ -511,7 +522,7 @@ func (n *simulatedNode) forceTruncation(key keys.RangeKey) {
 // checkLiveness connects all nodes, and expects every key to take a write and all replicas to converge.
 func (s *simulation) checkLiveness(checkedKeys ...keys.RangeKey) {
 	for _, node := range s.nodes {
-		node.isDiskSlow, node.areReadersBusy = false, false
+		node.isDiskSlow, node.areReadersBusy, node.isRoundLong = false, false, false
 		node.sampleLSM()
 	}
 	s.onSnapshotRequest, s.isRequestLost, s.isMessageLost = nil, nil, nil

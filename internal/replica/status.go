@@ -14,6 +14,7 @@ type status struct {
 	descriptor             *pb.RangeDescriptor
 	term                   uint64
 	isLeader, isRecovering bool
+	canProbe               bool
 	hasFinishedRounds      bool
 	floor                  floorStatus
 	// leaderPeer is nil if the leader is local or unknown.
@@ -57,6 +58,7 @@ func (r *replica) publishStatus() {
 	}
 	if next.isLeader {
 		next.laggingStoreIDs, next.history = r.listLaggingStores(), r.getHistoryStatus()
+		next.canProbe = r.canProbe()
 	}
 	r.statusMutex.Lock()
 	r.status = next

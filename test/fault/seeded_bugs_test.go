@@ -33,9 +33,9 @@ func listSeededBugs() []seededBug {
 		replacement: "nil",
 		scenario:    "TestManifest", expected: checker.ChangedOutcome,
 	}, {
-		name: "read without ReadIndex", path: "internal/replica/request.go",
-		original:    "r.node.ReadIndex(binary.AppendUvarint(nil, q.lastID))",
-		replacement: "q.rounds[len(q.rounds)-1].index = r.applied.Index",
+		name: "read without a quorum", path: "internal/replica/request.go",
+		original:    "isPosted = s.prober.tryAddRead(r, request)",
+		replacement: "isPosted = true; s.queueRead(confirmedRead{read: request, replica: r})",
 		scenario:    "TestManifest", expected: checker.StaleRead,
 	}, {
 		// An abort that lost against a completion still releases the parts.

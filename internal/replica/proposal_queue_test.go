@@ -17,10 +17,10 @@ func TestInteractiveCommandsOvertakeBulkOnesWithoutStarvingThem(t *testing.T) {
 		var applied []admission.Class
 		for _, class := range []admission.Class{admission.ClassBulk, admission.ClassInteractive} {
 			for range 4 * maxEntryCommandCount {
-				s.nodes[1].ProposeWithLabel(admission.Label{Class: class}, key, nil, func(_ []byte, err error) {
+				s.nodes[1].ProposeWithLabel(admission.Label{Class: class}, key, nil, ResultFunc(func(_ []byte, err error) {
 					require.NoError(t, err)
 					applied = append(applied, class)
-				})
+				}))
 			}
 		}
 		s.deliverAll(0, 1, 2)
@@ -38,7 +38,7 @@ func TestExpiredCommandIsNotLogged(t *testing.T) {
 		leader := s.nodes[1]
 		lastIndex := leader.findReplica(key).log.last.index
 		var result error
-		leader.ProposeWithLabel(admission.Label{Deadline: time.Now().Add(-time.Second)}, key, nil, func(_ []byte, err error) { result = err })
+		leader.ProposeWithLabel(admission.Label{Deadline: time.Now().Add(-time.Second)}, key, nil, ResultFunc(func(_ []byte, err error) { result = err }))
 		s.deliverAll(0, 1, 2)
 		require.ErrorIs(t, result, object.SlowDown)
 		require.Equal(t, lastIndex, leader.findReplica(key).log.last.index)
