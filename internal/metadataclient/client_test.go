@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/rpc/rpctest"
@@ -24,6 +25,7 @@ type fakeRange struct {
 	term                     atomic.Uint64
 	// firstIndex is the node that received the first request since it was set to -1.
 	firstIndex atomic.Int32
+	batchCount atomic.Int32
 }
 
 func startFakeRange(t *testing.T) (*fakeRange, *Client) {
@@ -34,17 +36,40 @@ func startFakeRange(t *testing.T) (*fakeRange, *Client) {
 		endpoint := rpctest.Start(t, "", nil)
 		fake.addresses = append(fake.addresses, endpoint.Address)
 		descriptor.Replicas = append(descriptor.Replicas, &pb.ReplicaDescriptor{StoreId: uint64(index + 1), Address: endpoint.Address})
-		rpc.ExecuteRange.HandleAsync(endpoint.Server, func(_ *pb.RangeRequest, _ buffer.Slice, reply rpc.Reply[*pb.RangeResponse]) {
+		result, err := (&pb.SystemResult{Error: &pb.Error{Code: string(object.NoSuchKey)}}).MarshalVT()
+		require.NoError(t, err)
+		// makeResponse returns nil while the node is paused.
+		makeResponse := func() *pb.RangeResponse {
 			fake.firstIndex.CompareAndSwap(-1, index)
 			switch leaderIndex := fake.leaderIndex.Load(); index {
 			case fake.pausedIndex.Load():
+				return nil
 			case leaderIndex:
-				body, err := (&pb.SystemResult{Error: &pb.Error{Code: string(object.NoSuchKey)}}).MarshalVT()
-				reply.Send(&pb.RangeResponse{Body: body}, err)
+				return &pb.RangeResponse{Body: result}
 			default:
 				hint := &pb.RangeLocation{Range: descriptor, LeaderStoreId: uint64(leaderIndex + 1), Term: fake.term.Load()}
-				reply.Send(&pb.RangeResponse{IsRedirect: true, Hints: []*pb.RangeLocation{hint}}, nil)
+				return &pb.RangeResponse{IsRedirect: true, Hints: []*pb.RangeLocation{hint}}
 			}
+		}
+		rpc.ExecuteRange.HandleAsync(endpoint.Server, func(_ *pb.RangeRequest, _ buffer.Slice, reply rpc.Reply[*pb.RangeResponse]) {
+			if response := makeResponse(); response != nil {
+				reply.Send(response, nil)
+			}
+		})
+		rpc.ExecuteCommands.HandleAsync(endpoint.Server, func(batch *pb.CommandBatch, _ buffer.Slice, reply rpc.Reply[*pb.CommandResults]) {
+			fake.batchCount.Add(1)
+			response, results := makeResponse(), new(pb.CommandResults)
+			if response == nil {
+				return
+			}
+			for commandIndex := range batch.Commands[0] {
+				if response.IsRedirect {
+					results.Failures = append(results.Failures, &pb.CommandFailure{Index: uint32(commandIndex), Redirect: response})
+				} else {
+					results.Results = packed.AppendField(append(results.Results, commandIndex), response.Body)
+				}
+			}
+			reply.Send(results, nil)
 		})
 	}
 	return fake, New(rpctest.Start(t, "", nil).Client, fake.addresses[:1])

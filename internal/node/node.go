@@ -203,7 +203,7 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 				clusterversion.ErrUnsupported, config.ClusterVersion, clusterversion.Latest))
 		} else if err := n.unwrapClusterKey(config.WrappedClusterKey); err != nil {
 			n.reportFailure(err)
-		} else if onConfig != nil {
+		} else if n.metadata.SetClusterVersion(config.ClusterVersion); onConfig != nil {
 			onConfig(config)
 		}
 	}
