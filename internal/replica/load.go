@@ -10,7 +10,7 @@ import (
 const (
 	// loadSplitRate is the commands per second above which a range splits. It is high, because
 	// one range handles several times as much and fewer ranges batch better.
-	loadSplitRate = 5000
+	loadSplitRate = 8000
 	// readsPerCommand is the number of reads that count as one command: they run in parallel, and apply does not.
 	readsPerCommand  = 8
 	loadWindowTicks  = 2

@@ -12,12 +12,16 @@ const (
 	countTolerance = 0.10
 	// minLoadGap is the least difference between two stores, in requests per second, that is evened out.
 	minLoadGap = 200
+	// Rates that are younger than minLoadAge are still rising, and would lead to wrong moves.
+	minLoadAge = 500 * time.Millisecond
 	// A balancer has its own load tolerance until the ranges' loads are settleDuration old on average. From then on, only
 	// a store that exceeds the mean by settledTolerance is relieved. The margin between the two absorbs noise.
 	settleDuration   = 30 * time.Second
 	settledTolerance = 0.30
 	// A change for load shifts between these shares of the difference. Shifting half evens it out.
-	minLoadShare, maxLoadShare = 0.02, 0.8
+	// Less is allowed if it is minRangeShare of a mean range's load, because a store may have many small ranges.
+	minLoadShare, maxLoadShare = 0.2, 0.8
+	minRangeShare              = 0.5
 	// maxTargetCount bounds the stores that are considered for one replica, and maxExchangeCount the
 	// candidates for which a range in the opposite direction is sought.
 	maxTargetCount   = 8
@@ -27,7 +31,7 @@ const (
 // listAsMovable offers a healthy range for balancing. The system range is left out: moving its
 // leader restarts the controller, and every node has to find its replicas.
 func (p *pass) listAsMovable(placed *placement) {
-	if p.spreadOverDomains(placed) || placed.isSystemRange() {
+	if p.spreadOverDomains(placed) || p.splitWideRange(placed) || placed.isSystemRange() {
 		return
 	}
 	placed.leader.leaders.movable = append(placed.leader.leaders.movable, placed)
@@ -85,15 +89,11 @@ type balancer struct {
 	stableStores       []*store
 	minCount, maxCount int
 	meanLoad           float64
-	isLoadSettled      bool
+	loadAge            time.Duration
 }
 
 func (p *pass) planBalancing() {
-	weightedAge := 0.0
-	for index := range p.placements {
-		placed := &p.placements[index]
-		weightedAge += placed.load * float64(placed.averageDuration-settleDuration)
-	}
+	loadAge := p.computeLoadAge()
 	for _, b := range []*balancer{{
 		name: "replica", loadTolerance: 0.25, loadCooldown: 5 * time.Minute,
 		getAssignment: func(s *store) *assignment { return &s.replicas },
@@ -111,7 +111,7 @@ func (p *pass) planBalancing() {
 		},
 		move: func(placed *placement, _, target *store, reason string) { p.startTransfer(placed, target, reason) },
 	}} {
-		b.pass, b.isLoadSettled = p, weightedAge >= 0
+		b.pass, b.loadAge = p, loadAge
 		b.balanceStores()
 	}
 }
@@ -136,7 +136,9 @@ func (b *balancer) balanceStores() {
 			break
 		}
 	}
-	b.visitSources(func(a *assignment) float64 { return a.load }, b.balanceLoad)
+	if b.loadAge >= minLoadAge {
+		b.visitSources(func(a *assignment) float64 { return a.load }, b.balanceLoad)
+	}
 }
 
 // visitSources calls balance for each store from the highest measure down, and reports whether any
@@ -204,8 +206,8 @@ type candidate struct {
 // getGain is proportional to the decrease in the variance of the load when shiftedLoad moves.
 func (c candidate) getGain(shiftedLoad float64) float64 { return shiftedLoad * (c.gap - shiftedLoad) }
 
-func (c candidate) isWorthShifting(shiftedLoad float64) bool {
-	return shiftedLoad >= minLoadShare*c.gap && shiftedLoad <= maxLoadShare*c.gap
+func (b *balancer) isWorthShifting(c candidate, shiftedLoad float64) bool {
+	return shiftedLoad >= min(minLoadShare*c.gap, minRangeShare*b.meanLoad/float64(b.maxCount)) && shiftedLoad <= maxLoadShare*c.gap
 }
 
 func (b *balancer) canMoveForLoad(placed *placement, source, target *store) bool {
@@ -217,7 +219,7 @@ func (b *balancer) canMoveForLoad(placed *placement, source, target *store) bool
 // alone is too busy, it exchanges it for a less busy range of the target.
 func (b *balancer) balanceLoad(source *store, leastAssigned []*store) bool {
 	from := b.getAssignment(source)
-	if from.load < b.meanLoad || from.load < minLoadGap || b.isLoadSettled && from.load <= b.meanLoad*(1+settledTolerance) {
+	if from.load < b.meanLoad || from.load < minLoadGap || b.loadAge >= settleDuration && from.load <= b.meanLoad*(1+settledTolerance) {
 		return false
 	}
 	var candidates []candidate
@@ -235,7 +237,7 @@ func (b *balancer) balanceLoad(source *store, leastAssigned []*store) bool {
 	})
 	for _, outgoing := range candidates[:min(len(candidates), maxExchangeCount)] {
 		placed, target := outgoing.placed, outgoing.target
-		if from.count <= b.minCount || b.getAssignment(target).count >= b.maxCount || !outgoing.isWorthShifting(placed.load) {
+		if from.count <= b.minCount || b.getAssignment(target).count >= b.maxCount || !b.isWorthShifting(outgoing, placed.load) {
 			incoming := b.chooseExchange(outgoing, source)
 			if incoming == nil {
 				continue
@@ -252,7 +254,7 @@ func (b *balancer) chooseExchange(outgoing candidate, source *store) (best *plac
 	bestGain := 0.0
 	for _, incoming := range b.getAssignment(outgoing.target).movable {
 		shiftedLoad := outgoing.placed.load - incoming.load
-		if gain := outgoing.getGain(shiftedLoad); gain > bestGain && outgoing.isWorthShifting(shiftedLoad) &&
+		if gain := outgoing.getGain(shiftedLoad); gain > bestGain && b.isWorthShifting(outgoing, shiftedLoad) &&
 			b.canMoveForLoad(incoming, outgoing.target, source) {
 			best, bestGain = incoming, gain
 		}

@@ -11,11 +11,11 @@ const (
 	// A leader averages its request rate over about a second, from zero after an election or a split.
 	rateWarmupDuration = 2 * time.Second
 	maxAverageDuration = time.Minute
-	// An average restarts when the rate has exceeded loadStepFactor times its value, plus minLoadGap.
+	// An average restarts when it and the rate differ by loadStepFactor and minLoadGap.
 	loadStepFactor = 4
 )
 
-// loadEstimate averages a range's request rate since its last step up or split, over at most maxAverageDuration. A new load
+// loadEstimate averages a range's request rate since its last step or split, over at most maxAverageDuration. A new load
 // thus shows within seconds, and a constant one has ever less noise.
 type loadEstimate struct {
 	load            float64
@@ -39,6 +39,8 @@ func (e *loadEstimate) recordRate(report *pb.RangeReport, elapsed time.Duration)
 	}
 	if rate > loadStepFactor*e.load+minLoadGap {
 		e.averageDuration, e.remainingWarmup = 0, rateWarmupDuration
+	} else if e.remainingWarmup == 0 && e.load > loadStepFactor*rate+minLoadGap {
+		e.averageDuration = 0
 	}
 	switch {
 	case e.remainingWarmup > 0 && e.averageDuration == 0:
@@ -47,4 +49,14 @@ func (e *loadEstimate) recordRate(report *pb.RangeReport, elapsed time.Duration)
 		e.averageDuration = min(e.averageDuration, maxAverageDuration) + elapsed
 		e.load += (rate - e.load) * float64(elapsed) / float64(e.averageDuration)
 	}
+}
+
+// computeLoadAge returns the mean averageDuration of the ranges, weighted by their load.
+func (p *pass) computeLoadAge() time.Duration {
+	var weightedSum, totalLoad float64
+	for index := range p.placements {
+		placed := &p.placements[index]
+		weightedSum, totalLoad = weightedSum+placed.load*float64(placed.averageDuration), totalLoad+placed.load
+	}
+	return time.Duration(weightedSum / max(totalLoad, 1))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -176,6 +177,17 @@ func TestConstantLoadSpreadsQuicklyAndSettles(t *testing.T) {
 		changeCount := s.moveCount + s.transferCount
 		runWithLoad(180)
 		require.LessOrEqual(t, s.moveCount+s.transferCount-changeCount, 6, "seed %d", seed)
+	}
+}
+
+func TestLargeClusterGetsRangesForAllNodesBeforeAnyLoad(t *testing.T) {
+	for nodeCount, expectedRangeCount := range map[int]int{largeClusterSize - 1: 1, largeClusterSize: 16, 15: 32} {
+		s := newSimulation(t, 13, nodeCount, 2)
+		descriptor, span := s.ranges[1].Location.Range, keys.SpaceObject.GetSpan()
+		descriptor.StartKey, descriptor.EndKey = span.Start, span.End
+		require.Less(t, s.runUntilIdle(), 30*time.Second)
+		require.Len(t, s.ranges[1:], expectedRangeCount)
+		s.requireEvenCounts()
 	}
 }
 

@@ -178,6 +178,13 @@ func (s *simulation) applyChange(topology *Topology, change *Change, report *pb.
 			return errors.New("unreachable")
 		}
 	}
+	if request.SplitKey != nil {
+		descriptor.Generation++
+		right := report.CloneVT()
+		right.Location.Range.RangeId, right.Location.Range.StartKey, descriptor.EndKey = uint64(len(s.ranges)), request.SplitKey, request.SplitKey
+		s.ranges = append(s.ranges, right)
+		return nil
+	}
 	if request.TransferToStoreId != 0 {
 		if request.TransferToStoreId == s.slowStoreID {
 			s.refusedTransferCount++
