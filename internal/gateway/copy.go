@@ -127,7 +127,9 @@ func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, attemp
 		}, token, source.VersionID)
 		if err == nil && outcome.Part == nil {
 			// This attempt's own write has committed.
-			outcome = &pb.Outcome{Part: part, SourceVersionId: source.VersionID}
+			outcome = &pb.Outcome{SourceVersionId: source.VersionID, Part: &pb.Part{
+				Number: request.PartNumber, Size: part.Size, Md5: part.MD5[:], Checksum: part.Checksum, LastModifiedUs: part.LastModifiedUs,
+			}}
 		}
 		return outcome, err
 	})

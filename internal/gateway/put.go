@@ -37,12 +37,14 @@ func (g *Gateway) putObject(
 			return nil, err
 		}
 	}
-	write := &partWrite{gateway: g, caller: request.Caller, name: request.ObjectName, body: request.Body}
+	write := g.takePartWrite(&request.Caller, request.ObjectName, &request.Body)
 	write.part.Number = 1
 	write.command.Token, write.command.Precondition = token, request.Precondition
 	write.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: request.Attributes, Part: &write.part}}
 	write.command.IsRetentionBounded, write.command.SourceVersionId = !request.MayConfigureLock, sourceVersionID
-	return write.storeAndCommitPart(ctx)
+	outcome, err := write.storeAndCommitPart(ctx)
+	write.releaseWrite()
+	return outcome, err
 }
 
 // checkPrecondition keeps a writer that has already lost from storing its bytes.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/md5"
 	"io"
 
 	"github.com/rangestore/rangestore/internal/keys"
@@ -155,6 +156,14 @@ type UploadPartRequest struct {
 	UploadName
 	PartNumber uint32
 	Body       Body
+}
+
+// StoredPart is the result of UploadPart. Its ETag is its MD5.
+type StoredPart struct {
+	Size, LastModifiedUs int64
+	MD5                  [md5.Size]byte
+	// Checksum is nil if the part has none.
+	Checksum *pb.Checksum
 }
 
 // CompletedPart is one part that a client lists in CompleteUpload.

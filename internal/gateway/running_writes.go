@@ -23,7 +23,7 @@ func (r *runningWrites) addWrites(uptime int64, count int) {
 // GetOldestWriteUptime returns an uptime before which no write began that the gateway may still commit.
 func (g *Gateway) GetOldestWriteUptime() int64 {
 	// A write that is counted after this reading also takes its ID after it.
-	oldest := g.cluster.GetTime().GetUptimeUs()
+	oldest := g.cluster.GetTimeSample().GetUptimeUs()
 	g.writes.mutex.Lock()
 	defer g.writes.mutex.Unlock()
 	for uptime := range g.writes.countByUptime {

@@ -48,7 +48,7 @@ func (c *call) uploadPart() error {
 		return err
 	}
 	c.server.metrics.receivedBytes.Add(float64(part.Size))
-	c.addETagHeader(part.Md5, 0)
+	c.addETagHeader(part.MD5[:], 0)
 	c.addChecksumHeader(part.Checksum, 0)
 	return c.sendStatus(http.StatusOK, nil)
 }
