@@ -59,6 +59,29 @@ The costs:
 The target for the whole Complete is 67 ms, so `encoding/xml` alone would have used it up. The scanner gives up on
 anything unusual and the general parser takes over, so it decides no error, and a fuzz test checks that they agree.
 
+## Thousands of connections with cold caches
+
+With 3,000 agents a connection wakes once in 50 ms, with none of its memory in the CPU cache. The changes below were measured together, in profiles of
+8 cores: before at about 168 µs per part, and after at 139, where each request has a fifth more weight. Figures are percentages of all samples.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Write, outside the kernel | 1.3 | 1.1 | A deadline only if the first attempt leaves bytes |
+| Write, in the kernel | 7.3 | 7.4 | `sendto` instead of `writev` |
+| Read, outside the kernel | 1.6 | 1.6 | The timer moves only if it is too late or has fired |
+| Read, in the kernel | 5.3 | 5.1 | `recvfrom`, into a pooled buffer that is taken once bytes have arrived |
+| Header | 1.7 | 1.4 | Validated in the read buffer, 8 bytes at a time |
+| Signature | 2.4 | 2.4 | No `time.Parse`; tables for percent-encoding |
+
+That is about a fifth less per request, where we had hoped for half. A connection without TLS now holds no buffer while it is idle or its handler waits.
+What remains is flat: no function outside the kernel has over 0.35%. SHA-256 is an eighth of the signature's cost, and a quarter in the benchmark.
+
+| Not kept | Why |
+|---|---|
+| `TCP_QUICKACK` off before each read | A read sends an ACK (3.2%) if the previous response took longer than the delayed-ACK timer of 40 ms; with 1,000 agents that falls to 1.1%. The option gave 0.8% plus 0.6% for the call, and no better rate. A slow response still needs its ACK, which the timer then sends, on loopback presumably from the client's cores. |
+| No read that ends in `EAGAIN` before a request | Not built. The runtime resets a socket's readiness before each read, so a pipelined request that arrived earlier would lose its edge. |
+| Handing the read buffer to the gateway | Not built. It saves a copy of cached bytes, but each waiting part would hold 8 KiB, and the next read would get a cold buffer. |
+
 ## A mistake
 
 At first each pooled request kept its own response buffer. Any of 3,000 concurrent requests can be reused for a
