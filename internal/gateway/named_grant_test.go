@@ -61,3 +61,12 @@ func TestCachedTenantIsReadAgainAtANewConfigVersion(t *testing.T) {
 	_, found := g.GetCachedTenant(WithNamedGrant(t.Context(), testBucket, object.NamedGrant{BucketID: 1 << 60}), testBucket, 2)
 	require.False(t, found, "a key whose grant does not cover the bucket must not use the share of its tenant")
 }
+
+func TestContextKeepsTheGrantOfEachBucket(t *testing.T) {
+	ctx := WithNamedGrant(WithNamedGrant(t.Context(), "target", object.NamedGrant{BucketID: 1}), "source", object.NamedGrant{BucketID: 2})
+	for bucket, expectedID := range map[string]uint64{"target": 1, "source": 2, "other": 0} {
+		grant, found := FindNamedGrant(ctx, bucket)
+		require.Equal(t, expectedID != 0, found)
+		require.Equal(t, expectedID, grant.BucketID)
+	}
+}

@@ -60,7 +60,7 @@ func (b *requestBody) Read(destination []byte) (count int, err error) {
 			err = io.ErrUnexpectedEOF
 		}
 	}
-	if b.err = err; err != nil && err != io.EOF && isTimeout(err) {
+	if b.err = err; err != nil && isTimeout(err) {
 		b.err = ErrBodyTimeout
 	}
 	return count, b.err

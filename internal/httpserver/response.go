@@ -58,15 +58,15 @@ func (r *response) acquireBuffers() {
 
 func (r *response) AddHeader(name, value string) {
 	r.acquireBuffers()
-	fields := append(append(append(r.fields, name...), ": "...), value...)
-	for rest := fields[len(fields)-len(value):]; ; {
+	r.fields = append(append(append(r.fields, name...), ": "...), value...)
+	for rest := r.fields[len(r.fields)-len(value):]; ; {
 		index := findControlCharacter(rest)
 		if index < 0 {
 			break
 		}
 		rest[index], rest = ' ', rest[index+1:]
 	}
-	r.fields = append(fields, "\r\n"...)
+	r.fields = append(r.fields, "\r\n"...)
 }
 
 func (r *response) AddFields(lines []byte) {

@@ -3,6 +3,7 @@
 package rawsocket
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -29,7 +30,7 @@ type transfer struct {
 	head, tail []byte
 	shouldWait bool
 	count      int
-	err        error
+	errno      syscall.Errno
 	// A read without head takes a buffer of bufferSize bytes, and leaves it in received.
 	bufferSize int
 	received   *buffer.Buffer
@@ -59,48 +60,47 @@ func (t *transfer) tryRead(descriptor uintptr) (isDone bool) {
 // readOnce and writeOnce prefer the socket calls, which bypass the kernel's file layer.
 // callSocket calls recvfrom or sendto, which bypass the kernel's file layer. Package unix allocates for the first, and drops the
 // count of the second.
-func callSocket(trap, descriptor uintptr, data []byte, flags uintptr) (int, error) {
+func callSocket(trap, descriptor uintptr, data []byte, flags uintptr) (int, syscall.Errno) {
 	count, _, errno := syscall.Syscall6(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
+	return int(count), errno
 }
 
 func (t *transfer) readOnce(descriptor uintptr, destination []byte) (isDone bool) {
 	for {
-		switch count, err := callSocket(unix.SYS_RECVFROM, descriptor, destination, 0); err {
-		case nil:
+		switch count, errno := callSocket(unix.SYS_RECVFROM, descriptor, destination, 0); errno {
+		case 0:
 			t.count = count
 			return true
 		case unix.EINTR:
 		case unix.EAGAIN:
 			return false
 		default:
-			t.err = err
+			t.errno = errno
 			return true
 		}
 	}
 }
 
-func (t *transfer) writeOnce(descriptor uintptr) (int, error) {
+func (t *transfer) writeOnce(descriptor uintptr) (int, syscall.Errno) {
 	if len(t.tail) == 0 {
 		return callSocket(unix.SYS_SENDTO, descriptor, t.head, unix.MSG_NOSIGNAL)
 	}
-	return unix.Writev(int(descriptor), [][]byte{t.head, t.tail})
+	count, err := unix.Writev(int(descriptor), [][]byte{t.head, t.tail})
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return count, errno
 }
 
 func (t *transfer) writeRest(descriptor uintptr) (isDone bool) {
 	for len(t.head)+len(t.tail) > 0 {
-		switch count, err := t.writeOnce(descriptor); err {
-		case nil:
+		switch count, errno := t.writeOnce(descriptor); errno {
+		case 0:
 			headCount := min(count, len(t.head))
 			t.head, t.tail, t.count = t.head[headCount:], t.tail[count-headCount:], t.count+count
 		case unix.EINTR:
 		case unix.EAGAIN:
 			return !t.shouldWait
 		default:
-			t.err = err
+			t.errno = errno
 			return true
 		}
 	}
@@ -109,10 +109,10 @@ func (t *transfer) writeRest(descriptor uintptr) (isDone bool) {
 
 // takeResult resets the transfer. waitErr is a timeout, or the use of a closed connection.
 func (t *transfer) takeResult(operation string, waitErr error) (int, error) {
-	count, err := t.count, t.err
-	t.head, t.tail, t.count, t.err = nil, nil, 0, nil
-	if err != nil {
-		return count, os.NewSyscallError(operation, err)
+	count, errno := t.count, t.errno
+	t.head, t.tail, t.count, t.errno = nil, nil, 0, 0
+	if errno != 0 {
+		return count, os.NewSyscallError(operation, errno)
 	}
 	return count, waitErr
 }
