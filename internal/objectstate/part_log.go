@@ -19,8 +19,8 @@ import (
 // rewriting each for a few parts. The limit bounds the memory of a range, the duration of a write-out, and what a query
 // about an open upload reads. Every replica must write out at the same entry, so these values are part of the format.
 const (
-	partLogSizePerUpload = 4 << 10
-	minPartLogSizeLimit  = 512 << 10
+	partLogSizePerUpload = 8 << 10
+	minPartLogSizeLimit  = 64 << 10
 	maxPartLogSizeLimit  = 4 << 20
 	// segmentOverhead is added to the size of each segment.
 	segmentOverhead = 128

@@ -129,7 +129,7 @@ func requireBoundedPartLog(t *testing.T, store *objectstatetest.Store) {
 	for _, value := range store.DumpRecords(keys.ColumnPartLog) {
 		size += len(value) + 128
 	}
-	require.Less(t, size, 513<<10)
+	require.Less(t, size, (20*8+1)<<10, "8 KiB for each of 20 uploads")
 }
 
 // With a fixed size of the log, each write-out would rewrite every pack for one or two parts.
