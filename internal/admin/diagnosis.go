@@ -105,7 +105,7 @@ func (c *Client) GetPartialStatus(ctx context.Context) *Status {
 
 func diagnoseProbes(probes []probe) *Status {
 	critical := formatEnum(pb.Severity_SEVERITY_CRITICAL)
-	status := &Status{Severity: critical, Description: "Critical: no controller answers", Progress: []NodeProgress{}}
+	status := &Status{Severity: critical, Progress: []NodeProgress{}}
 	unavailable := Check{Code: "controller_unavailable", Severity: critical, Count: 1,
 		Summary: "The system range has no leader that this command can reach", Remedy: "Check --join and --secret-file. " + remedyStartNodes}
 	for _, result := range probes {
@@ -132,6 +132,7 @@ func diagnoseProbes(probes []probe) *Status {
 	if recovering := diagnoseRecovery(probes, ranges); recovering.Count > 0 {
 		status.Checks = append(status.Checks, recovering)
 	}
+	status.summarizeChecks()
 	return status
 }
 

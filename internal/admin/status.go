@@ -16,7 +16,10 @@ type Status struct {
 	Healthy  bool   `json:"healthy"`
 	Severity string `json:"severity"`
 	// Description states the overall health in words.
-	Description    string       `json:"description"`
+	Description string `json:"description"`
+	// ReadFailures and WriteFailures are the causes for which some or all such requests fail.
+	ReadFailures   []string     `json:"read_failures"`
+	WriteFailures  []string     `json:"write_failures"`
 	Checks         []Check      `json:"checks"`
 	RangeCount     uint64       `json:"range_count"`
 	Nodes          []NodeStatus `json:"nodes"`
@@ -94,19 +97,6 @@ func formatEnum(value interface{ String() string }) string {
 	return strings.ToLower(name[strings.LastIndexByte(name, '_')+1:])
 }
 
-func describeHealth(cluster *pb.ClusterStatus) string {
-	switch {
-	case cluster.Severity == pb.Severity_SEVERITY_CRITICAL:
-		return "Critical: some requests fail"
-	case !cluster.IsHealthy:
-		return "Degraded: serving without full redundancy"
-	case len(cluster.Checks) > 0:
-		return "Healthy, with warnings"
-	default:
-		return "Healthy"
-	}
-}
-
 // GetStatus asks the controller for the state of the cluster.
 func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, error) {
 	response, err := metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetStatus{GetStatus: &pb.Empty{}}})
@@ -115,7 +105,7 @@ func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, e
 	}
 	cluster := response.Status
 	status := &Status{Healthy: cluster.IsHealthy, Severity: formatEnum(cluster.Severity), Checks: []Check{}, RangeCount: cluster.RangeCount, Cluster: cluster}
-	status.Description, status.ClusterVersion = describeHealth(cluster), cluster.ClusterVersion
+	status.ClusterVersion = cluster.ClusterVersion
 	status.ClusterTime = time.UnixMicro(cluster.Time.GetWallUs()).UTC()
 	status.UnverifiedOffset = float64(max(0, cluster.Time.GetUnverifiedOffsetUs())) / 1e6
 	volumes := cluster.Volumes
@@ -129,6 +119,7 @@ func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, e
 	for _, check := range cluster.Checks {
 		status.Checks = append(status.Checks, Check{check.Code, formatEnum(check.Severity), check.Summary, check.Count, check.Remedy, check.Details})
 	}
+	status.summarizeChecks()
 	for _, node := range cluster.Nodes {
 		report := node.Report
 		entry := NodeStatus{Name: report.Name, Role: formatEnum(report.Role), State: formatEnum(node.State), Address: report.Address, AdminURL: report.AdminUrl,

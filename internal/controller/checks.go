@@ -49,6 +49,7 @@ const (
 	checkErasureCodeUnsafe          = "erasure_code_unsafe"
 	checkForeignCluster             = "foreign_cluster"
 	checkSecretWeak                 = "secret_weak"
+	checkWritesFailing              = "writes_failing"
 )
 
 type checkDefinition struct {
@@ -78,6 +79,8 @@ func getCheckDefinition(code string) checkDefinition {
 			"Start the dead metadata nodes with their data directories, so that a majority can decide. Otherwise see ranges_unconfirmed."},
 		checkDataUnavailable: {critical, true, "Volumes with too few members to be read",
 			"Start or reconnect the dead storage nodes with their disks. Erase and discard no disk, failed or not."},
+		checkWritesFailing: {critical, false, "Causes for which new objects and parts are refused",
+			"Start or add storage nodes, replace failed disks, or add space, as the cause requires. Writes then resume by themselves."},
 		checkDataUnderReplicated: {warning, true, "Volumes with too few usable members",
 			"Start the dead storage nodes, or add storage nodes, and wait for the automatic repair."},
 		checkRangesMisplaced: {warning, true, "Ranges that would lose their quorum with one failure domain",
@@ -173,10 +176,31 @@ func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangep
 	}
 }
 
+// checkLeaderSpace reports the object ranges whose leaders refuse new records.
+func (l *checkList) checkLeaderSpace(nodes []*pb.NodeStatus, ranges []*pb.RangeReport) {
+	isFull, fullCount := map[uint64]bool{}, 0
+	for _, node := range nodes {
+		if node.IsLive && node.Report.Role == pb.NodeRole_NODE_ROLE_METADATA {
+			isFull[node.Report.StoreId] = slices.ContainsFunc(node.Report.Disks, object.IsMetadataDiskFull)
+		}
+	}
+	for _, report := range ranges {
+		if isFull[report.Location.LeaderStoreId] && keys.RangeKey(report.Location.Range.StartKey).GetSpace() == keys.SpaceObject {
+			fullCount++
+		}
+	}
+	if fullCount > 0 {
+		l.addFinding(checkWritesFailing, 1, "metadata disks are full (on the leaders of %d of %d ranges)", fullCount, len(ranges))
+	}
+}
+
 func (l *checkList) checkVolumes(volumes *pb.VolumeStatus) {
 	if !volumes.GetIsLoaded() {
 		l.addFinding(checkControllerStarting, 1, "the volume records are not loaded")
 		return
+	}
+	if volumes.WriteFailure != "" {
+		l.addFinding(checkWritesFailing, 1, "%s", volumes.WriteFailure)
 	}
 	if volumes.UnavailableCount > 0 {
 		l.addFinding(checkDataUnavailable, volumes.UnavailableCount, "%d of %d volumes", volumes.UnavailableCount, volumes.VolumeCount)

@@ -24,6 +24,7 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	var checks checkList
 	checks.checkRanges(topology, t.ranges)
 	checks.checkVolumes(status.Volumes)
+	checks.checkLeaderSpace(status.Nodes, topology.Ranges)
 	checks.checkDiskDrains(status.Volumes)
 	checks.checkPlacement(status, topology)
 	checks.checkClusterTime(now)

@@ -313,8 +313,10 @@ type VolumeStatus struct {
 	// The size of the quarantined chunks that sweeps have found, without redundancy.
 	QuarantinedBytes int64        `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
 	DiskDrains       []*DiskDrain `protobuf:"bytes,140,rep,name=disk_drains,json=diskDrains,proto3" json:"disk_drains,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Why no volume takes new chunks; empty if one does, or is about to.
+	WriteFailure  string `protobuf:"bytes,160,opt,name=write_failure,json=writeFailure,proto3" json:"write_failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -452,6 +454,13 @@ func (x *VolumeStatus) GetDiskDrains() []*DiskDrain {
 	return nil
 }
 
+func (x *VolumeStatus) GetWriteFailure() string {
+	if x != nil {
+		return x.WriteFailure
+	}
+	return ""
+}
+
 // DiskDrain is the progress of a disk whose members are moving away.
 type DiskDrain struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -546,7 +555,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
 	"\toperation\"S\n" +
 	"\x15VolumeControlResponse\x12:\n" +
-	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xd8\x05\n" +
+	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xfe\x05\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -565,7 +574,8 @@ const file_volume_control_proto_rawDesc = "" +
 	"weak_count\x18\x17 \x01(\x04R\tweakCount\x12+\n" +
 	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x127\n" +
 	"\vdisk_drains\x18\x8c\x01 \x03(\v2\x15.rangestore.DiskDrainR\n" +
-	"diskDrains\x1a?\n" +
+	"diskDrains\x12$\n" +
+	"\rwrite_failure\x18\xa0\x01 \x01(\tR\fwriteFailure\x1a?\n" +
 	"\x11MemberCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x01\n" +

@@ -156,6 +156,7 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.ErasureCodeProblem = m.ErasureCodeProblem
 	r.WeakCount = m.WeakCount
 	r.QuarantinedBytes = m.QuarantinedBytes
+	r.WriteFailure = m.WriteFailure
 	if rhs := m.MemberCounts; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -465,6 +466,9 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 				return false
 			}
 		}
+	}
+	if this.WriteFailure != that.WriteFailure {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -801,6 +805,15 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WriteFailure) > 0 {
+		i -= len(m.WriteFailure)
+		copy(dAtA[i:], m.WriteFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WriteFailure)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.DiskDrains) > 0 {
 		for iNdEx := len(m.DiskDrains) - 1; iNdEx >= 0; iNdEx-- {
@@ -1148,6 +1161,10 @@ func (m *VolumeStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.WriteFailure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2232,6 +2249,38 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.DiskDrains[len(m.DiskDrains)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -72,6 +72,7 @@ func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
 	waitUntil(t, "status reports the disk", func() bool { return findCheck(runJSON[admin.Status](t, cluster, "status"), "disks_full") != nil })
 	t.Run("nearly full", func(t *testing.T) {
 		require.ErrorContains(t, putObject(t.Context(), client, "refused", "content"), "InsufficientStorage")
+		require.Contains(t, runJSON[admin.Status](t, cluster, "status").Description, "writes fail because metadata disks are full")
 		requireObject(t, client, "kept", "content")
 		_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted")})
 		require.NoError(t, err)

@@ -255,6 +255,9 @@ func TestRemedyForUnavailableData(t *testing.T) {
 	o := startOutage(t)
 	killNodes(o.cluster, storageNames...)
 	require.Contains(t, o.waitForRemedy("data_unavailable"), "Start or reconnect the dead storage nodes")
+	o.waitForRemedy("writes_failing")
+	require.Regexp(t, "^Critical: reads fail because volumes are unreadable .*; writes fail because too few storage nodes are live",
+		runJSON[admin.Status](t, o.cluster, "status").Description)
 	startNodes(t, o.cluster, storageNames...)
 	o.requireService("old")
 }

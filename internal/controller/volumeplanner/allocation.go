@@ -51,6 +51,8 @@ type allocator struct {
 	nextVolumeID uint64
 	openingCount int
 	isPoolStale  bool
+	// openErr is the error of the last attempt to open a volume.
+	openErr error
 	// poolChanged is closed and replaced when an attempt to open a volume ends.
 	poolChanged chan struct{}
 	// lacksVolumeSince has, by gateway name, the first of the consecutive requests that got no full volume.
@@ -341,7 +343,7 @@ func (p *Planner) startOpening(kind poolKind, disks []*disk) {
 
 func (p *Planner) finishOpening(open *openVolume, record *pb.Volume, bootIDs []uint64, memberErrors []error, err error) {
 	p.openingCount--
-	p.isPoolStale = true
+	p.isPoolStale, p.openErr = true, err
 	close(p.poolChanged)
 	p.poolChanged = make(chan struct{})
 	if err == nil {

@@ -103,7 +103,7 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 func (p *Planner) isOutOfSpace(avoided map[*node]bool) bool {
 	reachableCount, spaciousCount := 0, 0
 	for _, n := range p.nodeList {
-		if !avoided[n] && slices.ContainsFunc(n.disks, func(d *disk) bool { return d.isReachable() && !d.isDraining }) {
+		if !avoided[n] && slices.ContainsFunc(n.disks, (*disk).acceptsWrites) {
 			reachableCount++
 			spaciousCount += convertBool(n.hasSpace())
 		}

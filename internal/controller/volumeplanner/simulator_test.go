@@ -44,6 +44,8 @@ type simulatedNode struct {
 	disks           map[uint64]*simulatedDisk
 	drainingDiskIDs []uint64
 	exclusions      []*pb.Exclusion
+	// openErr is the answer to every OpenMember request.
+	openErr error
 	// report is nil after a change, until the next heartbeat is built.
 	report *pb.NodeReport
 }
@@ -331,6 +333,9 @@ func serveRequest[Response any](s *simulator, address string, diskID uint64, han
 
 func (s *simulator) OpenMember(_ context.Context, address string, request *pb.OpenMemberRequest) error {
 	_, err := serveRequest(s, address, request.Member.DiskId, func(d *simulatedDisk) (*pb.Empty, error) {
+		if err := s.byAddress[address].openErr; err != nil {
+			return nil, err
+		}
 		if existing := d.members[request.Member.VolumeId]; existing != nil && existing.Slot != request.Slot {
 			return nil, object.Conflict
 		} else if existing == nil {

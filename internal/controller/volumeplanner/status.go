@@ -32,6 +32,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 			status.MemberCounts[n.address] = uint64(n.getMemberCount())
 		}
 		status.BlockingCause, status.DiskDrains = p.getBlockingCause(), p.listDrains()
+		status.WriteFailure = p.describeWriteFailure()
 		isCounted := map[*volume]bool{}
 		countVolume := func(v *volume) {
 			if !v.isDegraded && !v.isMisplaced && !isCounted[v] {
@@ -52,6 +53,26 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		}
 	})
 	return status
+}
+
+// describeWriteFailure returns why gateways get no volume for new chunks, or "".
+func (p *Planner) describeWriteFailure() string {
+	if !p.isLoaded || p.countNodes(conditionUnknown) > 0 {
+		return ""
+	}
+	usable := filterNodes(p.nodeList, func(n *node) bool { return slices.ContainsFunc(n.disks, (*disk).acceptsWrites) })
+	isOpen := func(open *openVolume) bool { return open.record != nil }
+	switch liveCount := p.countNodes(conditionOnline); {
+	case liveCount < minCopyCount:
+		return fmt.Sprintf("too few storage nodes are live (%d, and a write needs %d)", liveCount, minCopyCount)
+	case len(usable) < minCopyCount:
+		return fmt.Sprintf("too few storage nodes have a usable disk (%d, and a write needs %d)", len(usable), minCopyCount)
+	case p.isOutOfSpace(nil):
+		return fmt.Sprintf("the storage disks are full (%d of %d nodes have space)", len(filterNodes(usable, (*node).hasSpace)), len(usable))
+	case p.openErr != nil && !slices.ContainsFunc(p.pools[poolReplicated], isOpen) && !slices.ContainsFunc(p.pools[poolReduced], isOpen):
+		return fmt.Sprintf("no volume can be opened (%v)", p.openErr)
+	}
+	return ""
 }
 
 func (p *Planner) getBlockingCause() string {

@@ -128,9 +128,12 @@ func (d *disk) isReachable() bool {
 	return d.condition == conditionOnline && d.node.state != pb.NodeState_NODE_STATE_DECOMMISSIONED
 }
 
+// acceptsWrites disregards free space.
+func (d *disk) acceptsWrites() bool { return d.isReachable() && !d.isDraining }
+
 // canTakeMember is also true on a node that is not active. See getPlacementRank for when that gets members.
 func (d *disk) canTakeMember(now time.Duration) bool {
-	return d.isReachable() && !d.isDraining && !d.isFull() && now >= d.suspendedUntil
+	return d.acceptsWrites() && !d.isFull() && now >= d.suspendedUntil
 }
 
 func (p *Planner) getOrAddNode(address string) *node {

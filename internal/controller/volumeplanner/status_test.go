@@ -1,0 +1,55 @@
+package volumeplanner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// requireWriteFailure checks the status before any gateway has asked for a volume, and then that a gateway agrees with it.
+func (s *simulator) requireWriteFailure(expected string) {
+	s.t.Helper()
+	advanceTime(2 * suspensionTime)
+	if actual := s.planner.GetStatus().WriteFailure; expected == "" {
+		require.Empty(s.t, actual)
+	} else {
+		require.Contains(s.t, actual, expected)
+	}
+	volumes, _ := s.requestVolumes(&pb.GetOpenVolumes{NodeName: "gateway"})
+	require.Equal(s.t, expected == "", len(volumes.GetReplicated()) > 0)
+}
+
+func TestStatusGivesTheCauseOfFailingWrites(t *testing.T) {
+	runSimulation(t, 4, 1, func(s *simulator) {
+		s.startPlanner()
+		s.requireWriteFailure("")
+		s.stopNode(0)
+		s.stopNode(1)
+		s.requireWriteFailure("")
+		s.stopNode(2)
+		s.requireWriteFailure("too few storage nodes are live (1, and a write needs 2)")
+		s.changeNode(2, func(n *simulatedNode) { n.isLive, n.disks = true, nil })
+		s.requireWriteFailure("too few storage nodes have a usable disk")
+
+		s.changeNode(2, func(n *simulatedNode) { s.replaceDisks(n, 1) })
+		s.restartNode(0)
+		s.restartNode(1)
+		s.setUsedBytes(fullUsedBytes, 0, 1)
+		s.requireWriteFailure("the storage disks are full (2 of 4 nodes have space)")
+
+		for index := range s.nodes {
+			s.changeNode(index, func(n *simulatedNode) { n.openErr = object.NewError(object.InternalError, "too many open files") })
+		}
+		s.setUsedBytes(0, 0, 1)
+		s.requireWriteFailure("too many open files")
+		for index := range s.nodes {
+			s.changeNode(index, func(n *simulatedNode) { n.openErr = nil })
+		}
+		advanceTime(time.Second)
+		s.requireWriteFailure("")
+	})
+}
