@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 )
 
@@ -65,6 +66,27 @@ func BenchmarkPropose(b *testing.B) {
 			group.Wait()
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "commands/s")
 			b.ReportMetric(float64((getProcessCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/command")
+		})
+	}
+}
+
+// BenchmarkLoneRequest measures the latency of one request at a time on 3 stores with real fsyncs.
+func BenchmarkLoneRequest(b *testing.B) {
+	key := makeTestKey(0)
+	s := startDiskCluster(b, 1, 1).waitForLeader(key).getStore()
+	b.Run("command", func(b *testing.B) {
+		for b.Loop() {
+			_, err := proposeCommand(s, key, make([]byte, 300))
+			require.NoError(b, err)
+		}
+	})
+	for name, version := range map[string]clusterversion.Version{"ReadIndex": clusterversion.Base, "probe": clusterversion.Third} {
+		b.Run(name, func(b *testing.B) {
+			s.SetClusterVersion(version)
+			for results := make(chan listResult, 1); b.Loop(); {
+				startRead(s, key, func(result listResult) { results <- result })
+				require.NoError(b, (<-results).err)
+			}
 		})
 	}
 }

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func readWholeFile(t *testing.T, fileSystem vfs.FS, name string) []byte {
+	file, err := fileSystem.Open(name)
+	require.NoError(t, err)
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	require.NoError(t, err)
+	return content
+}
+
+func TestOnlyWALFilesAreFilledAheadWithZeros(t *testing.T) {
+	fileSystem := zeroFillingFS{vfs.Default}
+	directory := t.TempDir()
+	writeRecords := func(file vfs.File, err error) (expected []byte) {
+		require.NoError(t, err)
+		for index, size := range append(slices.Repeat([]int{1, 5000, maxFilledSyncSize - 1}, 50), walFillSize-1, 3*walFillSize, 7, 7) {
+			record := bytes.Repeat([]byte{byte(1 + index)}, size)
+			expected = append(expected, record...)
+			_, err := file.Write(record)
+			require.NoError(t, errors.Join(err, file.SyncData()))
+		}
+		require.NoError(t, file.Close())
+		return expected
+	}
+	expected := writeRecords(fileSystem.Create(directory+"/table", vfs.WriteCategoryUnspecified))
+	require.True(t, bytes.Equal(expected, readWholeFile(t, fileSystem, directory+"/table")))
+
+	writeRecords(fileSystem.Create(directory+"/first", walCategory))
+	filled := readWholeFile(t, fileSystem, directory+"/first")
+	require.Greater(t, len(filled), len(expected))
+	require.True(t, bytes.Equal(expected, bytes.TrimRight(filled, "\x00")))
+
+	writeRecords(fileSystem.ReuseForWrite(directory+"/first", directory+"/second", walCategory))
+	require.True(t, bytes.Equal(filled, readWholeFile(t, fileSystem, directory+"/second")), "a recycled file that is long enough does not grow")
+}
+
+func TestWALWithLargeSyncsIsNotFilled(t *testing.T) {
+	fileSystem, name := zeroFillingFS{vfs.Default}, t.TempDir()+"/wal"
+	file, err := fileSystem.Create(name, walCategory)
+	require.NoError(t, err)
+	defer file.Close()
+	var expected []byte
+	// Only a small sync that follows a small one is filled.
+	for index, size := range []int{maxFilledSyncSize, 10, 2 * maxFilledSyncSize, 10, 10} {
+		record := bytes.Repeat([]byte{byte(1 + index)}, size)
+		expected = append(expected, record...)
+		_, err := file.Write(record)
+		require.NoError(t, errors.Join(err, file.SyncData()))
+		content := readWholeFile(t, fileSystem, name)
+		require.True(t, bytes.Equal(expected, bytes.TrimRight(content, "\x00")))
+		require.Equal(t, index == 4, len(content) > len(expected), "record %d", index)
+	}
+}
