@@ -77,6 +77,16 @@ func (t *contentionTable) beginTurn(key keys.RangeKey) (ended <-chan struct{}) {
 	return ended
 }
 
+// findContestedTurn returns the channel that closes when the turn of key ends, or nil unless other writers wait for that.
+func (t *contentionTable) findContestedTurn(key keys.RangeKey) <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if c := t.contests[string(key)]; c != nil && c.turn != nil && c.contenderCount > 0 {
+		return c.turn.ended
+	}
+	return nil
+}
+
 // endTurn runs for every command, and allocates nothing.
 func (t *contentionTable) endTurn(key keys.RangeKey) {
 	t.mutex.Lock()

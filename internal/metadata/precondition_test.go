@@ -137,14 +137,29 @@ func (n *singleNode) readObject() error {
 	return object.DecodeError(result.Error)
 }
 
-func TestReadOfAContestedKeyDoesNotWaitForItsWriters(t *testing.T) {
-	runWithSingleNode(t, func(t *testing.T, n *singleNode) {
-		start, checked := time.Now(), make(chan error, 1)
-		require.NoError(t, n.checkCreation(testKey, "winner"))
-		go func() { checked <- n.checkCreation(testKey, "contender") }()
-		synctest.Wait()
-		require.ErrorIs(t, n.readObject(), object.NoSuchKey)
-		require.Zero(t, time.Since(start))
-		require.NoError(t, <-checked)
-	})
+func TestReadOfAContestedKeyWaitsForTheWinnerOrTheTimeout(t *testing.T) {
+	for _, commits := range []bool{true, false} {
+		runWithSingleNode(t, func(t *testing.T, n *singleNode) {
+			start := time.Now()
+			require.NoError(t, n.checkCreation(testKey, "winner"))
+			require.ErrorIs(t, n.readObject(), object.NoSuchKey)
+			require.Zero(t, time.Since(start), "one writer delays no read")
+
+			checked, read := make(chan error, 1), make(chan error, 1)
+			go func() { checked <- n.checkCreation(testKey, "contender") }()
+			synctest.Wait()
+			go func() { read <- n.readObject() }()
+			synctest.Wait()
+			require.Empty(t, read)
+			if commits {
+				require.NoError(t, n.createObject("winner"))
+				require.NoError(t, <-read)
+				require.Zero(t, time.Since(start))
+			} else {
+				require.ErrorIs(t, <-read, object.NoSuchKey)
+				require.Equal(t, turnTimeout, time.Since(start))
+			}
+			require.Equal(t, commits, <-checked != nil)
+		})
+	}
 }
