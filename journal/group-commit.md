@@ -42,6 +42,7 @@ on the file offset, waits for the commit. The same commit (28519fa) decodes writ
 | Encode at commit | 107, 140 | 47 |
 | Stage on arrival, pooled requests | 83, 81 | 24 |
 
+[Batches](shard-batches.md) have since moved the checksum to the gateway, and replaced the pooled requests.
 The two changes were not timed apart. In the profiles, CRC-32C fell from 3.7 to 0.8 µs per chunk and copying
 from 9.1 to 7.5; decoding requests had taken 10.7.
 

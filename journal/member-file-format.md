@@ -11,7 +11,7 @@ repair writes after it is sealed, and return the space of 4 KiB shards. A disk h
 |---|---|---|
 | The last, partial block of a batch | Rewrite it with the next batch, or pad it | Pad: a torn rewrite could destroy acknowledged data. It costs 2 KiB per batch; 500 shards of 4 KiB with 39-byte keys take under 3% more than their payload. |
 | Finding the footer when records follow it | A separate index file, a pointer in the first block, or a pointer in each batch's trailer | The trailer: no write in place, and a rewrite is one rename. |
-| Index of an open member | Hash map, or B-tree | B-tree: listing and sealing need no sort, and write IDs arrive nearly in order. Lookup and insertion take about 1.5 µs per shard under load. |
+| Index of an open member | Hash map, or B-tree | B-tree: listing and sealing need no sort, and write IDs arrive nearly in order. Lookup and insertion take about 1.5 µs per shard under load, so a [hash table](shard-batches.md) replaced it later. |
 | Resuming after a damaged header | Skip to the next batch, or search for a header | Search. Header checksums are seeded with the member and offset, so a stored copy of a member file is never taken for records. |
 | Freeing small shards | Punch each record, or merge deleted neighbors and rewrite | An unaligned 4.2 KiB record rarely contains a whole block. Merging frees runs of deleted records; a rewrite frees scattered ones. |
 
