@@ -14,6 +14,9 @@ import (
 // MemoryNetwork connects endpoints without sockets, so that a test can run in simulated time (testing/synctest).
 // Writes never block. The zero value is ready to use.
 type MemoryNetwork struct {
+	// ObserveWrite, if set before a connection opens, sees what is written to it in either direction.
+	ObserveWrite func(content []byte)
+
 	mutex     sync.Mutex
 	listeners map[string]*memoryListener
 }
@@ -43,6 +46,7 @@ func (n *MemoryNetwork) DialAddress(ctx context.Context, address string) (net.Co
 		return nil, syscall.ECONNREFUSED
 	}
 	requests, responses := newMemoryStream(), newMemoryStream()
+	requests.observeWrite, responses.observeWrite = n.ObserveWrite, n.ObserveWrite
 	select {
 	case listener.accepted <- &memoryConnection{input: requests, output: responses, remote: "client:1"}:
 		return &memoryConnection{input: responses, output: requests, remote: listener.address}, nil
@@ -85,9 +89,10 @@ func (l *memoryListener) Addr() net.Addr { return l.address }
 // memoryStream is one direction of a connection. Unlike net.Pipe it has a buffer: a writer that blocks while it
 // holds a mutex would stop simulated time.
 type memoryStream struct {
-	changed  *sync.Cond
-	content  bytes.Buffer
-	isClosed bool
+	changed      *sync.Cond
+	content      bytes.Buffer
+	isClosed     bool
+	observeWrite func([]byte)
 }
 
 func newMemoryStream() *memoryStream { return &memoryStream{changed: sync.NewCond(&sync.Mutex{})} }
@@ -113,6 +118,9 @@ func (c *memoryConnection) Write(source []byte) (int, error) {
 	defer c.output.changed.L.Unlock()
 	if c.output.isClosed {
 		return 0, io.ErrClosedPipe
+	}
+	if c.output.observeWrite != nil {
+		c.output.observeWrite(source)
 	}
 	c.output.changed.Broadcast()
 	return c.output.content.Write(source)
