@@ -161,7 +161,8 @@ func TestPayloadsInsideAndOutsideTLSShareAConnection(t *testing.T) {
 		callers.Go(func() {
 			random, content := rand.New(rand.NewPCG(uint64(seed), 0)), makeRandomBytes(seed, 512<<10)
 			var authenticator Authenticator
-			methods := []Method[*pb.Attribute, *pb.Attribute]{mirrorMethod, mirrorMethod.WithCiphertext(&authenticator).WithUnverifiedResponse()}
+			bypassing := mirrorMethod.WithCiphertext(&authenticator).WithUnverifiedResponse()
+			methods := []Method[*pb.Attribute, *pb.Attribute]{mirrorMethod, bypassing}
 			for index := range 60 {
 				payload := content[index:][:random.IntN(256<<10>>random.IntN(6))]
 				pair.checkMirror(t, methods[random.IntN(2)], content[:random.IntN(40<<10>>random.IntN(12))], payload)
