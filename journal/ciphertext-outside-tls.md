@@ -54,7 +54,7 @@ whose buffer has no other holder is now decrypted in place, and each block is mo
 
 | Against the previous release | 1a5c041 | Now |
 |---|---|---|
-| 8 MiB parts, 8 nodes, 4+2, 4 GiB: CPU s/GiB | 6.0 | 5.0 |
+| 8 MiB parts, 8 nodes, 4+2, 4 GiB: CPU s/GiB, two runs | 6.0; 6.5 | 5.0; 5.4 |
 | 32 MiB GET: MiB/s, CPU ms | 2,400, 96 | 3,024, 75 |
 | 32 MiB PUT as 3 copies, limited by the disk: MiB/s, CPU ms | 464, 259 | 496, 195 |
 
