@@ -126,6 +126,10 @@ func (m *modelRun) runPhase(startEvent func(*simulatedNode, keys.RangeKey)) {
 		}
 	}
 	m.deliverSome(limit, m.random.IntN(2) == 0, m.connected...)
+	// The defects of recovery are tried without this event, which would only dilute their schedules.
+	if m.defect == defectNone && m.pathRandom.IntN(16) == 0 {
+		m.probeOldLeader(key)
+	}
 	if m.random.IntN(4) == 0 {
 		m.takeImages()
 	}

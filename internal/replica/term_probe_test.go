@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // exchangeProbes delivers the batches with term probes, and runs no replica.
@@ -116,4 +117,36 @@ func TestReadsUseHeartbeatsOnlyBelowClusterVersionThird(t *testing.T) {
 			require.Equal(t, version == clusterversion.Base, hasHeartbeat)
 		})
 	}
+}
+
+// The messages of a Ready can leave before the wakeup ends.
+func TestStatusDoesNotLagBehindAReady(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		leader, follower := s.nodes[1].findReplica(key), s.nodes[0].findReplica(key)
+		require.True(t, leader.getStatus().canProbe)
+		leader.updateUnderMutex(func() {
+			require.NoError(t, leader.proposeControl(&pb.RangeControl{Generation: leader.record.Range.Generation}, false, func(error) {}))
+			leader.handleReady()
+			require.False(t, leader.getStatus().canProbe)
+		})
+		follower.updateUnderMutex(func() {
+			term := follower.log.term + 1
+			follower.raiseTerm(term)
+			follower.handleReady()
+			require.Equal(t, term, follower.getStatus().term)
+		})
+	})
+}
+
+// probeOldLeader lets the other nodes elect a leader and write key, and then reads it on the old one, which only term probes reach.
+func (m *modelRun) probeOldLeader(key keys.RangeKey) {
+	old := m.findLeader(key)
+	if old == nil {
+		return
+	}
+	others := slices.DeleteFunc(m.pathRandom.Perm(len(m.nodes)), func(index int) bool { return index == old.index })
+	m.electLeader(key, others[0], others[1:]...)
+	m.writeAmong(key, others...)
+	old.startRead(key)
+	m.exchangeProbes(m.listAll()...)
 }

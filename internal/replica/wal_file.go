@@ -11,7 +11,7 @@ const (
 	// walFillSize is the number of zeros by which a WAL file grows.
 	walFillSize = 512 << 10
 	// Zeros double the bytes written, which costs more than it saves once a sync has maxFilledSyncSize of them.
-	maxFilledSyncSize = 32 << 10
+	maxFilledSyncSize = 96 << 10
 )
 
 var zeroPage [4096]byte
