@@ -73,7 +73,7 @@ func (s *Store) openDB() {
 	options := &pebble.Options{FS: s.fs, Logger: silentLogger{pebble.DefaultLogger}}
 	if s.directory != "" {
 		options.CacheSize, options.MemTableSize = 256<<20, 64<<20
-		options.LBaseMaxBytes, options.L0StopWritesThreshold = 256<<20, 200
+		options.L0StopWritesThreshold = 200
 		options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 4 }
 	}
 	replica.SetTableOptions(options)
