@@ -53,3 +53,5 @@ The recent write IDs and the head flag together took PutObject from 70 to 43 µs
 With Pebble's default table options a version took 216 to 222 bytes, over the budget of 200. The options of a metadata
 node (16 KiB blocks and stronger compression in the lowest level) give 192 to 197. If more margin is needed, the part record of a
 PutObject repeats the write ID, MD5 and checksum of its version.
+
+Later changes to this path are in [part-log.md](part-log.md).

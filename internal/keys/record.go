@@ -44,7 +44,9 @@ func (s Space) GetColumns() []Column {
 	case SpaceVolume:
 		return []Column{ColumnVolume}
 	default:
-		return []Column{ColumnBucket, ColumnLive, ColumnVersion, ColumnUpload, ColumnPart, ColumnToken, ColumnETag, ColumnGarbage, ColumnPartLog}
+		return []Column{
+			ColumnBucket, ColumnLive, ColumnVersion, ColumnUpload, ColumnPart, ColumnToken, ColumnETag, ColumnGarbage, ColumnPartLog,
+		}
 	}
 }
 

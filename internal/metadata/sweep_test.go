@@ -53,7 +53,8 @@ func (c *sweptCluster) startNode(fs vfs.FS, address string) *sweptNode {
 	c.Cleanup(func() { _ = store.Close() })
 	startResumer(c.T, store)
 	RegisterService(Options{
-		Server: endpoint.Server, Client: endpoint.Client, Credentials: endpoint.Credentials, Store: store, Logger: slog.New(slog.DiscardHandler),
+		Server: endpoint.Server, Client: endpoint.Client, Credentials: endpoint.Credentials, Store: store,
+		Logger: slog.New(slog.DiscardHandler),
 		HandleControl: func(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error) {
 			return &pb.ControlResponse{}, nil
 		},
@@ -72,7 +73,8 @@ func (c *sweptCluster) proposeCommand(key keys.RangeKey, command *pb.Command) *p
 func (c *sweptCluster) extendUploads(objectKeys ...string) {
 	for _, objectKey := range objectKeys {
 		key := makeTestKey(objectKey)
-		c.uploads = append(c.uploads, &sweptUpload{key: key, id: c.proposeCommand(key, objectstatetest.NewCreateUpload(c.now, nil)).UploadId})
+		outcome := c.proposeCommand(key, objectstatetest.NewCreateUpload(c.now, nil))
+		c.uploads = append(c.uploads, &sweptUpload{key: key, id: outcome.UploadId})
 	}
 	for _, upload := range c.uploads {
 		for index := 0; index < 25 && !upload.isCompleted; index++ {
@@ -117,7 +119,8 @@ func (c *sweptCluster) verifySweep(stage string) {
 			owner := &pb.ChunkOwner{RangeKey: upload.key, ContentId: upload.id, PartNumber: part.Number}
 			check.Chunks = append(check.Chunks, &pb.ChunkReference{Owner: owner, WriteId: part.WriteId})
 		}
-		expected := append(slices.Repeat([]pb.ChunkState{pb.ChunkState_CHUNK_STATE_REFERENCED}, len(upload.parts)), pb.ChunkState_CHUNK_STATE_RECLAIMABLE)
+		expected := slices.Repeat([]pb.ChunkState{pb.ChunkState_CHUNK_STATE_REFERENCED}, len(upload.parts))
+		expected = append(expected, pb.ChunkState_CHUNK_STATE_RECLAIMABLE)
 		query := &pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: check}}
 		result, err := c.client.RequireMajority().Query(c.Context(), upload.key, query)
 		require.NoError(c, err, stage)

@@ -101,7 +101,8 @@ func (t *transaction) tryCommitNewPart(command []byte) (isApplied bool) {
 		part.VolumeIds = append(part.VolumeIds, volumeIDs.ReadVarint())
 	}
 	isDecoded := timeFields.isExhausted() && operationFields.isExhausted() && partFields.isExhausted() &&
-		checksumFields.isExhausted() && volumeIDs.isExhausted() && uint32(part.Encryption) <= uint32(pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY)
+		checksumFields.isExhausted() && volumeIDs.isExhausted() &&
+		uint32(part.Encryption) <= uint32(pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY)
 	if !isDecoded || validatePart(&part) != nil || len(uploadID) != object.IDSize || t.isBehindFloor(object.WriteID(part.WriteId)) {
 		return false
 	}

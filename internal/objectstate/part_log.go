@@ -166,7 +166,8 @@ func (r *reader) getPartLog() *partLog {
 	}
 	prefix, upper := getKeyBounds(keys.ColumnPartLog, r.span.Start)
 	for recordKey, segment := range r.scanRecords(slices.Concat(prefix, l.makeSegmentSuffix(0)), upper) {
-		r.checkDecoded(bytes.Equal(recordKey[len(prefix):], l.makeSegmentSuffix(l.segmentCount)) && l.replaySegment(segment), "part log", segment)
+		isNext := bytes.Equal(recordKey[len(prefix):], l.makeSegmentSuffix(l.segmentCount))
+		r.checkDecoded(isNext && l.replaySegment(segment), "part log", segment)
 	}
 	r.partLog = l
 	return l

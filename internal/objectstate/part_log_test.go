@@ -26,7 +26,8 @@ type trackedUpload struct {
 // verifyParts reads every part through GetParts, in pages, and as the sweeper does.
 func (u *trackedUpload) verifyParts(t *testing.T, store *objectstatetest.Store, random *rand.Rand) {
 	key, expected, actual := makeKey(u.objectKey), sortParts(u.parts), []*pb.Part(nil)
-	for request := (&pb.GetParts{ContentId: u.id, MaxParts: 50 + random.Uint32N(500)}); ; request.AfterNumber = actual[len(actual)-1].Number {
+	request := &pb.GetParts{ContentId: u.id, MaxParts: 50 + random.Uint32N(500)}
+	for ; ; request.AfterNumber = actual[len(actual)-1].Number {
 		result := store.RunQuery(key, &pb.Query{Operation: &pb.Query_GetParts{GetParts: request}})
 		if actual = append(actual, result.Parts...); !result.HasMoreParts {
 			break
@@ -58,7 +59,8 @@ func TestPartLogIsBoundedAndEqualOnReplicas(t *testing.T) {
 				for index, upload := range uploads {
 					if upload == nil {
 						create, objectKey := objectstatetest.NewCreateUpload(now, nil), makeImageKey(index/2)
-						uploads[index] = &trackedUpload{objectKey, applySuccessfully(t, store, objectKey, create).UploadId, map[uint32]*pb.Part{}}
+						uploadID := applySuccessfully(t, store, objectKey, create).UploadId
+						uploads[index] = &trackedUpload{objectKey, uploadID, map[uint32]*pb.Part{}}
 						applySuccessfully(t, restarted, objectKey, create)
 					}
 				}
@@ -171,7 +173,8 @@ func TestMissingSegmentFailsTheSweep(t *testing.T) {
 	secondSegment := append(keys.AppendRecordKey(nil, keys.ColumnPartLog, store.ListSpans()[0].Start), 0, 0, 0, 0, 0, 0, 0, 1)
 	require.NoError(t, store.DB.Delete(secondSegment, nil))
 	chunk := &pb.ChunkReference{Owner: &pb.ChunkOwner{RangeKey: makeKey("k"), ContentId: uploadID, PartNumber: 2}, WriteId: uploadID}
-	query, err := (&pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: &pb.CheckChunks{Chunks: []*pb.ChunkReference{chunk}}}}).MarshalVT()
+	check := &pb.CheckChunks{Chunks: []*pb.ChunkReference{chunk}}
+	query, err := (&pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: check}}).MarshalVT()
 	require.NoError(t, err)
 	store.ReadRange(makeKey("k"), func(view statemachine.View) error {
 		_, err := objectstate.RunQuery(view, makeKey("k"), query)

@@ -382,7 +382,8 @@ func (s *simulation) generateCommand(k *modelKey) *pb.Command {
 	case choice < 50 || len(k.uploads) == 0:
 		command.Operation = &pb.Command_CreateUpload{CreateUpload: &pb.CreateUpload{Attributes: attributes, Nonce: random.Uint64()}}
 	case choice < 85:
-		command = objectstatetest.NewCommitPart(nil, []byte(pickOne(random, k.uploads...).id), s.generatePart(pickOne[uint32](random, 1, 2, 3, 64, 65, 128, object.MaxPartCount-1)))
+		uploadID := []byte(pickOne(random, k.uploads...).id)
+		command = objectstatetest.NewCommitPart(nil, uploadID, s.generatePart(pickOne[uint32](random, 1, 2, 3, 64, 65, 128, object.MaxPartCount-1)))
 		if random.IntN(3) > 0 {
 			return command
 		}
