@@ -67,7 +67,9 @@ func TestSlowCommandDelaysTheOthersOfItsBatchOnlyBriefly(t *testing.T) {
 			client := rpc.NewClient(rpc.ClientOptions{Credentials: credentials, LocalServer: server})
 			defer client.Close()
 			batch, responses := &commandBatch{waitingCount: 3}, make(chan []byte, 3)
-			rpc.ExecuteCommands.HandleAsync(server, func(_ *pb.CommandBatch, _ buffer.Slice, reply rpc.Reply[*pb.CommandResults]) { batch.reply = reply })
+			rpc.ExecuteCommands.HandleAsync(server, func(_ *pb.CommandBatch, _ buffer.Slice, reply rpc.Reply[*pb.CommandResults]) {
+				batch.reply = reply
+			})
 			pending := rpc.ExecuteCommands.WithLabel(admission.Label{Class: class}).Start(client, "local", &pb.CommandBatch{}, buffer.Slice{},
 				func(response *pb.CommandResults, _ buffer.Slice, _ error) { responses <- response.GetResults() })
 			for index, expected := range []time.Duration{expectedDelay, expectedDelay, 0} {

@@ -38,7 +38,8 @@ func TestExpiredCommandIsNotLogged(t *testing.T) {
 		leader := s.nodes[1]
 		lastIndex := leader.findReplica(key).log.last.index
 		var result error
-		leader.ProposeWithLabel(admission.Label{Deadline: time.Now().Add(-time.Second)}, key, nil, ResultFunc(func(_ []byte, err error) { result = err }))
+		expired := admission.Label{Deadline: time.Now().Add(-time.Second)}
+		leader.ProposeWithLabel(expired, key, nil, ResultFunc(func(_ []byte, err error) { result = err }))
 		s.deliverAll(0, 1, 2)
 		require.ErrorIs(t, result, object.SlowDown)
 		require.Equal(t, lastIndex, leader.findReplica(key).log.last.index)

@@ -62,7 +62,7 @@ func (t *probeTracker) finishProbe(serve func(read)) {
 }
 
 func (t *probeTracker) takeAllReads() []read {
-	reads := append(t.probed, t.waiting...)
+	reads := slices.Concat(t.probed, t.waiting)
 	t.probed, t.waiting = nil, nil
 	return reads
 }

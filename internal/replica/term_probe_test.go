@@ -18,8 +18,9 @@ func (s *simulation) exchangeProbes(indexes ...int) {
 	for _, index := range indexes {
 		s.nodes[index].prober.sendProbes()
 	}
+	isDeliverable := func(next simulatedBatch) bool { return hasProbes(next.batch) && s.areConnected(next.from, next.to) }
 	for range 2 {
-		for _, next := range extractItems(&s.inFlight, func(next simulatedBatch) bool { return hasProbes(next.batch) && s.areConnected(next.from, next.to) }) {
+		for _, next := range extractItems(&s.inFlight, isDeliverable) {
 			s.nodes[next.to].receiveBatch(next.batch)
 		}
 	}
