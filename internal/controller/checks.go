@@ -15,10 +15,9 @@ import (
 )
 
 const (
-	maxClockSkew       = 5 * time.Second
-	diskFillingPercent = 85
-	maxReclaimBacklog  = 1_000_000
-	maxDetailCount     = 8
+	maxClockSkew      = 5 * time.Second
+	maxReclaimBacklog = 1_000_000
+	maxDetailCount    = 8
 )
 
 // The codes of the health checks. Operators' scripts depend on them.
@@ -257,7 +256,7 @@ func (l *checkList) checkDisk(report *pb.NodeReport, disk *pb.DiskReport) {
 		l.addFinding(checkDisksFailed, 1, "%s: %s", nodeName, disk.Path)
 	case fillPercent >= object.FullDiskPercent, report.Role == pb.NodeRole_NODE_ROLE_METADATA && object.IsMetadataDiskFull(disk):
 		l.addFinding(checkDisksFull, 1, "%s: %s is %d%% full", nodeName, disk.Path, fillPercent)
-	case fillPercent >= diskFillingPercent:
+	case fillPercent >= object.FillingDiskPercent:
 		l.addFinding(checkDisksFilling, 1, "%s: %s is %d%% full", nodeName, disk.Path, fillPercent)
 	}
 }

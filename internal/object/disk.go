@@ -5,6 +5,8 @@ import "github.com/rangestore/rangestore/internal/pb"
 const (
 	// FullDiskPercent is the fill at which a disk refuses client writes and gets no new volume members.
 	FullDiskPercent = 95
+	// FillingDiskPercent is the fill from which a disk is nearly full.
+	FillingDiskPercent = 85
 	// metadataReserveSize is the least space that a small metadata disk keeps for deletions and compactions.
 	metadataReserveSize = 256 << 20
 )

@@ -35,6 +35,8 @@ type GetOpenVolumes struct {
 	AvoidedAddresses []string `protobuf:"bytes,4,rep,name=avoided_addresses,json=avoidedAddresses,proto3" json:"avoided_addresses,omitempty"`
 	// Those of avoided_addresses that are reachable. They are avoided only if that costs no redundancy.
 	SlowAddresses []string `protobuf:"bytes,5,rep,name=slow_addresses,json=slowAddresses,proto3" json:"slow_addresses,omitempty"`
+	// Disks that refused a write to one of closed_volume_ids for lack of space.
+	FullDiskIds   []uint64 `protobuf:"fixed64,160,rep,packed,name=full_disk_ids,json=fullDiskIds,proto3" json:"full_disk_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +106,13 @@ func (x *GetOpenVolumes) GetSlowAddresses() []string {
 	return nil
 }
 
+func (x *GetOpenVolumes) GetFullDiskIds() []uint64 {
+	if x != nil {
+		return x.FullDiskIds
+	}
+	return nil
+}
+
 type OpenVolumes struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Replicated []*Volume              `protobuf:"bytes,1,rep,name=replicated,proto3" json:"replicated,omitempty"`
@@ -112,7 +121,11 @@ type OpenVolumes struct {
 	// No volume can be opened because the disks are full.
 	IsFull bool `protobuf:"varint,3,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	// Further replicated volumes, for small chunks while the first ones answer slowly.
-	Alternatives  []*Volume `protobuf:"bytes,4,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
+	Alternatives []*Volume `protobuf:"bytes,4,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
+	// coded is empty only until a volume that is being opened is ready.
+	IsCodedOpening bool `protobuf:"varint,160,opt,name=is_coded_opening,json=isCodedOpening,proto3" json:"is_coded_opening,omitempty"`
+	// The disks are nearly full, so a large chunk waits for a coded volume, or fails if none is opening.
+	ForbidsCopies bool `protobuf:"varint,161,opt,name=forbids_copies,json=forbidsCopies,proto3" json:"forbids_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +186,20 @@ func (x *OpenVolumes) GetAlternatives() []*Volume {
 		return x.Alternatives
 	}
 	return nil
+}
+
+func (x *OpenVolumes) GetIsCodedOpening() bool {
+	if x != nil {
+		return x.IsCodedOpening
+	}
+	return false
+}
+
+func (x *OpenVolumes) GetForbidsCopies() bool {
+	if x != nil {
+		return x.ForbidsCopies
+	}
+	return false
 }
 
 type VolumeControlRequest struct {
@@ -537,20 +564,23 @@ var File_volume_control_proto protoreflect.FileDescriptor
 const file_volume_control_proto_rawDesc = "" +
 	"\n" +
 	"\x14volume_control.proto\x12\n" +
-	"rangestore\x1a\rstorage.proto\"\xd2\x01\n" +
+	"rangestore\x1a\rstorage.proto\"\xf7\x01\n" +
 	"\x0eGetOpenVolumes\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12#\n" +
 	"\rlocal_address\x18\x02 \x01(\tR\flocalAddress\x12*\n" +
 	"\x11closed_volume_ids\x18\x03 \x03(\x04R\x0fclosedVolumeIds\x12+\n" +
 	"\x11avoided_addresses\x18\x04 \x03(\tR\x10avoidedAddresses\x12%\n" +
-	"\x0eslow_addresses\x18\x05 \x03(\tR\rslowAddresses\"\xbc\x01\n" +
+	"\x0eslow_addresses\x18\x05 \x03(\tR\rslowAddresses\x12#\n" +
+	"\rfull_disk_ids\x18\xa0\x01 \x03(\x06R\vfullDiskIds\"\x8f\x02\n" +
 	"\vOpenVolumes\x122\n" +
 	"\n" +
 	"replicated\x18\x01 \x03(\v2\x12.rangestore.VolumeR\n" +
 	"replicated\x12(\n" +
 	"\x05coded\x18\x02 \x03(\v2\x12.rangestore.VolumeR\x05coded\x12\x17\n" +
 	"\ais_full\x18\x03 \x01(\bR\x06isFull\x126\n" +
-	"\falternatives\x18\x04 \x03(\v2\x12.rangestore.VolumeR\falternatives\"k\n" +
+	"\falternatives\x18\x04 \x03(\v2\x12.rangestore.VolumeR\falternatives\x12)\n" +
+	"\x10is_coded_opening\x18\xa0\x01 \x01(\bR\x0eisCodedOpening\x12&\n" +
+	"\x0eforbids_copies\x18\xa1\x01 \x01(\bR\rforbidsCopies\"k\n" +
 	"\x14VolumeControlRequest\x12F\n" +
 	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
 	"\toperation\"S\n" +

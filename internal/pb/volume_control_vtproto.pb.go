@@ -42,6 +42,11 @@ func (m *GetOpenVolumes) CloneVT() *GetOpenVolumes {
 		copy(tmpContainer, rhs)
 		r.SlowAddresses = tmpContainer
 	}
+	if rhs := m.FullDiskIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FullDiskIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -59,6 +64,8 @@ func (m *OpenVolumes) CloneVT() *OpenVolumes {
 	}
 	r := new(OpenVolumes)
 	r.IsFull = m.IsFull
+	r.IsCodedOpening = m.IsCodedOpening
+	r.ForbidsCopies = m.ForbidsCopies
 	if rhs := m.Replicated; rhs != nil {
 		tmpContainer := make([]*Volume, len(rhs))
 		for k, v := range rhs {
@@ -241,6 +248,15 @@ func (this *GetOpenVolumes) EqualVT(that *GetOpenVolumes) bool {
 			return false
 		}
 	}
+	if len(this.FullDiskIds) != len(that.FullDiskIds) {
+		return false
+	}
+	for i, vx := range this.FullDiskIds {
+		vy := that.FullDiskIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -310,6 +326,12 @@ func (this *OpenVolumes) EqualVT(that *OpenVolumes) bool {
 				return false
 			}
 		}
+	}
+	if this.IsCodedOpening != that.IsCodedOpening {
+		return false
+	}
+	if this.ForbidsCopies != that.ForbidsCopies {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -538,6 +560,17 @@ func (m *GetOpenVolumes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FullDiskIds) > 0 {
+		for iNdEx := len(m.FullDiskIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FullDiskIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FullDiskIds)*8))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.SlowAddresses) > 0 {
 		for iNdEx := len(m.SlowAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SlowAddresses[iNdEx])
@@ -622,6 +655,30 @@ func (m *OpenVolumes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForbidsCopies {
+		i--
+		if m.ForbidsCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.IsCodedOpening {
+		i--
+		if m.IsCodedOpening {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Alternatives) > 0 {
 		for iNdEx := len(m.Alternatives) - 1; iNdEx >= 0; iNdEx-- {
@@ -1027,6 +1084,9 @@ func (m *GetOpenVolumes) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.FullDiskIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.FullDiskIds)*8)) + len(m.FullDiskIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1057,6 +1117,12 @@ func (m *OpenVolumes) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsCodedOpening {
+		n += 3
+	}
+	if m.ForbidsCopies {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1426,6 +1492,58 @@ func (m *GetOpenVolumes) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SlowAddresses = append(m.SlowAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 160:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.FullDiskIds = append(m.FullDiskIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.FullDiskIds) == 0 {
+					m.FullDiskIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.FullDiskIds = append(m.FullDiskIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullDiskIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1599,6 +1717,46 @@ func (m *OpenVolumes) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCodedOpening", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCodedOpening = bool(v != 0)
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForbidsCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForbidsCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

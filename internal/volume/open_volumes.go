@@ -25,7 +25,9 @@ type openVolume struct {
 	*volumeRecord
 	isLocal bool
 	// isClosed means that a member refused a write permanently.
-	isClosed     atomic.Bool
+	isClosed atomic.Bool
+	// fullDiskID is the disk that refused a write for lack of space, or 0.
+	fullDiskID   atomic.Uint64
 	pendingBytes atomic.Int64
 }
 
@@ -34,7 +36,13 @@ type openVolumeSet struct {
 	replicated, coded []*openVolume
 	// candidates is replicated, followed by the controller's alternatives.
 	candidates []*openVolume
-	isFull     bool
+	// These are the fields of pb.OpenVolumes.
+	isFull, isCodedOpening, forbidsCopies bool
+}
+
+// lacksSpace reports whether the controller has no volume for a chunk, and will open none, because disks are full.
+func (s *openVolumeSet) lacksSpace(isSmall bool) bool {
+	return s.isFull || !isSmall && s.forbidsCopies && len(s.coded) == 0 && !s.isCodedOpening
 }
 
 func (c *Client) requestRefresh() {
@@ -76,6 +84,9 @@ func (c *Client) refreshOpenVolumes() error {
 		if known[volume.Id] = volume; volume.isClosed.Load() {
 			request.ClosedVolumeIds = append(request.ClosedVolumeIds, volume.Id)
 		}
+		if diskID := volume.fullDiskID.Load(); diskID != 0 {
+			request.FullDiskIds = append(request.FullDiskIds, diskID)
+		}
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, refreshTimeout)
 	defer cancel()
@@ -89,6 +100,7 @@ func (c *Client) refreshOpenVolumes() error {
 	offered := response.GetVolume().GetOpenVolumes()
 	next := &openVolumeSet{
 		replicated: c.adoptVolumes(offered.GetReplicated(), known), coded: c.adoptVolumes(offered.GetCoded(), known), isFull: offered.GetIsFull(),
+		isCodedOpening: offered.GetIsCodedOpening(), forbidsCopies: offered.GetForbidsCopies(),
 	}
 	if len(next.replicated)+len(next.coded) == 0 && !next.isFull {
 		// A new controller may have nothing to offer yet.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/volume"
 	"github.com/rangestore/rangestore/internal/volumefile"
@@ -220,5 +221,31 @@ func TestSmallChunksRotateOverLocalVolumesInRuns(t *testing.T) {
 			volumeIDs = append(volumeIDs, writeChunk(t, client, 100<<10).address.VolumeID)
 		}
 		require.Equal(t, []uint64{1, 2, 1}, slices.Compact(volumeIDs))
+	})
+}
+
+func TestLargeChunkWaitsForACodedVolumeInsteadOfBeingCopied(t *testing.T) {
+	runInSimulatedTime(t, 3, func(t *testing.T, cluster *testCluster) {
+		cluster.openVolume(1, 0, 1, 2)
+		client := cluster.newClient(0)
+		for _, test := range []struct {
+			forbidsCopies bool
+			openingTime   time.Duration
+		}{{false, 200 * time.Millisecond}, {true, 5 * time.Second}} {
+			cluster.updateUnderMutex(func() {
+				cluster.offered.Coded, cluster.offered.IsCodedOpening, cluster.offered.ForbidsCopies = nil, true, test.forbidsCopies
+			})
+			time.Sleep(time.Minute)
+			opened := make(chan *pb.Volume, 1)
+			time.AfterFunc(test.openingTime, func() { opened <- cluster.openVolume(2, 0, 1, 2) })
+			volumeID := writeChunk(t, client, 1<<20).address.VolumeID
+			require.Equal(t, (<-opened).Id, volumeID)
+		}
+
+		cluster.updateUnderMutex(func() { cluster.offered.Coded, cluster.offered.IsCodedOpening = nil, false })
+		time.Sleep(time.Minute)
+		_, err := tryWriteChunk(t.Context(), client, 1<<20)
+		require.ErrorIs(t, err, object.StorageFull)
+		writeChunk(t, client, 10)
 	})
 }

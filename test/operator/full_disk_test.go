@@ -3,10 +3,13 @@ package operator
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,24 +22,25 @@ import (
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// mountSmallFileSystem mounts a tmpfs of 1 GiB at directory, or skips the test.
-func mountSmallFileSystem(t *testing.T, directory string) {
+// mountSmallFileSystem mounts a tmpfs of size at directory, or skips the test.
+func mountSmallFileSystem(t *testing.T, directory, size string) {
 	require.NoError(t, os.MkdirAll(directory, 0o700))
-	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=1g"); err != nil {
+	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size="+size); err != nil {
 		t.Skipf("mount a tmpfs at %s: %v", directory, err)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
 }
 
 // moveToSmallFileSystem restarts node on a tmpfs with a copy of its data directory.
-func moveToSmallFileSystem(t *testing.T, node *devcluster.Node) {
+func moveToSmallFileSystem(t *testing.T, node *devcluster.Node, size string) {
 	node.Kill()
 	image := node.DataDirectory + "-image"
 	require.NoError(t, os.Rename(node.DataDirectory, image))
-	mountSmallFileSystem(t, node.DataDirectory)
+	mountSmallFileSystem(t, node.DataDirectory, size)
 	require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(image)))
 	require.NoError(t, node.Start())
 }
@@ -60,7 +64,7 @@ func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
 	directory := t.TempDir()
 	cluster := devtest.Start(t, devtest.Options{Directory: directory, MetadataNodeCount: 1, StorageNodeCount: 3})
 	node := cluster.GetNode("metadata-0")
-	moveToSmallFileSystem(t, node)
+	moveToSmallFileSystem(t, node, "1g")
 	cluster.WaitUntilHealthy(t)
 	client := cluster.NewS3Client(0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
 	createBucket(t, client)
@@ -113,7 +117,7 @@ func TestFullStorageDiskReportsDamageAndDeletionFreesSpace(t *testing.T) {
 	}
 	cluster := devtest.Start(t, options)
 	node := cluster.GetNode("storage-1")
-	moveToSmallFileSystem(t, node)
+	moveToSmallFileSystem(t, node, "1g")
 	cluster.WaitUntilHealthy(t)
 	client, content := cluster.NewS3Client(0), strings.Repeat("bytes that will be damaged ", 100)
 	createBucket(t, client)
@@ -148,4 +152,57 @@ func TestFullStorageDiskReportsDamageAndDeletionFreesSpace(t *testing.T) {
 	require.NoError(t, os.Remove(filler))
 	cluster.WaitUntilHealthy(t)
 	requireObject(t, client, "damaged", content)
+}
+
+// Clients keep writing while the disks fill one after another, and after all of them have.
+func TestFillingStorageDisksGetFewVolumesAndNoCopies(t *testing.T) {
+	const nodeCount, writerCount, refusalCount, objectSize = 10, 8, 30, 512 << 10
+	cluster := devtest.Start(t, devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: nodeCount})
+	for index := range nodeCount {
+		moveToSmallFileSystem(t, cluster.GetNode(fmt.Sprint("storage-", index)), fmt.Sprint(32+4*min(index, 5), "m"))
+	}
+	for index := range nodeCount {
+		waitUntil(t, "the gateway serves", func() bool {
+			_, err := cluster.NewS3Client(index).ListBuckets(t.Context(), &s3.ListBucketsInput{})
+			return err == nil
+		})
+	}
+	cluster.WaitUntilHealthy(t)
+	createBucket(t, cluster.NewS3Client(0))
+	initialCount := runJSON[admin.Status](t, cluster, "status").Volumes.Count
+	var writers sync.WaitGroup
+	var writtenSize atomic.Int64
+	for writer := range writerCount {
+		writers.Go(func() {
+			client := cluster.NewS3Client(writer, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
+			for index, remainingCount := 0, refusalCount; remainingCount > 0; index++ {
+				if putObject(t.Context(), client, fmt.Sprint(writer, "/", index), strings.Repeat("x", objectSize)) == nil {
+					writtenSize.Add(objectSize)
+				} else {
+					remainingCount--
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	var status admin.Status
+	waitUntil(t, "status reports the failing writes", func() bool {
+		status = runJSON[admin.Status](t, cluster, "status")
+		return strings.Contains(status.Description, "the storage disks are full")
+	})
+	// A disk that fills closes about 6 volumes, and a narrower code replaces the coded ones.
+	require.Less(t, status.Volumes.Count-initialCount, uint64(10*nodeCount))
+	// The last record of a batch has kind 1 and flags 1, and its payload size follows.
+	copyHeader := binary.LittleEndian.AppendUint32([]byte{1, 1}, objectSize+objectSize/object.CipherBlockSize*16)
+	paths, err := filepath.Glob(filepath.Join(cluster.GetNode("storage-9").DataDirectory, "*", "*.member"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	copyCount := 0
+	for _, path := range paths {
+		content, _ := os.ReadFile(path) // A member may have moved.
+		copyCount += bytes.Count(content, copyHeader)
+	}
+	t.Logf("%d MiB written to %d new volumes, with %d copies on the largest disk", writtenSize.Load()>>20, status.Volumes.Count-initialCount, copyCount)
+	require.Zero(t, copyCount)
 }

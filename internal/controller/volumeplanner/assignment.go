@@ -55,6 +55,7 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 	if !p.isLoaded {
 		return nil
 	}
+	p.markFullDisks(request.FullDiskIds)
 	for _, id := range request.ClosedVolumeIds {
 		p.closeVolume(id, 0)
 	}
@@ -76,9 +77,10 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 		Replicated: p.selectVolumes(poolReplicated, request, avoided),
 		Coded:      p.selectVolumes(poolCoded, request, avoided),
 	}
-	if len(volumes.Coded) == 0 && len(avoided) > 0 {
-		p.openOnDemand(poolCoded, avoided)
-	}
+	volumes.IsCodedOpening = len(volumes.Coded) == 0 && p.openOnDemand(poolCoded, avoided)
+	// A failure, unlike a lack of space, still leads to copies.
+	isCodingFailed := len(volumes.Coded) == 0 && !volumes.IsCodedOpening && p.isCodingEnabled()
+	volumes.ForbidsCopies = len(avoided) == 0 && !isCodingFailed && p.isSpaceScarce()
 	if len(volumes.Replicated) > 0 {
 		delete(p.lacksVolumeSince, request.NodeName)
 		volumes.Alternatives = p.selectAlternatives(request.NodeName, avoided, volumes.Replicated)

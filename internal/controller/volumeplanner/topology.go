@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/controller/failuredomain"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -15,8 +14,6 @@ const (
 	// firstReportTimeout is how long a new planner waits for a node's heartbeat before it takes the
 	// node for offline.
 	firstReportTimeout = 3 * time.Second
-	// minAvailablePercent is the free space below which a disk gets no new members.
-	minAvailablePercent = 100 - object.FullDiskPercent
 	// damageReportLag covers the heartbeats that still list damage that has just been repaired.
 	damageReportLag = 2 * time.Second
 )
@@ -90,6 +87,9 @@ type disk struct {
 	repairCount int
 	// suspendedUntil excludes the disk from placement after it failed a request.
 	suspendedUntil time.Duration
+	// wasFilled keeps the disk full until refusedUntil, and until it has resumeAvailablePercent.
+	wasFilled    bool
+	refusedUntil time.Duration
 
 	uncomparedCount int
 	inspection      inspectionState
@@ -113,10 +113,6 @@ func (n *node) getMemberCount() (memberCount int) {
 
 func (n *node) isEvacuating() bool {
 	return n.state == pb.NodeState_NODE_STATE_DECOMMISSIONING || n.state == pb.NodeState_NODE_STATE_DECOMMISSIONED
-}
-
-func (d *disk) isFull() bool {
-	return d.report.GetAvailableBytes() <= d.report.GetCapacityBytes()/100*minAvailablePercent
 }
 
 func (d *disk) isActive() bool {
@@ -173,10 +169,14 @@ func (p *Planner) observeCluster() {
 		for _, n := range p.nodeList {
 			p.observeNode(n, statusByNode[n])
 		}
-		p.computeWeights()
-		p.observeDomains()
-		p.redundancy = p.computeRedundancy()
+		p.computePlacementInputs()
 	})
+}
+
+func (p *Planner) computePlacementInputs() {
+	p.computeWeights()
+	p.observeDomains()
+	p.redundancy = p.computeRedundancy()
 }
 
 func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
@@ -216,6 +216,7 @@ func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {
 	for _, d := range n.disks {
 		wasDraining := d.isDraining
 		d.isDraining = slices.Contains(status.GetDrainingDiskIds(), d.id)
+		p.observeSpace(d)
 		p.observeDisk(d, isStateChanged || d.isDraining != wasDraining)
 		if p.isLoaded && d.condition == conditionOnline && d.observedReport != d.report {
 			d.observedReport = d.report

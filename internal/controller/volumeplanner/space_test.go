@@ -1,0 +1,87 @@
+package volumeplanner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func (s *simulator) countRecords() int {
+	return len(s.listRecords(func(*pb.Volume) bool { return true }))
+}
+
+// Sweeps and moves free a little space on a full disk, which the next writes take again.
+func TestDiskAtTheFillLimitDoesNotMultiplyVolumes(t *testing.T) {
+	runSimulation(t, 12, 1, func(s *simulator) {
+		s.setUsedBytes(fullUsedBytes, 0)
+		s.startPlanner()
+		initialCount := s.countRecords()
+		for round := range int64(100) {
+			s.setUsedBytes(simulatedCapacity*(949+round%2*2)/1000, 0)
+			advanceTime(time.Second)
+		}
+		require.Equal(t, initialCount, s.countRecords())
+		s.setUsedBytes(simulatedCapacity*93/100, 0)
+		advanceTime(time.Second)
+		require.True(t, slices.ContainsFunc(s.listOpenRecords(), func(record *pb.Volume) bool { return getAddresses(record)["storage-0"] }))
+	})
+}
+
+// A disk refuses writes before its heartbeat shows that it is full.
+func TestRefusingDiskGetsNoFurtherVolumes(t *testing.T) {
+	runSimulation(t, 12, 1, func(s *simulator) {
+		s.startPlanner()
+		initialCount, closedCount := s.countRecords(), 0
+		for range 50 {
+			request := &pb.GetOpenVolumes{NodeName: "gateway"}
+			for _, record := range s.listOpenRecords() {
+				if getAddresses(record)["storage-0"] {
+					request.ClosedVolumeIds = append(request.ClosedVolumeIds, record.Id)
+					request.FullDiskIds = []uint64{firstDiskID}
+				}
+			}
+			_, err := s.requestVolumes(request)
+			require.NoError(t, err)
+			closedCount = max(closedCount, len(request.ClosedVolumeIds))
+			advanceTime(20 * time.Millisecond)
+		}
+		require.LessOrEqual(t, s.countRecords(), initialCount+closedCount)
+	})
+}
+
+func TestNearlyFullDisksGetNoCopiesOfLargeChunks(t *testing.T) {
+	runSimulation(t, 10, 1, func(s *simulator) {
+		s.startPlanner()
+		request := &pb.GetOpenVolumes{NodeName: "gateway"}
+		for _, record := range s.listOpenRecords() {
+			if record.Code.DataCount > 1 {
+				request.ClosedVolumeIds = append(request.ClosedVolumeIds, record.Id)
+			}
+		}
+		volumes, err := s.requestVolumes(request)
+		require.NoError(t, err)
+		require.True(t, len(volumes.Coded) == 0 && volumes.IsCodedOpening && !volumes.ForbidsCopies)
+
+		s.setUsedBytes(simulatedCapacity*90/100, 5, 6, 7, 8, 9)
+		s.setUsedBytes(fullUsedBytes, 0, 1, 2, 3, 4)
+		advanceTime(time.Second)
+		volumes = s.getVolumes(9)
+		require.True(t, volumes.ForbidsCopies)
+		require.EqualValues(t, 2, volumes.Coded[0].Code.DataCount)
+		require.Empty(t, s.planner.GetStatus().WriteFailure)
+
+		s.setUsedBytes(fullUsedBytes, 5)
+		advanceTime(time.Second)
+		volumes = s.getVolumes(9)
+		require.True(t, volumes.ForbidsCopies && len(volumes.Coded) == 0 && !volumes.IsCodedOpening && len(volumes.Replicated) > 0)
+		require.Contains(t, s.planner.GetStatus().WriteFailure, "the storage disks are full")
+
+		s.setUsedBytes(0, 6, 7, 8, 9)
+		advanceTime(time.Second)
+		require.False(t, s.getVolumes(9).ForbidsCopies, "four nodes have ample space")
+	})
+}
