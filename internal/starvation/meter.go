@@ -28,11 +28,14 @@ import (
 )
 
 const (
+	// The intervals between samples spread evenly up to sampleInterval, because intervalStep is its golden section. With a
+	// fixed one, a process whose CPU quota has the same period would sample only while it runs.
 	sampleInterval = 100 * time.Millisecond
+	intervalStep   = 61803 * time.Microsecond
 	// toleratedDelay is the scheduling delay that the nominal timeouts allow for.
 	toleratedDelay = 50 * time.Millisecond
 	// windowSize is the number of samples of which the second largest is the delay.
-	windowSize  = 20
+	windowSize  = 40
 	maxSlowdown = 20
 )
 
@@ -53,13 +56,17 @@ func NewMeter() *Meter { return &Meter{startedAt: time.Now()} }
 
 // Run takes samples until ctx ends.
 func (m *Meter) Run(ctx context.Context) {
-	for {
-		dueAt := time.Now().Add(sampleInterval)
-		if clock.WaitForDuration(ctx, sampleInterval) != nil {
+	// A timer's goroutine runs next, whereas one that the network wakes joins the end of the run queue.
+	m.takeSamples(ctx, runtime.Gosched)
+}
+
+func (m *Meter) takeSamples(ctx context.Context, waitForCPU func()) {
+	for interval := intervalStep; ; interval = (interval + intervalStep) % sampleInterval {
+		dueAt := time.Now().Add(interval)
+		if clock.WaitForDuration(ctx, interval) != nil {
 			return
 		}
-		// A timer's goroutine runs next, whereas one that the network wakes joins the end of the run queue.
-		runtime.Gosched()
+		waitForCPU()
 		m.RecordDelay(time.Since(dueAt))
 	}
 }

@@ -61,3 +61,18 @@ func TestPauseStopsTheTicksAndRaisesNoDelay(t *testing.T) {
 		require.Equal(t, totalCount, countedCount)
 	})
 }
+
+// The process runs in the first 10 ms of each period, as under a CPU quota.
+func TestThrottlingWithTheSamplePeriodIsMeasured(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, start := NewMeter(), time.Now()
+		go m.takeSamples(t.Context(), func() {
+			if phase := time.Since(start) % sampleInterval; phase >= 10*time.Millisecond {
+				time.Sleep(sampleInterval - phase)
+			}
+		})
+		for time.Sleep(time.Second); time.Since(start) < time.Minute; time.Sleep(time.Second) {
+			require.True(t, m.IsStarved(), "after %v, the delay is %v", time.Since(start), m.GetDelay())
+		}
+	})
+}
