@@ -28,6 +28,9 @@ type connection struct {
 	cancel context.CancelFunc
 	// isIdle is true from a response until the next request. Whoever resets it owns the connection: a request, or Shutdown.
 	isIdle atomic.Bool
+	// hasServed is set by the first request. Until then, and within a later header of several reads, unfinished is set.
+	hasServed  atomic.Bool
+	unfinished *unfinishedHeader
 
 	probe probeState
 
@@ -45,7 +48,7 @@ func newConnection(server *Server, accepted net.Conn) *connection {
 	}
 	c.request.Context, c.cancel = context.WithCancel(context.Background())
 	c.request.RemoteAddress, c.request.Body = socket.RemoteAddr().String(), &c.body
-	c.response.connection = c
+	c.response.connection, c.input.startHeaderWait = c, c.startUnfinishedHeader
 	return c
 }
 
@@ -56,6 +59,7 @@ func (c *connection) closeSocket() {
 
 func (c *connection) serveRequests() {
 	defer c.closeSocket()
+	defer c.finishHeader()
 	defer func() {
 		if value := recover(); value != nil {
 			c.server.options.Logger.Error("request handler panicked", "path", c.request.Path, "panic", value, "stack", string(debug.Stack()))
@@ -88,6 +92,12 @@ func (c *connection) serveRequest() bool {
 	timeouts := &c.server.options.Timeouts
 	c.socket.limitAllReads(timeouts.Header)
 	framing, err := readHeader(&c.input, &c.request)
+	mayBeLarge := c.unfinished != nil
+	if mayBeLarge {
+		if c.hasServed.Store(true); !c.finishHeader() {
+			return false
+		}
+	}
 	if err != nil {
 		if errors.Is(err, ErrHeaderTooLarge) || errors.Is(err, ErrMalformedRequest) {
 			c.refuseRequest(err)
@@ -104,6 +114,9 @@ func (c *connection) serveRequest() bool {
 		c.server.options.Logger.Warn("ending a stalled transfer", "remote_address", c.request.RemoteAddress,
 			"method", c.request.Method, "path", c.request.Path, "is_download", isDownload)
 	}
+	if mayBeLarge {
+		c.releaseHeader()
+	}
 	if !isComplete {
 		return false
 	}
@@ -118,8 +131,14 @@ func (c *connection) serveRequest() bool {
 	return c.body.discardRest()
 }
 
+// releaseHeader frees a header that an idle connection would otherwise keep.
+func (c *connection) releaseHeader() {
+	c.request.Method, c.request.Path, c.request.RawQuery, c.request.Header = "", "", "", nil
+}
+
 func (c *connection) refuseRequest(err error) {
 	c.body = requestBody{}
+	c.releaseHeader()
 	c.response.startResponse(false, true)
 	c.server.options.RefuseRequest(&c.response, err)
 	if c.response.finishResponse() {

@@ -54,6 +54,9 @@ func readBlock(source *input) (string, error) {
 			if scannedSize = len(data); scannedSize == MaxHeaderSize {
 				return "", fmt.Errorf("%w: more than %d bytes", ErrHeaderTooLarge, MaxHeaderSize)
 			}
+			if source.startHeaderWait != nil {
+				source.startHeaderWait()
+			}
 			if err := source.readMore(); err != nil {
 				return "", err
 			}

@@ -24,6 +24,8 @@ type input struct {
 	// unread is part of pooled, unless that is nil.
 	unread []byte
 	pooled *buffer.Buffer
+	// startHeaderWait, unless it is nil, is called before each wait for the rest of a header.
+	startHeaderWait func()
 }
 
 // readMore appends at least one byte to unread.

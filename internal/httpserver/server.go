@@ -43,7 +43,7 @@ type Options struct {
 	// TLS is nil for plain HTTP.
 	TLS      *tls.Config
 	Timeouts Timeouts
-	// MaxConnectionCount is the number of connections at which a new one replaces an idle one, or is closed.
+	// MaxConnectionCount is the number of connections at which a new one replaces one without a request, or is closed.
 	MaxConnectionCount int
 	// Limiter, unless it is nil, paces new connections during a backlog.
 	Limiter *admission.Limiter
@@ -54,6 +54,7 @@ type Options struct {
 type Server struct {
 	options    Options
 	isStopping atomic.Bool
+	unfinished unfinishedHeaders
 
 	mutex       sync.Mutex
 	listeners   []net.Listener
@@ -74,7 +75,7 @@ func New(options Options) *Server {
 		options.MaxConnectionCount = DefaultMaxConnectionCount
 	}
 	s := &Server{options: options, connections: map[*connection]struct{}{}}
-	s.allEnded.L = &s.mutex
+	s.allEnded.L, s.unfinished.maxSize = &s.mutex, maxUnfinishedSize
 	return s
 }
 
@@ -118,12 +119,13 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) startConnection(c *connection, disconnects *disconnectWatcher) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isStopping.Load() || len(s.connections) >= s.options.MaxConnectionCount && !s.evictIdleConnection() {
+	if s.isStopping.Load() || len(s.connections) >= s.options.MaxConnectionCount && !s.evictConnection() {
 		c.closeSocket()
 		return
 	}
 	s.connections[c] = struct{}{}
 	s.runningCount++
+	c.startUnfinishedHeader()
 	go func() {
 		id := disconnects.addSocket(c.socket, c.scheduleProbe)
 		c.serveRequests()
@@ -145,16 +147,29 @@ func (s *Server) waitForConnections() {
 	}
 }
 
-// evictIdleConnection reports whether it closed a connection. The caller holds mutex.
-func (s *Server) evictIdleConnection() bool {
+// evictConnection reports whether it closed a connection. The caller holds mutex.
+func (s *Server) evictConnection() bool {
+	c := s.unfinished.takeOldest(minEvictionAge)
+	if c == nil {
+		c = s.takeIdleConnection()
+	}
+	if c == nil {
+		c = s.unfinished.takeOldest(0)
+	}
+	if c != nil {
+		c.closeSocket()
+		delete(s.connections, c)
+	}
+	return c != nil
+}
+
+func (s *Server) takeIdleConnection() *connection {
 	for c := range s.connections {
-		if c.isIdle.CompareAndSwap(true, false) {
-			c.closeSocket()
-			delete(s.connections, c)
-			return true
+		if c.hasServed.Load() && c.isIdle.CompareAndSwap(true, false) {
+			return c
 		}
 	}
-	return false
+	return nil
 }
 
 // Shutdown stops accepting connections and waits for the requests in progress. When ctx ends, it closes

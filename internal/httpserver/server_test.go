@@ -289,6 +289,51 @@ func TestConnectionBeyondTheLimitReplacesOnlyAnIdleOne(t *testing.T) {
 	first.requireClosed()
 }
 
+func waitForUnfinishedSize(t *testing.T, server *Server, expectedSize int) {
+	require.Eventually(t, func() bool {
+		server.unfinished.mutex.Lock()
+		defer server.unfinished.mutex.Unlock()
+		return server.unfinished.size == expectedSize
+	}, testTimeout, time.Millisecond)
+}
+
+const unfinishedRequest = "PUT / HTTP/1.1\r\nHost: h\r\n"
+
+func TestConnectionBeyondTheLimitReplacesTheOldestUnfinishedHeader(t *testing.T) {
+	server, dial := startServer(t, Options{MaxConnectionCount: 2})
+	oldest := dial()
+	oldest.sendText(formatPut("/", 0, ""))
+	oldest.readResponse("PUT")
+	oldest.sendText(unfinishedRequest)
+	waitForUnfinishedSize(t, server, len(unfinishedRequest))
+	newer := dial()
+	newer.sendText(unfinishedRequest)
+	waitForUnfinishedSize(t, server, 2*len(unfinishedRequest))
+
+	newest := dial()
+	newest.sendText(formatPut("/", 2, "") + "de")
+	require.Equal(t, "de", newest.readResponse("PUT").body)
+	oldest.requireClosed()
+	newer.sendText("Content-Length: 1\r\n\r\nf")
+	require.Equal(t, "f", newer.readResponse("PUT").body)
+	waitForUnfinishedSize(t, server, 0)
+}
+
+func TestUnfinishedHeadersShareOneMemoryBound(t *testing.T) {
+	server, dial := startServer(t, Options{})
+	server.unfinished.mutex.Lock()
+	server.unfinished.maxSize = 2*len(unfinishedRequest) - 1
+	server.unfinished.mutex.Unlock()
+	oldest := dial()
+	oldest.sendText(unfinishedRequest)
+	waitForUnfinishedSize(t, server, len(unfinishedRequest))
+	newer := dial()
+	newer.sendText(unfinishedRequest)
+	oldest.requireClosed()
+	newer.sendText("\r\n")
+	require.Equal(t, http.StatusOK, newer.readResponse("PUT").status)
+}
+
 func TestShutdownWaitsForActiveRequestsOnly(t *testing.T) {
 	server, dial := startServer(t, Options{})
 	idleClient, activeClient := dial(), dial()

@@ -33,6 +33,9 @@ type socket struct {
 	// or has passed, so most requests do not touch it. Both count from clockOrigin.
 	readDeadline, timerDeadline time.Duration
 
+	// recordInput, unless it is nil, gets the size of each read.
+	recordInput func(count int)
+
 	// controlTimeout limits the writes that are not part of a response, such as those of the TLS handshake.
 	controlTimeout time.Duration
 	// Writes fail once stalledDuration, their wait since acknowledgedSize last grew, reaches writeTimeout.
@@ -100,6 +103,9 @@ func (s *socket) resumeRead(err error) bool {
 func (s *socket) Read(destination []byte) (int, error) {
 	for s.startRead(); ; {
 		if count, err := s.Conn.Read(destination); !s.resumeRead(err) {
+			if s.recordInput != nil {
+				s.recordInput(count)
+			}
 			return count, err
 		}
 	}
@@ -108,6 +114,9 @@ func (s *socket) Read(destination []byte) (int, error) {
 func (s *socket) readBuffer() (*buffer.Buffer, error) {
 	for s.startRead(); ; {
 		if received, err := s.ReadBuffer(readBufferSize); !s.resumeRead(err) {
+			if s.recordInput != nil && err == nil {
+				s.recordInput(len(received.Bytes))
+			}
 			return received, err
 		}
 	}
