@@ -12,46 +12,62 @@ const (
 )
 
 type flowKey struct {
-	tenant Tenant
-	class  Class
+	owner Owner
+	class Class
 }
 
-// flow is the work of one class of one tenant. Backlog holds the part of it that waits.
+// flow is a node of a tree. Below the root is the work of one class of one tenant, and below that the work of each of
+// its buckets, of which Backlog holds the part that waits.
 type flow[Backlog any] struct {
-	key flowKey
-	// startTag is the virtual time from which the next item is due.
+	key    flowKey
+	parent *flow[Backlog]
+	// startTag is the parent's virtual time from which the next item is due.
 	startTag int64
 	// heapIndex is -1 unless the flow is backlogged.
 	heapIndex int
-	backlog   Backlog
-}
-
-// flowScheduler implements start-time fair queuing. It is not safe for concurrent use.
-type flowScheduler[Backlog any] struct {
-	// virtualTime is the highest start tag that was served.
+	// virtualTime is the highest start tag of a child that was served.
 	virtualTime int64
-	flows       map[flowKey]*flow[Backlog]
 	backlogged  flowHeap[Backlog]
+	backlog     Backlog
 }
 
-// getFlow returns the flow of label, which is valid until the next call unless it is backlogged.
-func (s *flowScheduler[Backlog]) getFlow(label Label) *flow[Backlog] {
-	key := flowKey{label.Tenant, label.Class}
-	f := s.flows[key]
-	if f == nil {
-		if s.flows == nil || len(s.flows) >= minSweptFlowCount+2*len(s.backlogged) {
-			s.removeIdleFlows()
-		}
-		f = &flow[Backlog]{key: key, heapIndex: -1, startTag: s.virtualTime - priorityCredit}
-		s.flows[key] = f
+// flowScheduler implements hierarchical start-time fair queuing. Its methods take and return the flows of buckets.
+// It is not safe for concurrent use.
+type flowScheduler[Backlog any] struct {
+	root               flow[Backlog]
+	flows, tenantFlows map[flowKey]*flow[Backlog]
+	backloggedCount    int
+}
+
+func (s *flowScheduler[Backlog]) isEmpty() bool { return s.backloggedCount == 0 }
+
+// getFlow returns the flow of key, which is valid until the next call unless it is backlogged.
+func (s *flowScheduler[Backlog]) getFlow(key flowKey) *flow[Backlog] {
+	if f := s.flows[key]; f != nil {
+		return f
 	}
-	return f
+	if s.flows == nil || len(s.flows) >= minSweptFlowCount+2*s.backloggedCount {
+		s.removeIdleFlows()
+	}
+	tenantKey := flowKey{Owner{Tenant: key.owner.Tenant}, key.class}
+	if s.tenantFlows[tenantKey] == nil {
+		s.tenantFlows[tenantKey] = s.root.newChild(tenantKey)
+	}
+	s.flows[key] = s.tenantFlows[tenantKey].newChild(key)
+	return s.flows[key]
+}
+
+func (f *flow[Backlog]) newChild(key flowKey) *flow[Backlog] {
+	return &flow[Backlog]{key: key, parent: f, heapIndex: -1, startTag: f.virtualTime - priorityCredit}
 }
 
 func (s *flowScheduler[Backlog]) removeIdleFlows() {
-	s.flows = map[flowKey]*flow[Backlog]{}
-	for _, f := range s.backlogged {
-		s.flows[f.key] = f
+	s.flows, s.tenantFlows = map[flowKey]*flow[Backlog]{}, map[flowKey]*flow[Backlog]{}
+	for _, tenantFlow := range s.root.backlogged {
+		s.tenantFlows[tenantFlow.key] = tenantFlow
+		for _, f := range tenantFlow.backlogged {
+			s.flows[f.key] = f
+		}
 	}
 }
 
@@ -59,33 +75,42 @@ func (f *flow[Backlog]) isBacklogged() bool { return f.heapIndex >= 0 }
 
 // activateFlow makes f backlogged. Idle time earns it no more than its class's credit.
 func (s *flowScheduler[Backlog]) activateFlow(f *flow[Backlog]) {
-	if f.isBacklogged() {
-		return
+	if !f.isBacklogged() {
+		s.backloggedCount++
 	}
-	earliestTag := s.virtualTime
-	if f.key.class != ClassBulk {
-		earliestTag -= priorityCredit
+	for ; f.parent != nil && !f.isBacklogged(); f = f.parent {
+		earliestTag := f.parent.virtualTime
+		if f.key.class != ClassBulk {
+			earliestTag -= priorityCredit
+		}
+		f.startTag = max(f.startTag, earliestTag)
+		heap.Push(&f.parent.backlogged, f)
 	}
-	f.startTag = max(f.startTag, earliestTag)
-	heap.Push(&s.backlogged, f)
 }
 
 func (s *flowScheduler[Backlog]) deactivateFlow(f *flow[Backlog]) {
-	heap.Remove(&s.backlogged, f.heapIndex)
+	s.backloggedCount--
+	for ; f.parent != nil && len(f.backlogged) == 0; f = f.parent {
+		heap.Remove(&f.parent.backlogged, f.heapIndex)
+	}
 }
 
 // getNextFlow requires a backlogged flow.
-func (s *flowScheduler[Backlog]) getNextFlow() *flow[Backlog] { return s.backlogged[0] }
+func (s *flowScheduler[Backlog]) getNextFlow() *flow[Backlog] {
+	return s.root.backlogged[0].backlogged[0]
+}
 
 // chargeNextFlow records that the result of getNextFlow was served an item of cost.
 func (s *flowScheduler[Backlog]) chargeNextFlow(cost int64) {
 	f := s.getNextFlow()
-	s.virtualTime = max(s.virtualTime, f.startTag)
 	if f.key.class == ClassBulk {
 		cost *= priorityWeight
 	}
-	f.startTag += cost
-	heap.Fix(&s.backlogged, 0)
+	for ; f.parent != nil; f = f.parent {
+		f.parent.virtualTime = max(f.parent.virtualTime, f.startTag)
+		f.startTag += cost
+		heap.Fix(&f.parent.backlogged, 0)
+	}
 }
 
 type flowHeap[Backlog any] []*flow[Backlog]
@@ -129,11 +154,11 @@ type itemBacklog[Item any] struct {
 }
 
 // IsEmpty reports whether the queue has no item.
-func (q *FairQueue[Item]) IsEmpty() bool { return len(q.scheduler.backlogged) == 0 }
+func (q *FairQueue[Item]) IsEmpty() bool { return q.scheduler.isEmpty() }
 
 // PushItem adds an item.
 func (q *FairQueue[Item]) PushItem(label Label, item Item) {
-	f := q.scheduler.getFlow(label)
+	f := q.scheduler.getFlow(label.getFlowKey())
 	b := &f.backlog
 	if len(b.items) == cap(b.items) && b.head > len(b.items)/2 {
 		length := copy(b.items, b.items[b.head:])

@@ -6,6 +6,7 @@
 //
 //  1. Backlogged flows, each one class of one tenant, share a queue by cost in the ratio of their
 //     classes' weights. So no flow starves, and one that is within its share waits for no backlog.
+//     On a gateway, the buckets of a tenant share each of its flows equally.
 //  2. A permit covers only time in which the cluster works, never a wait for a client.
 //  3. Overload refuses only requests that have not yet moved a chunk or proposed a command.
 //  4. Admission affects when work runs, never its result.
@@ -42,10 +43,29 @@ func (c Class) String() string {
 type Tenant uint32
 
 // GetTenant returns the tenant with this name.
-func GetTenant(name string) Tenant {
+func GetTenant(name string) Tenant { return Tenant(hashName(name)) }
+
+// Owner is the tenant and the bucket whose share a request uses.
+type Owner struct {
+	Tenant     Tenant
+	bucketHash uint32
+}
+
+// MakeOwner returns the owner with these names.
+func MakeOwner(tenant, bucket string) Owner { return Owner{GetTenant(tenant), hashName(bucket)} }
+
+// GetOwner returns the owner of the work that runs under ctx, which is zero for system work.
+func GetOwner(ctx context.Context) Owner {
+	if r := findRequest(ctx); r != nil {
+		return r.owner
+	}
+	return Owner{}
+}
+
+func hashName(name string) uint32 {
 	hash := fnv.New32a()
 	hash.Write([]byte(name))
-	return Tenant(hash.Sum32())
+	return hash.Sum32()
 }
 
 // Label travels with work to every queue. The zero value is system work without a deadline.
@@ -55,6 +75,8 @@ type Label struct {
 	// Deadline, unless it is zero, is the time after which no caller waits for the result.
 	Deadline time.Time
 }
+
+func (l Label) getFlowKey() flowKey { return flowKey{Owner{Tenant: l.Tenant}, l.Class} }
 
 // IsExpired reports whether the deadline has passed.
 func (l Label) IsExpired() bool { return !l.Deadline.IsZero() && time.Until(l.Deadline) <= 0 }
@@ -70,8 +92,8 @@ func (l Label) WithDeadline(deadline time.Time) Label {
 // request is the context of one client request.
 type request struct {
 	context.Context
-	tenant Tenant
-	class  Class
+	owner Owner
+	class Class
 	// isStarted is set once refusing the request would waste work, and hasWritten once it has stored a chunk.
 	isStarted, hasWritten atomic.Bool
 }
@@ -86,8 +108,8 @@ func (r *request) Value(key any) any {
 }
 
 // WithRequest returns the context of a new client request.
-func WithRequest(ctx context.Context, tenant Tenant, class Class) context.Context {
-	return &request{Context: ctx, tenant: tenant, class: class}
+func WithRequest(ctx context.Context, owner Owner, class Class) context.Context {
+	return &request{Context: ctx, owner: owner, class: class}
 }
 
 // findRequest returns nil for system work.
@@ -99,7 +121,7 @@ func findRequest(ctx context.Context) *request {
 // GetLabel returns the label of the work that runs under ctx.
 func GetLabel(ctx context.Context) (label Label) {
 	if r := findRequest(ctx); r != nil {
-		label.Tenant, label.Class = r.tenant, r.class
+		label.Tenant, label.Class = r.owner.Tenant, r.class
 	}
 	label.Deadline, _ = ctx.Deadline()
 	return label

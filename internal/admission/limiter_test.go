@@ -37,6 +37,8 @@ type load struct {
 	operation   Operation
 	size        int
 	clientCount int
+	// The clients use bucketCount buckets, at least one.
+	firstBucketIndex, bucketCount int
 	// pause follows each request. timeout, unless it is 0, makes a client disconnect.
 	pause, timeout time.Duration
 
@@ -58,10 +60,10 @@ func runSimulation(t *testing.T, costDuration, baseDelay time.Duration, loads ..
 		s.ctx, cancel = context.WithTimeout(t.Context(), warmUpDuration+measuredDuration)
 		defer cancel()
 		for _, l := range loads {
-			for range l.clientCount {
+			for clientIndex := range l.clientCount {
 				s.clients.Go(func() {
 					for s.ctx.Err() == nil {
-						s.sendRequest(l)
+						s.sendRequest(l, l.firstBucketIndex+clientIndex%max(l.bucketCount, 1))
 						time.Sleep(l.pause)
 					}
 				})
@@ -74,14 +76,14 @@ func runSimulation(t *testing.T, costDuration, baseDelay time.Duration, loads ..
 	return s
 }
 
-func (s *simulation) sendRequest(l *load) {
+func (s *simulation) sendRequest(l *load, bucketIndex int) {
 	ctx, start := s.ctx, time.Now()
 	if l.timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, l.timeout)
 		defer cancel()
 	}
-	permit, err := s.limiter.AdmitCall(WithRequest(ctx, l.tenant, l.class), l.operation, l.size)
+	permit, err := s.limiter.AdmitCall(WithRequest(ctx, Owner{l.tenant, uint32(bucketIndex)}, l.class), l.operation, l.size)
 	if err == nil {
 		s.mutex.Lock()
 		s.idleAt = time.Now().Add(max(time.Until(s.idleAt), 0) + s.costDuration*time.Duration(l.operation.getCost(l.size)))
@@ -126,6 +128,43 @@ func TestTenantsShareByCostWhateverTheirClientCount(t *testing.T) {
 	require.NotEmpty(t, many.refusalLatencies)
 	require.Empty(t, few.refusalLatencies)
 	require.Empty(t, large.refusalLatencies)
+}
+
+func TestMoreBucketsBuyNoLargerShare(t *testing.T) {
+	spread, single := makeBulkLoad(1, 400), makeBulkLoad(2, 400)
+	spread.bucketCount = 200
+	s := runSimulation(t, 500*time.Microsecond, 0, spread, single)
+	require.InDelta(t, 0.5, s.getShare(spread), 0.02)
+	require.InDelta(t, 0.5, s.getShare(single), 0.02)
+}
+
+func TestBucketsOfATenantShareEqually(t *testing.T) {
+	many, few, other := makeBulkLoad(1, 3000), makeBulkLoad(1, 100), makeBulkLoad(2, 100)
+	few.firstBucketIndex = 1
+	s := runSimulation(t, time.Millisecond, 0, many, few, other)
+	require.InDelta(t, 0.25, s.getShare(many), 0.02)
+	require.InDelta(t, 0.25, s.getShare(few), 0.02)
+	require.Empty(t, few.refusalLatencies)
+}
+
+func getMedian(durations []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(durations))[len(durations)/2]
+}
+
+// Each client would wait for 5 s. They pause after each response, as those with a backoff do.
+func TestOverloadRefusesAtOnceAndServesTheRestSoon(t *testing.T) {
+	flood := &load{tenant: 1, class: ClassBulk, operation: OperationChunkWrite, size: 256 << 10, clientCount: 1100, pause: time.Second}
+	s := runSimulation(t, 500*time.Microsecond, 0, flood)
+	require.Greater(t, s.getShare(flood), 0.95)
+	require.Zero(t, slices.Max(flood.refusalLatencies))
+	require.Less(t, slices.Max(flood.latencies), OverloadQueueTimeout/2)
+}
+
+func TestClientsWithoutBackoffGetDelayedRefusals(t *testing.T) {
+	flood := makeBulkLoad(1, 7500)
+	runSimulation(t, 2*time.Millisecond, 0, flood)
+	require.Equal(t, RefusalDelay, getMedian(flood.refusalLatencies).Truncate(RefusalDelay/4))
+	require.Less(t, len(flood.refusalLatencies), len(flood.latencies)+flood.clientCount*int(measuredDuration/RefusalDelay))
 }
 
 func TestLightFlowsWaitForNoBacklog(t *testing.T) {
@@ -191,7 +230,7 @@ func TestLimitFollowsQueuingDelayAndNotTheBaseline(t *testing.T) {
 // fillLimiter takes the limit and the bulk reserve with calls that do not end.
 func fillLimiter(t *testing.T, limiter *Limiter) {
 	for range limiter.controller.limit + reserveSize {
-		_, err := limiter.AdmitCall(WithRequest(t.Context(), 1, ClassBulk), OperationCommand, 0)
+		_, err := limiter.AdmitCall(WithRequest(t.Context(), Owner{Tenant: 1}, ClassBulk), OperationCommand, 0)
 		require.NoError(t, err)
 	}
 }
@@ -200,7 +239,7 @@ func TestStalledCallsBlockOthersOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter, start := NewLimiter(1, nil), time.Now()
 		fillLimiter(t, limiter)
-		_, err := limiter.AdmitCall(WithRequest(t.Context(), 1, ClassBulk), OperationCommand, 0)
+		_, err := limiter.AdmitCall(WithRequest(t.Context(), Owner{Tenant: 1}, ClassBulk), OperationCommand, 0)
 		require.NoError(t, err)
 		require.Equal(t, 2*permitEpoch, time.Since(start))
 	})
@@ -215,7 +254,7 @@ func TestSlowDisksKeepTheirQueueShort(t *testing.T) {
 
 func TestCommitsAndSystemWorkNeverWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter, start, upload := NewLimiter(1, nil), time.Now(), WithRequest(t.Context(), 1, ClassBulk)
+		limiter, start, upload := NewLimiter(1, nil), time.Now(), WithRequest(t.Context(), Owner{Tenant: 1}, ClassBulk)
 		permit, err := limiter.AdmitCall(upload, OperationChunkWrite, 4096)
 		require.NoError(t, err)
 		permit.FinishCall(true)
@@ -232,7 +271,7 @@ func TestCanceledRequestMakesNoFurtherCall(t *testing.T) {
 	metrics := NewMetrics()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := NewLimiter(1, metrics).AdmitCall(WithRequest(ctx, 1, ClassBulk), OperationCommand, 0)
+	_, err := NewLimiter(1, metrics).AdmitCall(WithRequest(ctx, Owner{Tenant: 1}, ClassBulk), OperationCommand, 0)
 	require.ErrorIs(t, err, object.ServiceUnavailable)
 	require.EqualValues(t, 1, testutil.ToFloat64(metrics.dropped.WithLabelValues("canceled")))
 }
@@ -249,21 +288,21 @@ func TestConnectionsArePacedOnlyDuringABacklog(t *testing.T) {
 		}
 		require.Zero(t, measureIntake())
 		scheduler := &limiter.queue.scheduler
-		scheduler.activateFlow(scheduler.getFlow(Label{}))
+		scheduler.activateFlow(scheduler.getFlow(flowKey{}))
 		require.Equal(t, time.Second, measureIntake())
 	})
 }
 
 func TestAdmittedCallAllocatesNothing(t *testing.T) {
-	limiter, ctx := NewLimiter(1, NewMetrics()), WithRequest(t.Context(), GetTenant("bucket"), ClassBulk)
+	limiter, ctx := NewLimiter(1, NewMetrics()), WithRequest(t.Context(), MakeOwner("tenant", "bucket"), ClassBulk)
 	require.Zero(t, testing.AllocsPerRun(100, func() {
-		permit, _ := limiter.AdmitCall(ctx, OperationChunkWrite, int(GetTenant("bucket")%4096))
+		permit, _ := limiter.AdmitCall(ctx, OperationChunkWrite, int(MakeOwner("tenant", "bucket").Tenant%4096))
 		permit.FinishCall(true)
 	}))
 }
 
 func BenchmarkAdmitCall(b *testing.B) {
-	limiter, ctx := NewLimiter(1, NewMetrics()), WithRequest(b.Context(), 1, ClassBulk)
+	limiter, ctx := NewLimiter(1, NewMetrics()), WithRequest(b.Context(), Owner{Tenant: 1}, ClassBulk)
 	for b.Loop() {
 		permit, _ := limiter.AdmitCall(ctx, OperationChunkWrite, 4096)
 		permit.FinishCall(true)

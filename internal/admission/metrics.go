@@ -18,7 +18,7 @@ type Cause uint8
 const (
 	// CauseOverload is a gateway's Limiter.
 	CauseOverload Cause = iota
-	// CauseBufferMemory and CauseDocumentMemory are a gateway's memory for object bytes and for XML bodies.
+	// CauseBufferMemory and CauseDocumentMemory are a gateway's memory for object bytes and for XML bodies and responses.
 	CauseBufferMemory
 	CauseDocumentMemory
 	// CauseMetadata and CauseStorage are the queues and memory bounds of the nodes of that tier.

@@ -18,12 +18,12 @@ func (r errorReceiver) ReceivePermit(_ Permit, err error) { r <- err }
 func TestPendingCallEndsWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter, size := NewLimiter(1, nil), 8<<20
-		_, err := limiter.AdmitCall(WithRequest(t.Context(), 1, ClassBulk), OperationChunkCommit, size)
+		_, err := limiter.AdmitCall(WithRequest(t.Context(), Owner{Tenant: 1}, ClassBulk), OperationChunkCommit, size)
 		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
 		canceled, granted, start := make(errorReceiver, 1), make(errorReceiver, 1), time.Now()
-		limiter.StartCall(WithRequest(ctx, 1, ClassBulk), new(PendingCall), OperationChunkCommit, size, canceled)
-		limiter.StartCall(WithRequest(t.Context(), 1, ClassBulk), new(PendingCall), OperationChunkCommit, size, granted)
+		limiter.StartCall(WithRequest(ctx, Owner{Tenant: 1}, ClassBulk), new(PendingCall), OperationChunkCommit, size, canceled)
+		limiter.StartCall(WithRequest(t.Context(), Owner{Tenant: 1}, ClassBulk), new(PendingCall), OperationChunkCommit, size, granted)
 		cancel()
 		require.ErrorIs(t, <-canceled, object.ServiceUnavailable)
 		require.LessOrEqual(t, time.Since(start), 2*cancellationInterval)

@@ -40,13 +40,13 @@ func TestOverloadRefusesOnlyRequestsThatHaveNotStarted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		semaphore, start := NewSemaphore(CauseDocumentMemory, 1, nil), time.Now()
 		require.NoError(t, semaphore.Acquire(t.Context()))
-		started := WithRequest(t.Context(), 1, ClassBulk)
+		started := WithRequest(t.Context(), Owner{Tenant: 1}, ClassBulk)
 		_, err := NewLimiter(1, nil).AdmitCall(started, OperationTransfer, 8<<20)
 		require.NoError(t, err)
 		result := make(chan error)
 		go func() { result <- semaphore.Acquire(started) }()
 
-		require.ErrorIs(t, semaphore.Acquire(WithRequest(t.Context(), 1, ClassBulk)), object.SlowDown)
+		require.ErrorIs(t, semaphore.Acquire(WithRequest(t.Context(), Owner{Tenant: 1}, ClassBulk)), object.SlowDown)
 		require.InDelta(t, OverloadQueueTimeout+overloadInterval, time.Since(start), float64(tickInterval), "a shorter stall refuses nothing")
 		require.ErrorIs(t, <-result, object.SlowDown)
 		require.InDelta(t, QueueTimeout, time.Since(start), float64(tickInterval))
@@ -68,6 +68,42 @@ func TestCanceledWaiterTakesNothing(t *testing.T) {
 	})
 }
 
+// fillUsage lets owners take one unit in turn until all are refused, and returns the size of each tenant.
+func fillUsage(owners ...Owner) (*Usage, map[Tenant]int64) {
+	usage := new(Usage)
+	for previousSize := int64(-1); usage.GetSize() > previousSize; {
+		previousSize = usage.GetSize()
+		for _, owner := range owners {
+			usage.TryAddSize(owner, 1, 10_000, 2)
+		}
+	}
+	return usage, usage.sizeByTenant
+}
+
+func TestUsageLeavesRoomForAnotherTenantAndBucket(t *testing.T) {
+	usage, _ := fillUsage(MakeOwner("a", "first"))
+	require.True(t, usage.TryAddSize(MakeOwner("a", "second"), 100, 10_000, 2))
+	require.True(t, usage.TryAddSize(MakeOwner("b", "third"), 2000, 10_000, 2))
+
+	var owners []Owner
+	for index := range uint32(100) {
+		owners = append(owners, Owner{Tenant(index), 0})
+	}
+	usage, _ = fillUsage(owners...)
+	require.True(t, usage.TryAddSize(Owner{Tenant: 100}, 20, 10_000, 2))
+
+	for index := range owners {
+		owners[index] = Owner{1, uint32(index)}
+	}
+	usage, sizes := fillUsage(append(owners, Owner{Tenant: 2})...)
+	require.Less(t, sizes[1], int64(6667), "100 buckets get no more than a sole tenant")
+	for owner, size := range usage.sizeByOwner {
+		usage.AddSize(owner, -size)
+	}
+	require.Empty(t, usage.sizeByTenant)
+	require.Empty(t, usage.sizeByOwner)
+}
+
 func TestTimeoutsAreOrdered(t *testing.T) {
 	// The AWS CLI and SDKs for Python wait 60 s for a response.
 	const shortClientTimeout, defaultClientTimeout = 2 * time.Second, 60 * time.Second
@@ -77,6 +113,7 @@ func TestTimeoutsAreOrdered(t *testing.T) {
 		"stalled transfers free the limit before an overload": {2 * largePermitEpoch, overloadInterval},
 		"started requests leave new ones a turn":              {startedPrecedence, OverloadQueueTimeout},
 		"the longest admitted wait leaves time for the work":  {OverloadQueueTimeout + tickInterval + maxBaseline, shortClientTimeout},
+		"a delayed refusal precedes a timeout":                {RefusalDelay + tickInterval, OverloadQueueTimeout},
 		"abandoned work is dropped before its turn":           {DisconnectDelay, OverloadQueueTimeout},
 		"a failover is no overload":                           {MetadataHedgeDelay + MetadataRefusalTimeout, overloadInterval},
 		"overload refuses before the queue's own timeout":     {OverloadQueueTimeout + overloadInterval, QueueTimeout},

@@ -30,24 +30,26 @@ func (s *Semaphore) tryAcquire(amount int64, _ time.Time) (Permit, bool) {
 // Acquire waits for one unit for the request of ctx. It fails with
 // object.SlowDown, or with object.ServiceUnavailable if ctx ends.
 func (s *Semaphore) Acquire(ctx context.Context) error {
-	r := findRequest(ctx)
-	return s.acquireAmount(ctx, GetLabel(ctx), 1, r == nil || r.isStarted.Load())
+	if r := findRequest(ctx); r != nil {
+		return s.acquireAmount(ctx, flowKey{r.owner, r.class}, 1, r.isStarted.Load())
+	}
+	return s.acquireAmount(ctx, flowKey{}, 1, true)
 }
 
 // AcquireWithLabel waits for amount, at most the size, for work that a gateway has admitted. Overload does not refuse that.
 func (s *Semaphore) AcquireWithLabel(ctx context.Context, label Label, amount int64) error {
-	return s.acquireAmount(ctx, label, amount, true)
+	return s.acquireAmount(ctx, label.getFlowKey(), amount, true)
 }
 
-func (s *Semaphore) acquireAmount(ctx context.Context, label Label, amount int64, isStarted bool) error {
+func (s *Semaphore) acquireAmount(ctx context.Context, key flowKey, amount int64, isStarted bool) error {
 	s.queue.mutex.Lock()
 	if s.queue.isEmpty() && amount <= s.available {
 		s.available -= amount
 		s.queue.mutex.Unlock()
-		s.queue.metrics.RecordDelay(s.queue.cause, label.Class, 0)
+		s.queue.metrics.RecordDelay(s.queue.cause, key.class, 0)
 		return nil
 	}
-	_, err := s.queue.waitForGrant(ctx, label, amount, isStarted, time.Now())
+	_, err := s.queue.waitForGrant(ctx, key, amount, isStarted, time.Now())
 	return err
 }
 

@@ -19,8 +19,9 @@ const (
 	overdueDelay = 500 * time.Millisecond
 	// startedPrecedence is how much earlier than its arrival the work of a started request is queued.
 	startedPrecedence = 1400 * time.Millisecond
-	// OverloadQueueTimeout is the wait after which an overloaded queue refuses a new request. A client
-	// that is refused returns at once, often on a new connection, so a shorter wait would leave less CPU time for work.
+	// RefusalDelay postpones a refusal that exceeds its queue's RefusalBudget.
+	RefusalDelay = time.Second
+	// OverloadQueueTimeout is the wait after which an overloaded queue refuses a new request, and sets the BacklogBound of its flow.
 	OverloadQueueTimeout = 1500 * time.Millisecond
 	// overloadInterval is how long waits must exceed OverloadQueueTimeout before a queue is overloaded.
 	// Bursts and failovers are shorter. A client that disconnects after such a wait ends the interval early.

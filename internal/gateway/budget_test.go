@@ -2,6 +2,10 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,20 +31,107 @@ func startReservations(ctx context.Context, pool *memoryPool, request memoryRequ
 	}
 }
 
-func TestBucketsConvergeOnEqualShares(t *testing.T) {
+func TestTenantsConvergeOnEqualShares(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, granted := newMemoryPool("test", 16*testUnitSize), make(chan reservation, 2000)
-		startReservations(t.Context(), pool, memoryRequest{bucket: "many"}, 1000, granted)
-		require.Len(t, granted, 14, "one bucket leaves the headroom")
-		startReservations(t.Context(), pool, memoryRequest{bucket: "few"}, 100, granted)
-		require.Len(t, granted, 16, "another bucket gets the headroom without a wait")
+		startReservations(withOwner(t, "many", "a"), pool, memoryRequest{}, 1000, granted)
+		require.Len(t, granted, 14, "one tenant leaves the headroom")
+		startReservations(withOwner(t, "few", "b"), pool, memoryRequest{}, 100, granted)
+		require.Len(t, granted, 16, "another tenant gets the headroom without a wait")
 		for range 100 {
 			oldest := <-granted
 			oldest.releaseMemory()
 			synctest.Wait()
 		}
-		require.EqualValues(t, 7*testUnitSize, pool.shares["many"].usedSize)
-		require.EqualValues(t, 7*testUnitSize, pool.shares["few"].usedSize)
+		require.EqualValues(t, 7*testUnitSize, pool.tenantShares[admission.GetTenant("many")].usedSize)
+		require.EqualValues(t, 7*testUnitSize, pool.tenantShares[admission.GetTenant("few")].usedSize)
+	})
+}
+
+func withOwner(t *testing.T, tenant, bucket string) context.Context {
+	return admission.WithRequest(t.Context(), admission.MakeOwner(tenant, bucket), admission.ClassBulk)
+}
+
+func TestMoreBucketsBuyNoMoreMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, granted := newMemoryPool("test", 16*testUnitSize), make(chan reservation, 2000)
+		for index := range 2 * minSweptShareCount {
+			startReservations(withOwner(t, "many", fmt.Sprint(index)), pool, memoryRequest{}, 1, granted)
+		}
+		require.Len(t, granted, 14, "the tenant leaves the headroom")
+		startReservations(withOwner(t, "few", "a"), pool, memoryRequest{}, 100, granted)
+		for range 100 {
+			oldest := <-granted
+			oldest.releaseMemory()
+			synctest.Wait()
+		}
+		require.EqualValues(t, 7*testUnitSize, pool.tenantShares[admission.GetTenant("few")].usedSize)
+	})
+}
+
+func TestIdleSharesAreRemoved(t *testing.T) {
+	pool := newMemoryPool("test", testUnitSize)
+	for index := range 10 * minSweptShareCount {
+		memory, err := pool.reserveMemory(withOwner(t, fmt.Sprint(index), "a"), memoryRequest{size: 1})
+		require.NoError(t, err)
+		memory.releaseMemory()
+	}
+	require.LessOrEqual(t, max(len(pool.shares), len(pool.tenantShares)), minSweptShareCount)
+}
+
+// The pool serves 70 requests per second, and 350 arrive. Only the second half of each run counts.
+func TestMemoryBacklogIsRefusedAtOnce(t *testing.T) {
+	for _, clientTimeout := range []time.Duration{2 * time.Second, 30 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			pool, halfDuration := newMemoryPool("test", 8*testUnitSize), min(2*clientTimeout, 25*time.Second)
+			var servedCount, promptCount, lateCount atomic.Int64
+			var clients sync.WaitGroup
+			for start := time.Now(); time.Since(start) < 2*halfDuration; time.Sleep(time.Second / 350) {
+				clients.Go(func() {
+					ctx, cancel := context.WithTimeout(t.Context(), clientTimeout)
+					defer cancel()
+					sentAt, outcome := time.Now(), &lateCount
+					memory, err := pool.reserveMemory(ctx, memoryRequest{size: testUnitSize})
+					if err == nil {
+						time.Sleep(100 * time.Millisecond)
+						memory.releaseMemory()
+					}
+					if err == nil && time.Since(sentAt) < clientTimeout/2 {
+						outcome = &servedCount
+					} else if errors.Is(err, object.SlowDown) && time.Since(sentAt) == 0 {
+						outcome = &promptCount
+					}
+					if sentAt.Sub(start) > halfDuration {
+						outcome.Add(1)
+					}
+				})
+			}
+			clients.Wait()
+			require.InEpsilon(t, 70*halfDuration.Seconds(), servedCount.Load(), 0.1, "timeout %v", clientTimeout)
+			require.Positive(t, promptCount.Load())
+			require.Zero(t, lateCount.Load(), "timeout %v", clientTimeout)
+		})
+	}
+}
+
+func TestDeletionBatchesAreBoundedAcrossTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, g := newFakeCluster(t)
+		var runningCount atomic.Int64
+		var batches sync.WaitGroup
+		for index := range 100 {
+			batches.Go(func() {
+				if release, err := g.ReserveDeletions(withOwner(t, fmt.Sprint(index), "a"), 1000); err == nil {
+					runningCount.Add(1)
+					time.Sleep(time.Second)
+					release()
+				}
+			})
+		}
+		synctest.Wait()
+		require.EqualValues(t, 16, runningCount.Load())
+		batches.Wait()
+		require.EqualValues(t, 100, runningCount.Load())
 	})
 }
 
@@ -48,15 +139,19 @@ func TestBucketsThatHoldNothingTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, granted, order := newMemoryPool("test", testUnitSize), make(chan reservation, 10), ""
 		for _, bucket := range []string{"a", "b", "c"} {
-			startReservations(t.Context(), pool, memoryRequest{bucket: bucket}, 3, granted)
+			startReservations(withOwner(t, "tenant", bucket), pool, memoryRequest{}, 3, granted)
 		}
 		for range 9 {
 			memory := <-granted
-			order += memory.share.bucket
+			for _, bucket := range []string{"a", "b", "c"} {
+				if pool.shares[admission.MakeOwner("tenant", bucket)] == memory.share {
+					order += bucket
+				}
+			}
 			memory.releaseMemory()
 		}
 		require.Equal(t, "aabcabcbc", order)
-		require.Empty(t, pool.shares)
+		require.True(t, pool.root.usedSize == 0 && len(pool.root.waiting) == 0)
 	})
 }
 
@@ -78,7 +173,7 @@ func TestUploadThatHasBegunPrecedesNewOnesAndWaitsLonger(t *testing.T) {
 		_, err := pool.reserveMemory(t.Context(), memoryRequest{size: testUnitSize})
 		require.ErrorIs(t, err, object.SlowDown)
 		third.releaseMemory()
-		require.Empty(t, pool.shares)
+		require.True(t, pool.root.usedSize == 0 && len(pool.root.waiting) == 0)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/spool"
@@ -21,6 +22,7 @@ const (
 // Its caller reads into a small buffer of its own, so that a timer can take the memory while that read blocks.
 type chunkReceiver struct {
 	gateway *Gateway
+	owner   admission.Owner
 	request memoryRequest
 
 	mutex sync.Mutex
@@ -49,7 +51,7 @@ func (r *chunkReceiver) tryStartInSpool() bool {
 
 // createFile returns a spool file with content, or nil.
 func (r *chunkReceiver) createFile(content []byte) *spool.File {
-	file, err := r.gateway.spool.CreateFile(r.request.size)
+	file, err := r.gateway.spool.CreateFile(r.owner)
 	if err == nil {
 		err = file.AppendBytes(content)
 	}
@@ -98,7 +100,7 @@ func (r *chunkReceiver) appendBytes(ctx context.Context, content []byte) (isSpoo
 
 // loadFile moves the bytes from the spool to a buffer of capacity bytes.
 func (r *chunkReceiver) loadFile(ctx context.Context, capacity int) error {
-	request := memoryRequest{bucket: r.request.bucket, size: capacity, isContinuation: true}
+	request := memoryRequest{size: capacity, isContinuation: true}
 	memory, err := r.gateway.budget.writes.selectPool(capacity).reserveMemory(ctx, request)
 	if err != nil {
 		return err

@@ -4,20 +4,21 @@ import (
 	"context"
 	"io"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/spool"
 )
 
-// ReceiveDocument reads at most maxSize bytes as it reads a chunk of an upload: in the share of bucket, and through the spool
+// ReceiveDocument reads at most maxSize bytes as it reads a chunk of an upload: in the request's share, and through the spool
 // if the client is slow. It returns the result of use, whose argument is valid only during that call.
-func (g *Gateway) ReceiveDocument(ctx context.Context, bucket string, reader io.Reader, maxSize int, use func([]byte) error) error {
+func (g *Gateway) ReceiveDocument(ctx context.Context, reader io.Reader, maxSize int, use func([]byte) error) error {
 	// A document concludes work that has begun, so it precedes the bucket's new uploads.
-	request := memoryRequest{bucket: bucket, size: maxSize, isContinuation: true}
+	request := memoryRequest{size: maxSize, isContinuation: true}
 	memory, err := g.budget.writes.selectPool(maxSize).reserveMemory(ctx, request)
 	if err != nil {
 		return err
 	}
-	receiver, block := &chunkReceiver{gateway: g, request: request}, buffer.Get(spool.BlockSize)
+	receiver, block := &chunkReceiver{gateway: g, owner: admission.GetOwner(ctx), request: request}, buffer.Get(spool.BlockSize)
 	defer block.Release()
 	defer receiver.discardChunk()
 	receiver.startInMemory(memory)

@@ -265,7 +265,7 @@ func (r *ObjectReader) prepareFetch(maxLength int64) (*fetch, error) {
 	}
 	// Until it is decrypted, a fetch holds whole blocks in both forms.
 	blocksSize := min(size, alignToBlock(offset+length+object.CipherBlockSize-1)) - alignToBlock(offset)
-	request := memoryRequest{bucket: r.name.Bucket, size: blocksSize, bufferCount: 2, isContinuation: r.hasFetched}
+	request := memoryRequest{size: blocksSize, bufferCount: 2, isContinuation: r.hasFetched}
 	memory, hasMemory, err := r.reserveMemory(r.gateway.budget.reads.selectPool(length), request)
 	if !hasMemory {
 		return nil, err
@@ -281,7 +281,7 @@ func (r *ObjectReader) prepareFetch(maxLength int64) (*fetch, error) {
 
 func (r *ObjectReader) reserveMemory(pool *memoryPool, request memoryRequest) (memory reservation, hasMemory bool, err error) {
 	if len(r.fetches) > 0 {
-		memory, hasMemory = pool.tryReserveSpareMemory(request)
+		memory, hasMemory = pool.tryReserveSpareMemory(r.ctx, request)
 		return memory, hasMemory, nil
 	}
 	memory, err = pool.reserveMemory(r.ctx, request)

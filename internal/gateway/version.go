@@ -11,8 +11,19 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// maxDeleteConcurrency lets the items of one DeleteObjects call share a few Raft batches.
-const maxDeleteConcurrency = 128
+const (
+	// maxDeleteConcurrency lets the items of one DeleteObjects call share a few Raft batches.
+	maxDeleteConcurrency = 128
+	// deletionWorkerSize is the memory of one goroutine of such a call, with its command.
+	deletionWorkerSize = 16 << 10
+)
+
+// ReserveDeletions waits until a DeleteObjects call of up to itemCount items may run, and fails with SlowDown.
+// The caller calls release after that call.
+func (g *Gateway) ReserveDeletions(ctx context.Context, itemCount int) (release func(), err error) {
+	memory, err := g.budget.deletions.reserveMemory(ctx, memoryRequest{size: deletionWorkerSize, bufferCount: min(itemCount, maxDeleteConcurrency)})
+	return memory.releaseMemory, err
+}
 
 // DeleteObject removes the named version or, without one, follows the bucket's versioning state.
 // Version.IsDeleteMarker in the result says whether a marker was created or removed.

@@ -33,7 +33,7 @@ func newLimitedGateway(t *testing.T) (*fakeCluster, *Gateway, *atomic.Int32) {
 }
 
 func putBulkObject(ctx context.Context, g *Gateway, index int, body Body) error {
-	_, err := g.PutObject(admission.WithRequest(ctx, 0, admission.ClassBulk), &PutObjectRequest{ObjectName: makeName(index), Body: body})
+	_, err := g.PutObject(admission.WithRequest(ctx, admission.Owner{}, admission.ClassBulk), &PutObjectRequest{ObjectName: makeName(index), Body: body})
 	return err
 }
 

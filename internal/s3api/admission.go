@@ -37,7 +37,7 @@ func (c *call) admitRequest() error {
 
 // withTenant returns c.Context with the label of a request of the named tenant.
 func (c *call) withTenant(tenant string) context.Context {
-	return admission.WithRequest(c.Context, admission.GetTenant(tenant), c.getClass())
+	return admission.WithRequest(c.Context, admission.MakeOwner(tenant, c.bucket), c.getClass())
 }
 
 // resolveTenant returns the name of the tenant of c.bucket. The lookup, and a request that reaches no bucket, are charged

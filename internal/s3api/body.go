@@ -86,21 +86,30 @@ func (t *checksumTrailer) GetChecksum() []byte {
 
 // readDocument reads and verifies an XML body, and returns its root element.
 func (c *call) readDocument(rootNames ...string) (*xmlElement, error) {
-	body, err := c.parseBody()
-	if err != nil {
-		return nil, err
-	}
-	content, err := c.readVerifiedBody(body)
+	content, err := c.readDocumentBytes()
 	if err != nil {
 		return nil, err
 	}
 	return parseXML(content, rootNames...)
 }
 
+func (c *call) readDocumentBytes() ([]byte, error) {
+	body, err := c.parseBody()
+	if err != nil {
+		return nil, err
+	}
+	return c.readVerifiedBody(body)
+}
+
 // readVerifiedBody reads an XML body within the memory limits, and checks its digests.
 func (c *call) readVerifiedBody(body gateway.Body) ([]byte, error) {
 	if body.Size > maxDocumentSize {
 		return nil, newDocumentSizeError()
+	}
+	if body.Size > maxUnchargedSize || body.Size == gateway.UnknownSize {
+		if err := c.chargeDocumentMemory(smallDocumentSize); err != nil {
+			return nil, err
+		}
 	}
 	var buffer bytes.Buffer
 	if body.Size <= smallDocumentSize {
@@ -124,7 +133,7 @@ func (c *call) readLargeDocument(reader io.Reader, size int64) (content []byte, 
 	if size == gateway.UnknownSize {
 		size = maxDocumentSize
 	}
-	err = c.server.gateway.ReceiveDocument(c.Context, c.bucket, reader, int(size)+1, func(received []byte) error {
+	err = c.server.gateway.ReceiveDocument(c.Context, reader, int(size)+1, func(received []byte) error {
 		if len(received) > maxDocumentSize {
 			return newDocumentSizeError()
 		}

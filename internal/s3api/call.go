@@ -37,6 +37,8 @@ type call struct {
 	auditDetails                         []any
 	document                             xmlWriter
 	hasResponded, holdsLargeDocumentSlot bool
+	// chargedSize is the call's part of Server.documentMemory.
+	chargedSize int64
 	// hasStartedDocument means that keepAlive has sent status 200 and the XML declaration.
 	hasStartedDocument bool
 	queryStorage       [8]httpserver.Field
@@ -51,6 +53,7 @@ func (c *call) startCall(server *Server, response httpserver.ResponseWriter, req
 
 func (c *call) releaseCall() {
 	c.releaseDocumentSlot()
+	c.releaseDocumentMemory()
 	c.document.releaseBuffer()
 	server := c.server
 	*c = call{}
@@ -151,6 +154,9 @@ func (c *call) sendVersionStatus(status int, result gateway.VersionResult, err e
 
 // sendDocument completes the document that c.document has started, and sends it with status 200.
 func (c *call) sendDocument() error {
+	if err := c.chargeResponse(); err != nil {
+		return err
+	}
 	c.sendDocumentWithStatus(http.StatusOK)
 	return nil
 }

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	maxDeleteCount = 1000
+	maxDeleteCount    = 1000
+	minDeleteItemSize = len("<Object><Key>k</Key></Object>")
 	// maxETagTextSize keeps the command of an item as small as the limit on headers keeps that of DeleteObject.
 	maxETagTextSize = 1 << 10
 )
@@ -34,22 +35,7 @@ func (c *call) deleteObject() error {
 }
 
 func (c *call) deleteObjects() error {
-	root, err := c.readDocument("Delete")
-	if err != nil {
-		return err
-	}
-	items, isQuiet, err := parseDeleteItems(root)
-	if err != nil {
-		return err
-	}
-	for index := range items {
-		item := &items[index]
-		item.BypassGovernance, item.KeepsNullVersion = c.bypassesGovernance, !c.useOptionalGrant(auth.DeleteVersion, item.Key)
-		if item.Refusal = checkKeySize(item.Key); item.Refusal == nil {
-			item.Refusal = c.authorizeDeletion(item.Key, item.VersionID)
-		}
-	}
-	results, err := c.server.gateway.DeleteObjects(c.Context, c.getCaller(), c.bucket, items)
+	items, results, isQuiet, err := c.executeDeletions()
 	if err != nil {
 		return err
 	}
@@ -64,6 +50,39 @@ func (c *call) deleteObjects() error {
 		}
 	}
 	return c.sendDocument()
+}
+
+// executeDeletions parses the body only once the batch may run, so that one that waits or is refused costs little.
+func (c *call) executeDeletions() (items []gateway.DeleteItem, results []gateway.DeleteResult, isQuiet bool, err error) {
+	// The response can no longer be refused, and even a small body may have a large one.
+	if err := c.chargeDocumentMemory(maxUnchargedSize); err != nil {
+		return nil, nil, false, err
+	}
+	content, err := c.readDocumentBytes()
+	if err != nil {
+		return nil, nil, false, err
+	}
+	release, err := c.server.gateway.ReserveDeletions(c.Context, len(content)/minDeleteItemSize)
+	if err != nil {
+		return nil, nil, false, err
+	}
+	defer release()
+	root, err := parseXML(content, "Delete")
+	if err == nil {
+		items, isQuiet, err = parseDeleteItems(root)
+	}
+	if err != nil {
+		return nil, nil, false, err
+	}
+	for index := range items {
+		item := &items[index]
+		item.BypassGovernance, item.KeepsNullVersion = c.bypassesGovernance, !c.useOptionalGrant(auth.DeleteVersion, item.Key)
+		if item.Refusal = checkKeySize(item.Key); item.Refusal == nil {
+			item.Refusal = c.authorizeDeletion(item.Key, item.VersionID)
+		}
+	}
+	results, err = c.server.gateway.DeleteObjects(c.Context, c.getCaller(), c.bucket, items)
+	return items, results, isQuiet, err
 }
 
 func parseDeleteItems(root *xmlElement) (items []gateway.DeleteItem, isQuiet bool, err error) {

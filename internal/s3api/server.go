@@ -69,7 +69,10 @@ type Server struct {
 	logger, auditLogger *slog.Logger
 	// largeDocumentSlots bounds the memory of the received XML bodies above smallDocumentSize. No wait for a client holds one.
 	largeDocumentSlots *admission.Semaphore
-	calls              sync.Pool
+	// documentMemory counts the bodies and responses above maxUnchargedSize.
+	documentMemory   admission.Usage
+	admissionMetrics *admission.Metrics
+	calls            sync.Pool
 	// startedAt lets a request take the monotonic time alone.
 	startedAt time.Time
 }
@@ -79,7 +82,7 @@ func NewServer(options Options) (*Server, error) {
 	s := &Server{
 		gateway: options.Gateway, limiter: options.Limiter,
 		cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster), scheme: "http", startedAt: time.Now(),
-		logger: options.Logger, auditLogger: options.AuditLogger,
+		logger: options.Logger, auditLogger: options.AuditLogger, admissionMetrics: options.Admission,
 		largeDocumentSlots: admission.NewSemaphore(admission.CauseDocumentMemory, maxLargeDocumentCount, options.Admission),
 	}
 	if s.auditLogger == nil {

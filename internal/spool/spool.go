@@ -4,7 +4,8 @@
 //
 //  1. A file has no name once it holds a byte, so it ends with its process.
 //  2. A file is encrypted under a random key that is never stored. Its bytes are returned only if they are authentic.
-//  3. No file is created where the open ones could then leave the file system with less than its reserve.
+//  3. Space is charged to a file's owner as the file grows. No write begins beyond that owner's share of what the file
+//     system has above its reserve.
 //  4. No call waits for a file system without a timeout, and a directory gets no file while one of its operations is overdue.
 package spool
 
@@ -15,8 +16,8 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync/atomic"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 )
@@ -29,8 +30,6 @@ const blocksPerTransfer = 16
 // Spool creates files. It is safe for concurrent use.
 type Spool struct {
 	directories []*directory
-	// storedSize counts the bytes in open files, and promisedSize those that they may still receive.
-	storedSize, promisedSize atomic.Int64
 }
 
 // New returns a Spool that creates each file in the first of paths that has room and responds. It calls reportStall when
@@ -44,29 +43,32 @@ func New(paths []string, reportStall func(error)) *Spool {
 }
 
 // GetSize returns the bytes in open files.
-func (s *Spool) GetSize() int64 { return s.storedSize.Load() }
+func (s *Spool) GetSize() (size int64) {
+	for _, directory := range s.directories {
+		size += directory.usage.GetSize()
+	}
+	return size
+}
 
 // File is not safe for concurrent use.
 type File struct {
-	spool          *Spool
-	directory      *directory
-	file           *os.File
-	aead           cipher.AEAD
-	size, capacity int
+	owner     admission.Owner
+	directory *directory
+	file      *os.File
+	aead      cipher.AEAD
+	size      int
 }
 
-// CreateFile returns an empty file for at most capacity bytes.
-func (s *Spool) CreateFile(capacity int) (*File, error) {
-	promisedSize := s.promisedSize.Add(int64(capacity))
+// CreateFile returns an empty file in the share of owner.
+func (s *Spool) CreateFile(owner admission.Owner) (*File, error) {
 	failures := errors.New("no spool directory is usable")
 	for _, directory := range s.directories {
-		file, err := directory.createFile(promisedSize)
+		file, err := directory.createFile(owner)
 		if err == nil {
-			return &File{spool: s, directory: directory, file: file, aead: clusterkey.NewEphemeralCipher(), capacity: capacity}, nil
+			return &File{owner: owner, directory: directory, file: file, aead: clusterkey.NewEphemeralCipher()}, nil
 		}
 		failures = fmt.Errorf("%w; %w", failures, err)
 	}
-	s.promisedSize.Add(-int64(capacity))
 	return nil, failures
 }
 
@@ -80,6 +82,9 @@ func (f *File) makeNonce(offset int) []byte {
 
 // AppendBytes adds data. After an error the file keeps its earlier bytes, and may only be read and closed.
 func (f *File) AppendBytes(data []byte) error {
+	if err := f.directory.chargeSpace(f.owner, int64(len(data)), growthFreeMultiple); err != nil {
+		return err
+	}
 	end := f.size
 	for step := range slices.Chunk(data, blocksPerTransfer*BlockSize) {
 		scratch := buffer.Get(f.getStoredSize(len(step)))
@@ -88,17 +93,18 @@ func (f *File) AppendBytes(data []byte) error {
 			stored, end = f.aead.Seal(stored, f.makeNonce(end), block, nil), end+len(block)
 		}
 		err := f.directory.runOperation(f.directory.writes, func() error {
-			_, err := f.file.WriteAt(stored, int64(storedOffset))
-			return err
+			if _, err := f.file.WriteAt(stored, int64(storedOffset)); err != nil {
+				return err
+			}
+			return f.directory.measureCapacity()
 		}, scratch.Release)
 		if err != nil {
+			f.directory.usage.AddSize(f.owner, -int64(len(data)))
 			return err
 		}
 		scratch.Release()
 	}
 	f.size = end
-	f.spool.storedSize.Add(int64(len(data)))
-	f.spool.promisedSize.Add(-int64(len(data)))
 	return nil
 }
 
@@ -130,7 +136,6 @@ func (f *File) ReadBytes(destination []byte) error {
 func (f *File) Close() {
 	if f != nil {
 		go f.directory.closeFile(f.file)
-		f.spool.storedSize.Add(-int64(f.size))
-		f.spool.promisedSize.Add(int64(f.size - f.capacity))
+		f.directory.usage.AddSize(f.owner, -int64(f.size))
 	}
 }

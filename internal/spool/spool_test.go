@@ -3,19 +3,21 @@ package spool
 import (
 	"bytes"
 	"io"
-	"math"
 	"os"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admission"
 )
 
 func createFilledFile(t *testing.T, spool *Spool) (*File, []byte) {
 	content := bytes.Repeat([]byte("readable text "), 50_000)
-	file, err := spool.CreateFile(1 << 20)
+	file, err := spool.CreateFile(admission.Owner{})
 	require.NoError(t, err)
 	require.NoError(t, file.AppendBytes(content[:BlockSize]))
 	for step := range slices.Chunk(content[BlockSize:], (blocksPerTransfer+1)*BlockSize) {
@@ -42,7 +44,6 @@ func TestFileHasNoNameAndNoPlaintext(t *testing.T) {
 	require.EqualValues(t, len(content), spool.GetSize())
 	file.Close()
 	require.Zero(t, spool.GetSize())
-	require.Zero(t, spool.promisedSize.Load())
 }
 
 func TestDamagedFileIsNotRead(t *testing.T) {
@@ -62,11 +63,39 @@ func TestDamagedFileIsNotRead(t *testing.T) {
 	}
 }
 
-func TestFileThatCouldFillTheFileSystemIsRefused(t *testing.T) {
+func TestSpaceIsChargedAsItFillsAndSharedByTenant(t *testing.T) {
+	const capacity = 256 * BlockSize
+	spool, block := New([]string{t.TempDir()}, nil), make([]byte, BlockSize)
+	spool.directories[0].getFreeSize = func(string) (int64, error) { return capacity - spool.GetSize(), nil }
+	var files []*File
+	for {
+		file, err := spool.CreateFile(admission.MakeOwner("many", strconv.Itoa(len(files))))
+		if err != nil {
+			require.ErrorIs(t, err, errShareExceeded)
+			break
+		}
+		defer file.Close()
+		require.NoError(t, file.AppendBytes(block))
+		files = append(files, file)
+	}
+	require.InDelta(t, 256*2/3, len(files), 1)
+	for files[0].AppendBytes(block) == nil {
+		require.Less(t, spool.GetSize(), int64(capacity))
+	}
+	require.Greater(t, spool.GetSize(), int64(capacity*9/10), "a file that has begun may grow further")
+
+	other, err := spool.CreateFile(admission.MakeOwner("other", "bucket"))
+	require.NoError(t, err)
+	defer other.Close()
+	require.NoError(t, other.AppendBytes(block))
+	require.ErrorIs(t, other.AppendBytes(make([]byte, capacity/10)), errShareExceeded)
+}
+
+func TestFileSystemAtItsReserveGetsNoFile(t *testing.T) {
 	spool := New([]string{t.TempDir()}, nil)
-	_, err := spool.CreateFile(math.MaxInt64 / 2)
-	require.ErrorContains(t, err, "bytes available")
-	require.Zero(t, spool.promisedSize.Load())
+	spool.directories[0].getFreeSize = func(string) (int64, error) { return -1, nil }
+	_, err := spool.CreateFile(admission.Owner{})
+	require.ErrorContains(t, err, "has room for 0 bytes")
 }
 
 // hangWrites occupies every write slot of d with an operation that does not return until resume is called.
@@ -106,7 +135,7 @@ func TestHungDirectoryIsSkippedUntilItResponds(t *testing.T) {
 		third.Close()
 		require.Same(t, spool.directories[0], third.directory)
 		require.Empty(t, stalls)
-		require.Zero(t, spool.promisedSize.Load())
+		require.Zero(t, spool.GetSize())
 	})
 }
 

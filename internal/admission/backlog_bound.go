@@ -1,0 +1,75 @@
+package admission
+
+import "time"
+
+const (
+	// A bound aims at the wait that was too long, divided by targetWaitDivisor.
+	targetWaitDivisor = 4
+	// boundLifetime lets a flow whose clients have changed find its longest acceptable wait again.
+	boundLifetime = 30 * time.Second
+	// maxRefusalCredit is the largest burst of immediate refusals.
+	maxRefusalCredit = 1024
+)
+
+// BacklogBound limits the new requests of one flow in a queue to those that it can serve in time. The flow is unbounded
+// until a request has waited too long. The zero value is an empty flow. It is not safe for concurrent use.
+type BacklogBound struct {
+	queuedCost, grantedCost int64
+	// maxCost applies until expiresAt, and moves to where half of the waits exceed targetWait.
+	maxCost    int64
+	targetWait time.Duration
+	expiresAt  time.Time
+}
+
+// BacklogEntry is a request in a BacklogBound.
+type BacklogEntry struct{ cost, earlierGrantedCost int64 }
+
+// IsExceeded reports whether additionalCost would wait too long. An empty flow accepts any cost.
+func (b *BacklogBound) IsExceeded(additionalCost int64, now time.Time) bool {
+	return b.queuedCost > 0 && b.queuedCost+additionalCost > b.maxCost && now.Before(b.expiresAt)
+}
+
+// AddEntry counts a request until RemoveEntry.
+func (b *BacklogBound) AddEntry(cost int64) BacklogEntry {
+	b.queuedCost += cost
+	return BacklogEntry{cost: cost, earlierGrantedCost: b.grantedCost}
+}
+
+// RemoveEntry ends the wait of a request, whatever its result.
+func (b *BacklogBound) RemoveEntry(entry BacklogEntry) { b.queuedCost -= entry.cost }
+
+// RecordGrant records that entry was served after wait.
+func (b *BacklogBound) RecordGrant(entry BacklogEntry, wait time.Duration) {
+	b.grantedCost += entry.cost
+	if b.targetWait == 0 {
+		return
+	}
+	if step := (entry.cost + 1) / 2; wait > b.targetWait {
+		b.maxCost = max(b.maxCost-step, 0)
+	} else if 2*b.queuedCost >= b.maxCost {
+		// A bound that is not approached must not grow.
+		b.maxCost += step
+	}
+}
+
+// RecordTimeout bounds the flow by the rate at which it was served while entry waited too long.
+func (b *BacklogBound) RecordTimeout(entry BacklogEntry, wait time.Duration, now time.Time) {
+	b.maxCost, b.targetWait = (b.grantedCost-entry.earlierGrantedCost)/targetWaitDivisor, wait/targetWaitDivisor
+	b.expiresAt = now.Add(boundLifetime)
+}
+
+// RefusalBudget allows one immediate refusal for each unit of served cost. The others are delayed by RefusalDelay, so
+// that clients which retry without a pause cannot take the CPU time of the work. It is not safe for concurrent use.
+type RefusalBudget struct{ credit int64 }
+
+// AddWork records served cost.
+func (b *RefusalBudget) AddWork(cost int64) { b.credit = min(b.credit+cost, maxRefusalCredit) }
+
+// TakeToken reports whether a refusal may be immediate.
+func (b *RefusalBudget) TakeToken() bool {
+	if b.credit == 0 {
+		return false
+	}
+	b.credit--
+	return true
+}

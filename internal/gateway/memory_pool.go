@@ -1,0 +1,308 @@
+package gateway
+
+import (
+	"container/heap"
+	"container/list"
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+const (
+	// minSweptShareCount keeps the shares of a usual number of buckets allocated.
+	minSweptShareCount = 1024
+	// minAbandonedCount is the excess of abandoned over granted waits that shows a bucket's clients to time out.
+	minAbandonedCount = 8
+	// workUnitSize is the granted memory that counts as one unit of work in a RefusalBudget.
+	workUnitSize = 32 << 10
+)
+
+// memoryPool shares memory between tenants, and then between their buckets: at each level the one that holds the least is
+// served first. The last eighth of the pool is for tenants that hold less than that, so they rarely wait at all.
+type memoryPool struct {
+	name                 string
+	size                 int64
+	prefersContinuations bool
+	metrics              *admission.Metrics
+
+	mutex         sync.Mutex
+	root          memoryShare
+	shares        map[admission.Owner]*memoryShare
+	tenantShares  map[admission.Tenant]*memoryShare
+	sweepCount    int
+	waiterCount   int
+	turnCount     uint64
+	refusalBudget admission.RefusalBudget
+}
+
+// memoryShare is a node of a tree: the pool, a tenant, or one of its buckets.
+type memoryShare struct {
+	parent   *memoryShare
+	usedSize int64
+	// waiting holds the children that have waiters. heapIndex is -1 unless the share is in that of its parent.
+	waiting   shareHeap
+	heapIndex int
+	// turn orders the shares of equal usedSize.
+	turn uint64
+
+	// Only a bucket has the remaining fields. Both lists hold *memoryWaiter.
+	preferredWaiters, waiters list.List
+	bound                     admission.BacklogBound
+	abandonedCount            int
+}
+
+type memoryWaiter struct {
+	request    memoryRequest
+	enqueuedAt time.Time
+	// entry is set unless the request is a continuation.
+	entry   admission.BacklogEntry
+	queue   *list.List
+	element *list.Element
+	// result receives one value, under the pool's mutex.
+	result chan error
+}
+
+// memoryRequest asks for bufferCount buffers of size bytes.
+type memoryRequest struct {
+	size, bufferCount int
+	// isContinuation is set once the transfer has begun.
+	isContinuation bool
+}
+
+func (r memoryRequest) getSize() int64 {
+	return int64(buffer.GetCapacity(r.size) * max(r.bufferCount, 1))
+}
+
+func newMemoryPool(name string, size int64) *memoryPool {
+	return &memoryPool{name: name, size: size, sweepCount: minSweptShareCount,
+		shares: map[admission.Owner]*memoryShare{}, tenantShares: map[admission.Tenant]*memoryShare{}}
+}
+
+// reserveMemory waits for memory in the share of the request of ctx, and fails with SlowDown.
+func (p *memoryPool) reserveMemory(ctx context.Context, request memoryRequest) (reservation, error) {
+	size, owner := request.getSize(), admission.GetOwner(ctx)
+	p.mutex.Lock()
+	share := p.getShare(owner)
+	if p.waiterCount == 0 && p.canGrant(share, size) {
+		p.changeUsage(share, size)
+		p.mutex.Unlock()
+	} else if err := p.waitForMemory(ctx, share, request); err != nil {
+		return reservation{}, err
+	}
+	return reservation{pool: p, share: share, size: size}, nil
+}
+
+// waitForMemory is called with the mutex, and releases it.
+func (p *memoryPool) waitForMemory(ctx context.Context, share *memoryShare, request memoryRequest) error {
+	now, timeout := time.Now(), admission.QueueTimeout
+	if !request.isContinuation && share.bound.IsExceeded(request.getSize(), now) {
+		isImmediate := p.refusalBudget.TakeToken()
+		p.mutex.Unlock()
+		if !isImmediate {
+			_ = clock.WaitForDuration(ctx, admission.RefusalDelay) // The result is the same if ctx ends.
+		}
+		return p.refuseRequest()
+	}
+	w := &memoryWaiter{request: request, enqueuedAt: now, queue: &share.waiters, result: make(chan error, 1)}
+	if !request.isContinuation {
+		w.entry = share.bound.AddEntry(request.getSize())
+	} else if timeout = admission.SlowChunkWriteTimeout; p.prefersContinuations {
+		w.queue = &share.preferredWaiters
+	}
+	w.element = w.queue.PushBack(w)
+	p.waiterCount++
+	p.changeUsage(share, 0)
+	p.grantMemory()
+	p.mutex.Unlock()
+
+	select {
+	case err := <-w.result:
+		return err
+	case <-ctx.Done():
+	case <-time.After(timeout):
+	}
+	p.withdrawWaiter(ctx, share, w)
+	return <-w.result
+}
+
+func (p *memoryPool) refuseRequest() error {
+	p.metrics.RecordRefusal(admission.CauseBufferMemory)
+	return object.NewError(object.SlowDown, "no memory of the pool %q becomes free in time", p.name)
+}
+
+// withdrawWaiter fails w after its timeout or the end of ctx, unless it has its result already.
+func (p *memoryPool) withdrawWaiter(ctx context.Context, share *memoryShare, w *memoryWaiter) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(w.result) > 0 {
+		return
+	}
+	now := time.Now()
+	wait, isLate := now.Sub(w.enqueuedAt), true
+	if ctx.Err() == nil {
+		p.finishWaiter(share, w, p.refuseRequest())
+	} else {
+		p.finishWaiter(share, w, object.NewError(object.ServiceUnavailable, "wait for a buffer: %v", context.Cause(ctx)))
+		if isLate = wait > admission.OverloadQueueTimeout; isLate {
+			share.abandonedCount++
+			isLate = share.abandonedCount >= minAbandonedCount
+		}
+	}
+	if isLate && !w.request.isContinuation {
+		share.abandonedCount = 0
+		share.bound.RecordTimeout(w.entry, wait, now)
+		p.refuseExcess(share, now)
+	}
+	p.grantMemory()
+}
+
+// refuseExcess refuses the oldest new requests of share as far as they exceed its bound, but never the newest.
+func (p *memoryPool) refuseExcess(share *memoryShare, now time.Time) {
+	for next := share.waiters.Front(); next != share.waiters.Back() && share.bound.IsExceeded(0, now); {
+		w := next.Value.(*memoryWaiter)
+		if next = next.Next(); !w.request.isContinuation {
+			p.finishWaiter(share, w, p.refuseRequest())
+		}
+	}
+}
+
+// finishWaiter grants the memory if err is nil.
+func (p *memoryPool) finishWaiter(share *memoryShare, w *memoryWaiter, err error) {
+	w.queue.Remove(w.element)
+	share.bound.RemoveEntry(w.entry)
+	if p.waiterCount--; err == nil {
+		p.changeUsage(share, w.request.getSize())
+	} else {
+		p.changeUsage(share, 0)
+	}
+	w.result <- err
+}
+
+// tryReserveSpareMemory succeeds if half of the pool then remains free. It serves pipelining, which must leave room for
+// other requests to start.
+func (p *memoryPool) tryReserveSpareMemory(ctx context.Context, request memoryRequest) (reservation, bool) {
+	size, owner := request.getSize(), admission.GetOwner(ctx)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.waiterCount > 0 || p.root.usedSize+size > p.size/2 {
+		return reservation{}, false
+	}
+	share := p.getShare(owner)
+	p.changeUsage(share, size)
+	return reservation{pool: p, share: share, size: size}, true
+}
+
+// isScarce reports whether the transfers of slow clients have to give up their memory.
+func (p *memoryPool) isScarce() bool {
+	usedSize, waiterCount := p.getUsage()
+	return waiterCount > 0 || usedSize > p.size/2
+}
+
+func (p *memoryPool) getUsage() (usedSize int64, waiterCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.root.usedSize, p.waiterCount
+}
+
+// getShare returns a share that is valid until the next call, unless it holds memory or has a waiter.
+func (p *memoryPool) getShare(owner admission.Owner) *memoryShare {
+	if share := p.shares[owner]; share != nil {
+		return share
+	}
+	if len(p.shares) >= p.sweepCount {
+		maps.DeleteFunc(p.shares, func(_ admission.Owner, share *memoryShare) bool { return share.isIdle() })
+		maps.DeleteFunc(p.tenantShares, func(_ admission.Tenant, share *memoryShare) bool { return share.isIdle() })
+		p.sweepCount = minSweptShareCount + 2*len(p.shares)
+	}
+	if p.tenantShares[owner.Tenant] == nil {
+		p.tenantShares[owner.Tenant] = &memoryShare{parent: &p.root, heapIndex: -1}
+	}
+	p.shares[owner] = &memoryShare{parent: p.tenantShares[owner.Tenant], heapIndex: -1}
+	return p.shares[owner]
+}
+
+func (s *memoryShare) isIdle() bool { return s.usedSize == 0 && s.heapIndex < 0 }
+
+// canGrant lets an idle pool grant any size to the bucket of share.
+func (p *memoryPool) canGrant(share *memoryShare, size int64) bool {
+	limit := p.size
+	if headroom := p.size / 8; share.parent.usedSize >= headroom {
+		limit -= headroom
+	}
+	return p.root.usedSize+size <= limit || p.root.usedSize == 0
+}
+
+func (p *memoryPool) grantMemory() {
+	for p.waiterCount > 0 {
+		share := p.root.waiting[0].waiting[0]
+		queue := &share.preferredWaiters
+		if queue.Len() == 0 {
+			queue = &share.waiters
+		}
+		w := queue.Front().Value.(*memoryWaiter)
+		if !p.canGrant(share, w.request.getSize()) {
+			return
+		}
+		if !w.request.isContinuation {
+			share.bound.RecordGrant(w.entry, time.Since(w.enqueuedAt))
+			share.abandonedCount = max(share.abandonedCount-1, 0)
+		}
+		p.refusalBudget.AddWork(1 + w.request.getSize()/workUnitSize)
+		p.turnCount++
+		share.turn, share.parent.turn = p.turnCount, p.turnCount
+		p.finishWaiter(share, w, nil)
+	}
+}
+
+// changeUsage adds difference to the share of a bucket and its ancestors, and restores the invariants of their heaps.
+func (p *memoryPool) changeUsage(share *memoryShare, difference int64) {
+	p.root.usedSize += difference
+	for ; share.parent != nil; share = share.parent {
+		share.usedSize += difference
+		switch isWaiting := len(share.waiting)+share.waiters.Len()+share.preferredWaiters.Len() > 0; {
+		case isWaiting && share.heapIndex < 0:
+			p.turnCount++
+			share.turn = p.turnCount
+			heap.Push(&share.parent.waiting, share)
+		case isWaiting:
+			heap.Fix(&share.parent.waiting, share.heapIndex)
+		case share.heapIndex >= 0:
+			heap.Remove(&share.parent.waiting, share.heapIndex)
+		}
+	}
+}
+
+// shareHeap implements heap.Interface.
+type shareHeap []*memoryShare
+
+func (h shareHeap) Len() int { return len(h) }
+
+func (h shareHeap) Less(left, right int) bool {
+	if h[left].usedSize != h[right].usedSize {
+		return h[left].usedSize < h[right].usedSize
+	}
+	return h[left].turn < h[right].turn
+}
+
+func (h shareHeap) Swap(left, right int) {
+	h[left], h[right] = h[right], h[left]
+	h[left].heapIndex, h[right].heapIndex = left, right
+}
+
+func (h *shareHeap) Push(value any) {
+	share := value.(*memoryShare)
+	share.heapIndex, *h = len(*h), append(*h, share)
+}
+
+func (h *shareHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	share := (*h)[lastIndex]
+	share.heapIndex, (*h)[lastIndex], *h = -1, nil, (*h)[:lastIndex]
+	return share
+}
