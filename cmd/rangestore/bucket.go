@@ -19,8 +19,10 @@ const maxPeriodYears = 10_000
 var periodPattern = regexp.MustCompile(`^([0-9]{1,7}) *(d|days?|y|years?)$`)
 
 type bucketCommands struct {
-	Show bucketShowCommand `cmd:"" help:"Show the versioning, retention settings, creator and tenant of a bucket."`
-	Set  bucketSetCommand  `cmd:"" help:"Change the maximum retention or the tenant of a bucket."`
+	List  bucketListCommand  `cmd:"" help:"List the buckets with their usage."`
+	Usage bucketUsageCommand `cmd:"" help:"Show the objects, versions, bytes and last write of a bucket."`
+	Show  bucketShowCommand  `cmd:"" help:"Show the versioning, retention settings, creator and tenant of a bucket."`
+	Set   bucketSetCommand   `cmd:"" help:"Change the maximum retention or the tenant of a bucket."`
 }
 
 type bucketFlags struct {

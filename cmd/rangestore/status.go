@@ -46,6 +46,7 @@ func printHealth(status *admin.Status) {
 	fmt.Println(status.Description)
 	if status.Controller != "" {
 		fmt.Printf("%d nodes, %d ranges, %d volumes; controller on %s\n", len(status.Nodes), status.RangeCount, status.Volumes.Count, status.Controller)
+		fmt.Printf("%s used and %s free on the storage disks\n", formatSize(status.Capacity.UsedBytes), formatSize(status.Capacity.FreeBytes))
 	}
 	if size := status.Volumes.QuarantinedBytes; size > 0 {
 		fmt.Printf("%s of writes that a restart interrupted are quarantined, and are not swept\n", humanize.IBytes(uint64(size)))

@@ -26,6 +26,7 @@ type Status struct {
 	Controller     string       `json:"controller"`
 	ClusterVersion uint32       `json:"cluster_version"`
 	Volumes        VolumeStatus `json:"volumes"`
+	Capacity       Capacity     `json:"capacity"`
 	// ClusterTime is what the Date header reports. It is at most UnverifiedOffset ahead of the true time.
 	ClusterTime      time.Time `json:"cluster_time,omitzero"`
 	UnverifiedOffset float64   `json:"unverified_clock_offset_seconds"`
@@ -120,6 +121,7 @@ func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, e
 		status.Checks = append(status.Checks, Check{check.Code, formatEnum(check.Severity), check.Summary, check.Count, check.Remedy, check.Details})
 	}
 	status.summarizeChecks()
+	status.Capacity = sumCapacity(cluster.Nodes)
 	for _, node := range cluster.Nodes {
 		report := node.Report
 		entry := NodeStatus{Name: report.Name, Role: formatEnum(report.Role), State: formatEnum(node.State), Address: report.Address, AdminURL: report.AdminUrl,

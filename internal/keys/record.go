@@ -21,14 +21,16 @@ const (
 	ColumnETag
 	ColumnGarbage
 	ColumnPartLog
+	ColumnUsage
+	ColumnUsageLog
 
 	FirstColumn = ColumnSystem
-	LastColumn  = ColumnPartLog
+	LastColumn  = ColumnUsageLog
 )
 
 // IsTransient reports whether the records of c soon move to another column. They have a bounded size and the range's
 // first key, so they count toward neither the size of a range nor its split key.
-func (c Column) IsTransient() bool { return c == ColumnPartLog }
+func (c Column) IsTransient() bool { return c == ColumnPartLog || c == ColumnUsageLog }
 
 // A zero byte is followed by escapedZero inside a range key, and by terminator at its end.
 const (
@@ -46,6 +48,7 @@ func (s Space) GetColumns() []Column {
 	default:
 		return []Column{
 			ColumnBucket, ColumnLive, ColumnVersion, ColumnUpload, ColumnPart, ColumnToken, ColumnETag, ColumnGarbage, ColumnPartLog,
+			ColumnUsage, ColumnUsageLog,
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/maintenance"
 	"github.com/rangestore/rangestore/internal/metadataclient"
@@ -135,6 +136,8 @@ func (d *damagedRange) waitForReplicas(key keys.RangeKey) (leader *damagedNode, 
 func (*damagedRange) GetTime() *pb.CommandTime {
 	return &pb.CommandTime{UptimeUs: time.Hour.Microseconds()}
 }
+
+func (*damagedRange) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
 
 func (*damagedRange) GetSettings() *pb.Settings {
 	return &pb.Settings{CommitFloorUs: time.Hour.Microseconds(), LifecycleDayUs: time.Hour.Microseconds()}

@@ -148,6 +148,7 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 	}
 	if config.State == pb.BucketState_BUCKET_STATE_DELETED {
 		t.deleteRecords(span.GetBounds(keys.ColumnETag))
+		t.deleteUsage(span.Start)
 	}
 	if len(rules) > 0 {
 		t.state.LifecycleWriteCount++

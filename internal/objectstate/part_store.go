@@ -226,6 +226,7 @@ func (t *transaction) saveUploadPart(upload *openUpload, part *pb.Part) {
 		t.setPartRecord(t.key, upload.id, part.Number, t.writeBuffer)
 	}
 	upload.markPart(part.Number)
+	t.countUpload(t.key, upload.id, 0, part.Size)
 }
 
 // sealParts ends the buffering of an upload that is being closed, and removes the parts that its version omits.

@@ -43,6 +43,7 @@ func TestOperationsMatchModel(t *testing.T) {
 			for range propertyStepCount {
 				s.runStep()
 			}
+			s.verifyFinalUsage()
 			s.verifyFinalState()
 		})
 	}
@@ -176,6 +177,9 @@ func (s *simulation) runStep() {
 		s.deliverAttempt(s.pickAttempt())
 	case choice < 80 && len(s.attempts) > 0:
 		s.retryAttempt(s.pickAttempt())
+	case choice < 82:
+		s.verifyUsage()
+		s.verifyListing(bucket)
 	case choice < 88:
 		s.verifyListing(bucket)
 	case choice < 89:

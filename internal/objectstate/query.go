@@ -39,6 +39,9 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	if request := query.GetCheckGarbage(); request != nil {
 		return r.checkGarbage(request), nil
 	}
+	if request := query.GetGetUsage(); request != nil {
+		return r.getUsage(key, request), nil
+	}
 	if request := query.GetScanTokens(); request != nil {
 		return r.scanTokens(key, request), nil
 	}

@@ -19,6 +19,8 @@ type transaction struct {
 	// version is the cluster version that the command requires.
 	version clusterversion.Version
 	now     commandTime
+	// usageLog is nil until getUsageLog, and is kept from one command to the next.
+	usageLog *usageLog
 	// writeBuffer holds the value that is being encoded.
 	writeBuffer []byte
 }
@@ -56,6 +58,7 @@ func (t *transaction) beginCommand(version clusterversion.Version, sample *pb.Co
 		t.state.SampleSequence = t.state.Sequence
 	}
 	t.now = observeTime(t.state, sample)
+	t.startUsageIfEmpty()
 }
 
 // applyEncodedCommand returns nil after a failure.
@@ -81,6 +84,9 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 		return t.configureBucket(operation.ConfigureBucket)
 	case *pb.Command_InheritTokens:
 		return t.inheritTokens(operation.InheritTokens)
+	case *pb.Command_BackfillUsage:
+		t.backfillUsage()
+		return nil
 	case *pb.Command_AdvanceFloor:
 		return makeRejection(t.advanceFloor(operation.AdvanceFloor.GetLagUs()))
 	case *pb.Command_ResumeRange:

@@ -34,6 +34,11 @@ func (t *transaction) saveHead(h *head) {
 	} else if h.current.sequence != 0 || h.hasConsumedETags || h.removedDate != 0 {
 		column, t.state.HasNonliveHeads = keys.ColumnETag, true
 	}
+	if column == keys.ColumnLive && h.column != column {
+		t.countObject(h.key, 1)
+	} else if h.column == keys.ColumnLive && h.column != column {
+		t.countObject(h.key, -1)
+	}
 	if h.column != 0 && h.column != column {
 		t.deleteRecord(h.column, h.key, nil)
 	}
@@ -115,6 +120,7 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 	v.createdUptime = roundUpToMillisecond(t.now.latestUptime)
 	t.replaceConsumedETag(h, v)
 	t.saveVersion(h.key, v)
+	t.countVersion(h.key, v, 1)
 	if h.current, h.removedDate = v.summary, 0; v.isNull {
 		h.nullSequence = v.sequence
 	}
@@ -130,6 +136,7 @@ func (t *transaction) removeVersion(h *head, v *version, bypassGovernance bool) 
 	}
 	suffix := makeVersionSuffix(v.sequence)
 	t.deleteRecord(keys.ColumnVersion, h.key, suffix[:])
+	t.countVersion(h.key, v, -1)
 	if v.isNull {
 		h.nullSequence = 0
 	}

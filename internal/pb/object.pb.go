@@ -954,6 +954,7 @@ type Command struct {
 	//	*Command_ApplyLifecycle
 	//	*Command_RejectRequest
 	//	*Command_InheritTokens
+	//	*Command_BackfillUsage
 	//	*Command_ResumeRange
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The sender may not change the bucket's lock configuration, so its default and maximum retention bind it.
@@ -1179,6 +1180,15 @@ func (x *Command) GetInheritTokens() *TokenRecords {
 	return nil
 }
 
+func (x *Command) GetBackfillUsage() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_BackfillUsage); ok {
+			return x.BackfillUsage
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResumeRange() *ResumeRange {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_ResumeRange); ok {
@@ -1297,6 +1307,11 @@ type Command_InheritTokens struct {
 	InheritTokens *TokenRecords `protobuf:"bytes,20,opt,name=inherit_tokens,json=inheritTokens,proto3,oneof"`
 }
 
+type Command_BackfillUsage struct {
+	// Cluster version 3. Adds a bounded number of older records to the usage counters.
+	BackfillUsage *Empty `protobuf:"bytes,70,opt,name=backfill_usage,json=backfillUsage,proto3,oneof"`
+}
+
 type Command_ResumeRange struct {
 	ResumeRange *ResumeRange `protobuf:"bytes,50,opt,name=resume_range,json=resumeRange,proto3,oneof"`
 }
@@ -1334,6 +1349,8 @@ func (*Command_ApplyLifecycle) isCommand_Operation() {}
 func (*Command_RejectRequest) isCommand_Operation() {}
 
 func (*Command_InheritTokens) isCommand_Operation() {}
+
+func (*Command_BackfillUsage) isCommand_Operation() {}
 
 func (*Command_ResumeRange) isCommand_Operation() {}
 
@@ -2493,6 +2510,7 @@ type Query struct {
 	//	*Query_List
 	//	*Query_CheckChunks
 	//	*Query_ScanTokens
+	//	*Query_GetUsage
 	//	*Query_CheckGarbage
 	//	*Query_FindOutcome
 	Operation     isQuery_Operation `protobuf_oneof:"operation"`
@@ -2582,6 +2600,15 @@ func (x *Query) GetScanTokens() *ScanTokens {
 	return nil
 }
 
+func (x *Query) GetGetUsage() *GetUsage {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_GetUsage); ok {
+			return x.GetUsage
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetCheckGarbage() *CheckGarbage {
 	if x != nil {
 		if x, ok := x.Operation.(*Query_CheckGarbage); ok {
@@ -2624,6 +2651,11 @@ type Query_ScanTokens struct {
 	ScanTokens *ScanTokens `protobuf:"bytes,5,opt,name=scan_tokens,json=scanTokens,proto3,oneof"`
 }
 
+type Query_GetUsage struct {
+	// Cluster version 3.
+	GetUsage *GetUsage `protobuf:"bytes,70,opt,name=get_usage,json=getUsage,proto3,oneof"`
+}
+
 type Query_CheckGarbage struct {
 	CheckGarbage *CheckGarbage `protobuf:"bytes,50,opt,name=check_garbage,json=checkGarbage,proto3,oneof"`
 }
@@ -2642,6 +2674,8 @@ func (*Query_List) isQuery_Operation() {}
 func (*Query_CheckChunks) isQuery_Operation() {}
 
 func (*Query_ScanTokens) isQuery_Operation() {}
+
+func (*Query_GetUsage) isQuery_Operation() {}
 
 func (*Query_CheckGarbage) isQuery_Operation() {}
 
@@ -3529,6 +3563,7 @@ type QueryResult struct {
 	List            *ListResult  `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
 	ChunkStates     []ChunkState `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
 	TokenPage       *TokenPage   `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
+	UsagePage       *UsagePage   `protobuf:"bytes,70,opt,name=usage_page,json=usagePage,proto3" json:"usage_page,omitempty"`
 	// check_garbage: the digest of each record and its chunks, or an empty one if there is no such record.
 	GarbageDigests [][]byte `protobuf:"bytes,50,rep,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
 	Outcome        *Outcome `protobuf:"bytes,20,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -3664,6 +3699,13 @@ func (x *QueryResult) GetTokenPage() *TokenPage {
 	return nil
 }
 
+func (x *QueryResult) GetUsagePage() *UsagePage {
+	if x != nil {
+		return x.UsagePage
+	}
+	return nil
+}
+
 func (x *QueryResult) GetGarbageDigests() [][]byte {
 	if x != nil {
 		return x.GarbageDigests
@@ -3683,7 +3725,7 @@ var File_object_proto protoreflect.FileDescriptor
 const file_object_proto_rawDesc = "" +
 	"\n" +
 	"\fobject.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\rwitness.proto\"\x80\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x80\x01\n" +
 	"\bChecksum\x12;\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\talgorithm\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12!\n" +
@@ -3740,7 +3782,7 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xef\v\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xab\f\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -3764,7 +3806,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0eexpire_records\x18\x11 \x01(\v2\x19.rangestore.ExpireRecordsH\x00R\rexpireRecords\x12E\n" +
 	"\x0fapply_lifecycle\x18\x12 \x01(\v2\x1a.rangestore.ApplyLifecycleH\x00R\x0eapplyLifecycle\x12:\n" +
 	"\x0ereject_request\x18\x13 \x01(\v2\x11.rangestore.ErrorH\x00R\rrejectRequest\x12A\n" +
-	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokens\x12<\n" +
+	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokens\x12:\n" +
+	"\x0ebackfill_usage\x18F \x01(\v2\x11.rangestore.EmptyH\x00R\rbackfillUsage\x12<\n" +
 	"\fresume_range\x182 \x01(\v2\x17.rangestore.ResumeRangeH\x00R\vresumeRange\x120\n" +
 	"\x14is_retention_bounded\x18\x19 \x01(\bR\x12isRetentionBounded\x12,\n" +
 	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
@@ -3855,7 +3898,7 @@ const file_object_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\x03 \x01(\fR\n" +
-	"nextSuffix\"\xa2\x03\n" +
+	"nextSuffix\"\xd7\x03\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x15.rangestore.GetObjectH\x00R\tgetObject\x123\n" +
@@ -3863,7 +3906,8 @@ const file_object_proto_rawDesc = "" +
 	"\x04list\x18\x03 \x01(\v2\x10.rangestore.ListH\x00R\x04list\x12<\n" +
 	"\fcheck_chunks\x18\x04 \x01(\v2\x17.rangestore.CheckChunksH\x00R\vcheckChunks\x129\n" +
 	"\vscan_tokens\x18\x05 \x01(\v2\x16.rangestore.ScanTokensH\x00R\n" +
-	"scanTokens\x12?\n" +
+	"scanTokens\x123\n" +
+	"\tget_usage\x18F \x01(\v2\x14.rangestore.GetUsageH\x00R\bgetUsage\x12?\n" +
 	"\rcheck_garbage\x182 \x01(\v2\x18.rangestore.CheckGarbageH\x00R\fcheckGarbage\x12=\n" +
 	"\ffind_outcome\x18\n" +
 	" \x01(\v2\x18.rangestore.RequestTokenH\x00R\vfindOutcomeB\v\n" +
@@ -3943,7 +3987,7 @@ const file_object_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x122\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xbc\x05\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xf2\x05\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -3962,7 +4006,9 @@ const file_object_proto_rawDesc = "" +
 	"\x04list\x18\v \x01(\v2\x16.rangestore.ListResultR\x04list\x129\n" +
 	"\fchunk_states\x18\f \x03(\x0e2\x16.rangestore.ChunkStateR\vchunkStates\x124\n" +
 	"\n" +
-	"token_page\x18\r \x01(\v2\x15.rangestore.TokenPageR\ttokenPage\x12'\n" +
+	"token_page\x18\r \x01(\v2\x15.rangestore.TokenPageR\ttokenPage\x124\n" +
+	"\n" +
+	"usage_page\x18F \x01(\v2\x15.rangestore.UsagePageR\tusagePage\x12'\n" +
 	"\x0fgarbage_digests\x182 \x03(\fR\x0egarbageDigests\x12-\n" +
 	"\aoutcome\x18\x14 \x01(\v2\x13.rangestore.OutcomeR\aoutcome*\xcb\x01\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
@@ -4063,6 +4109,8 @@ var file_object_proto_goTypes = []any{
 	(*Error)(nil),            // 55: rangestore.Error
 	(*ResumeRange)(nil),      // 56: rangestore.ResumeRange
 	(Versioning)(0),          // 57: rangestore.Versioning
+	(*GetUsage)(nil),         // 58: rangestore.GetUsage
+	(*UsagePage)(nil),        // 59: rangestore.UsagePage
 }
 var file_object_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -4097,60 +4145,63 @@ var file_object_proto_depIdxs = []int32{
 	29, // 29: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
 	55, // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
 	32, // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	56, // 32: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
-	8,  // 33: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	9,  // 34: rangestore.PutObject.part:type_name -> rangestore.Part
-	8,  // 35: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	5,  // 36: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	9,  // 37: rangestore.CommitPart.part:type_name -> rangestore.Part
-	18, // 38: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	18, // 39: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	5,  // 40: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	10, // 41: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	10, // 42: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	7,  // 43: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	10, // 44: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,  // 45: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	10, // 46: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	51, // 47: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	26, // 48: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	55, // 49: rangestore.Outcome.error:type_name -> rangestore.Error
-	11, // 50: rangestore.Outcome.version:type_name -> rangestore.Version
-	57, // 51: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	9,  // 52: rangestore.Outcome.part:type_name -> rangestore.Part
-	31, // 53: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	31, // 54: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	39, // 55: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	40, // 56: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	42, // 57: rangestore.Query.list:type_name -> rangestore.List
-	47, // 58: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	33, // 59: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	48, // 60: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	12, // 61: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	55, // 62: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	10, // 63: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	38, // 64: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	5,  // 65: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	3,  // 66: rangestore.List.kind:type_name -> rangestore.ListKind
-	10, // 67: rangestore.List.after_version:type_name -> rangestore.VersionID
-	43, // 68: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	45, // 69: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	46, // 70: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	26, // 71: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	55, // 72: rangestore.QueryResult.error:type_name -> rangestore.Error
-	11, // 73: rangestore.QueryResult.version:type_name -> rangestore.Version
-	57, // 74: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	9,  // 75: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	41, // 76: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	44, // 77: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,  // 78: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	34, // 79: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	30, // 80: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	53, // 32: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
+	56, // 33: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	8,  // 34: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	9,  // 35: rangestore.PutObject.part:type_name -> rangestore.Part
+	8,  // 36: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	5,  // 37: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	9,  // 38: rangestore.CommitPart.part:type_name -> rangestore.Part
+	18, // 39: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	18, // 40: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	5,  // 41: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	10, // 42: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	10, // 43: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	7,  // 44: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	10, // 45: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,  // 46: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	10, // 47: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	51, // 48: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	26, // 49: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	55, // 50: rangestore.Outcome.error:type_name -> rangestore.Error
+	11, // 51: rangestore.Outcome.version:type_name -> rangestore.Version
+	57, // 52: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	9,  // 53: rangestore.Outcome.part:type_name -> rangestore.Part
+	31, // 54: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	31, // 55: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	39, // 56: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	40, // 57: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	42, // 58: rangestore.Query.list:type_name -> rangestore.List
+	47, // 59: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	33, // 60: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	58, // 61: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	48, // 62: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	12, // 63: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	55, // 64: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	10, // 65: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	38, // 66: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	5,  // 67: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	3,  // 68: rangestore.List.kind:type_name -> rangestore.ListKind
+	10, // 69: rangestore.List.after_version:type_name -> rangestore.VersionID
+	43, // 70: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	45, // 71: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	46, // 72: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	26, // 73: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	55, // 74: rangestore.QueryResult.error:type_name -> rangestore.Error
+	11, // 75: rangestore.QueryResult.version:type_name -> rangestore.Version
+	57, // 76: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	9,  // 77: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	41, // 78: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	44, // 79: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,  // 80: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	34, // 81: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	59, // 82: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	30, // 83: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -4160,6 +4211,7 @@ func file_object_proto_init() {
 	}
 	file_bucket_proto_init()
 	file_common_proto_init()
+	file_usage_proto_init()
 	file_witness_proto_init()
 	file_object_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_PutObject)(nil),
@@ -4179,6 +4231,7 @@ func file_object_proto_init() {
 		(*Command_ApplyLifecycle)(nil),
 		(*Command_RejectRequest)(nil),
 		(*Command_InheritTokens)(nil),
+		(*Command_BackfillUsage)(nil),
 		(*Command_ResumeRange)(nil),
 	}
 	file_object_proto_msgTypes[14].OneofWrappers = []any{}
@@ -4188,6 +4241,7 @@ func file_object_proto_init() {
 		(*Query_List)(nil),
 		(*Query_CheckChunks)(nil),
 		(*Query_ScanTokens)(nil),
+		(*Query_GetUsage)(nil),
 		(*Query_CheckGarbage)(nil),
 		(*Query_FindOutcome)(nil),
 	}

@@ -47,6 +47,8 @@ type ObjectRangeState struct {
 	LatestPutUptimeUs int64 `protobuf:"varint,9,opt,name=latest_put_uptime_us,json=latestPutUptimeUs,proto3" json:"latest_put_uptime_us,omitempty"`
 	// A head record has been written to the ETag column.
 	HasNonliveHeads bool `protobuf:"varint,10,opt,name=has_nonlive_heads,json=hasNonliveHeads,proto3" json:"has_nonlive_heads,omitempty"`
+	// The usage counters include the records whose keys are below this. From cluster version 3.
+	UsageCursor []byte `protobuf:"bytes,11,opt,name=usage_cursor,json=usageCursor,proto3" json:"usage_cursor,omitempty"`
 	// For write IDs that began in these intervals, a missing record proves nothing. Sorted and disjoint.
 	Quarantines   []*UptimeInterval `protobuf:"bytes,50,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -165,6 +167,13 @@ func (x *ObjectRangeState) GetHasNonliveHeads() bool {
 		return x.HasNonliveHeads
 	}
 	return false
+}
+
+func (x *ObjectRangeState) GetUsageCursor() []byte {
+	if x != nil {
+		return x.UsageCursor
+	}
+	return nil
 }
 
 func (x *ObjectRangeState) GetQuarantines() []*UptimeInterval {
@@ -453,7 +462,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\rwitness.proto\"\xb9\x04\n" +
+	"rangestore\x1a\fobject.proto\x1a\rwitness.proto\"\xdc\x04\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -467,7 +476,8 @@ const file_object_record_proto_rawDesc = "" +
 	"\x15lifecycle_write_count\x18\b \x01(\x04R\x13lifecycleWriteCount\x12/\n" +
 	"\x14latest_put_uptime_us\x18\t \x01(\x03R\x11latestPutUptimeUs\x12*\n" +
 	"\x11has_nonlive_heads\x18\n" +
-	" \x01(\bR\x0fhasNonliveHeads\x12<\n" +
+	" \x01(\bR\x0fhasNonliveHeads\x12!\n" +
+	"\fusage_cursor\x18\v \x01(\fR\vusageCursor\x12<\n" +
 	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\"\xff\x01\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +

@@ -36,6 +36,11 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.LifecycleWriteCount = m.LifecycleWriteCount
 	r.LatestPutUptimeUs = m.LatestPutUptimeUs
 	r.HasNonliveHeads = m.HasNonliveHeads
+	if rhs := m.UsageCursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UsageCursor = tmpBytes
+	}
 	if rhs := m.Quarantines; rhs != nil {
 		tmpContainer := make([]*UptimeInterval, len(rhs))
 		for k, v := range rhs {
@@ -179,6 +184,9 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 		return false
 	}
 	if this.HasNonliveHeads != that.HasNonliveHeads {
+		return false
+	}
+	if string(this.UsageCursor) != string(that.UsageCursor) {
 		return false
 	}
 	if this.UnverifiedOffsetUs != that.UnverifiedOffsetUs {
@@ -380,6 +388,13 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.UsageCursor) > 0 {
+		i -= len(m.UsageCursor)
+		copy(dAtA[i:], m.UsageCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UsageCursor)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.HasNonliveHeads {
 		i--
@@ -723,6 +738,10 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if m.HasNonliveHeads {
 		n += 2
 	}
+	l = len(m.UsageCursor)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.UnverifiedOffsetUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnverifiedOffsetUs))
 	}
@@ -1052,6 +1071,40 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNonliveHeads = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UsageCursor = append(m.UsageCursor[:0], dAtA[iNdEx:postIndex]...)
+			if m.UsageCursor == nil {
+				m.UsageCursor = []byte{}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)

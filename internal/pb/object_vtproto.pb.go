@@ -437,6 +437,15 @@ func (m *Command_InheritTokens) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_BackfillUsage) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_BackfillUsage)(nil)
+	}
+	r := new(Command_BackfillUsage)
+	r.BackfillUsage = m.BackfillUsage.CloneVT()
+	return r
+}
+
 func (m *Command_ResumeRange) CloneVT() isCommand_Operation {
 	if m == nil {
 		return (*Command_ResumeRange)(nil)
@@ -987,6 +996,15 @@ func (m *Query_ScanTokens) CloneVT() isQuery_Operation {
 	return r
 }
 
+func (m *Query_GetUsage) CloneVT() isQuery_Operation {
+	if m == nil {
+		return (*Query_GetUsage)(nil)
+	}
+	r := new(Query_GetUsage)
+	r.GetUsage = m.GetUsage.CloneVT()
+	return r
+}
+
 func (m *Query_CheckGarbage) CloneVT() isQuery_Operation {
 	if m == nil {
 		return (*Query_CheckGarbage)(nil)
@@ -1353,6 +1371,7 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.Upload = m.Upload.CloneVT()
 	r.List = m.List.CloneVT()
 	r.TokenPage = m.TokenPage.CloneVT()
+	r.UsagePage = m.UsagePage.CloneVT()
 	r.Outcome = m.Outcome.CloneVT()
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*Part, len(rhs))
@@ -2195,6 +2214,31 @@ func (this *Command_ResumeRange) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_BackfillUsage) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_BackfillUsage)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.BackfillUsage, that.BackfillUsage; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *PutObject) EqualVT(that *PutObject) bool {
 	if this == that {
 		return true
@@ -2950,6 +2994,31 @@ func (this *Query_CheckGarbage) EqualVT(thatIface isQuery_Operation) bool {
 	return true
 }
 
+func (this *Query_GetUsage) EqualVT(thatIface isQuery_Operation) bool {
+	that, ok := thatIface.(*Query_GetUsage)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GetUsage, that.GetUsage; p != q {
+		if p == nil {
+			p = &GetUsage{}
+		}
+		if q == nil {
+			q = &GetUsage{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *CopyClaim) EqualVT(that *CopyClaim) bool {
 	if this == that {
 		return true
@@ -3420,6 +3489,9 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if !this.UsagePage.EqualVT(that.UsagePage) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4497,6 +4569,27 @@ func (m *Command_ResumeRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_BackfillUsage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_BackfillUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.BackfillUsage != nil {
+		size, err := m.BackfillUsage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -5746,6 +5839,27 @@ func (m *Query_CheckGarbage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Query_GetUsage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_GetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetUsage != nil {
+		size, err := m.GetUsage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *CopyClaim) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6558,6 +6672,18 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UsagePage != nil {
+		size, err := m.UsagePage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.GarbageDigests) > 0 {
 		for iNdEx := len(m.GarbageDigests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.GarbageDigests[iNdEx])
@@ -7205,6 +7331,18 @@ func (m *Command_ResumeRange) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_BackfillUsage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BackfillUsage != nil {
+		l = m.BackfillUsage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *PutObject) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7702,6 +7840,18 @@ func (m *Query_CheckGarbage) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Query_GetUsage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetUsage != nil {
+		l = m.GetUsage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *CopyClaim) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8070,6 +8220,10 @@ func (m *QueryResult) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UsagePage != nil {
+		l = m.UsagePage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10601,6 +10755,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_ResumeRange{ResumeRange: v}
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackfillUsage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_BackfillUsage); ok {
+				if err := oneof.BackfillUsage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_BackfillUsage{BackfillUsage: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -13501,6 +13696,47 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Query_CheckGarbage{CheckGarbage: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetUsage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Query_GetUsage); ok {
+				if err := oneof.GetUsage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetUsage{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Query_GetUsage{GetUsage: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15936,6 +16172,42 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GarbageDigests = append(m.GarbageDigests, make([]byte, postIndex-iNdEx))
 			copy(m.GarbageDigests[len(m.GarbageDigests)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsagePage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UsagePage == nil {
+				m.UsagePage = &UsagePage{}
+			}
+			if err := m.UsagePage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

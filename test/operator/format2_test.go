@@ -33,7 +33,9 @@ func TestUpgradeFromFormat2(t *testing.T) {
 			cluster.WaitUntilHealthy(t)
 			require.Equal(t, expected.Versions, describeVersions(t, client))
 			if version == clusterversion.Latest {
+				require.False(t, runJSON[admin.BucketUsage](t, cluster, "bucket", "usage", bucket).IsComplete)
 				cluster.RunCommand(t, "upgrade", "finalize")
+				requireListedUsage(t, cluster)
 			}
 			require.Equal(t, version, runJSON[admin.Status](t, cluster, "status").ClusterVersion)
 

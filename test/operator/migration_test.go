@@ -140,6 +140,8 @@ func TestMigrationFromFormat1(t *testing.T) {
 			waitUntil(t, "no disk holds a secret", func() bool {
 				return len(findFilesWithText(t, cluster.Nodes, cluster.SecretKey, expected.DeletedSecret, expected.AgentSecret)) == 0
 			})
+			cluster.RunCommand(t, "upgrade", "finalize")
+			requireListedUsage(t, cluster)
 		})
 	}
 }

@@ -1,5 +1,5 @@
 // Package maintenance does the background work of the object ranges that a store leads: it reclaims
-// garbage, executes lifecycle rules, and expires request tokens and fences.
+// garbage, executes lifecycle rules, expires request tokens and fences, and backfills usage counters.
 //
 // Invariants:
 //
@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -55,6 +56,7 @@ type MajorityReader interface {
 type Cluster interface {
 	GetTime() *pb.CommandTime
 	GetSettings() *pb.Settings
+	GetClusterVersion() clusterversion.Version
 }
 
 // Options are the dependencies of a Worker.
@@ -105,6 +107,7 @@ const (
 	jobReclaim = iota
 	jobLifecycle
 	jobExpiry
+	jobBackfill
 	jobCount
 )
 
@@ -124,7 +127,9 @@ type Worker struct {
 // New returns a Worker that does nothing until Run.
 func New(options Options) *Worker {
 	w := &Worker{options: options}
-	w.jobs = [jobCount]job{jobReclaim: w.makeReclaimJob(), jobLifecycle: w.makeLifecycleJob(), jobExpiry: w.makeExpiryJob()}
+	w.jobs = [jobCount]job{
+		jobReclaim: w.makeReclaimJob(), jobLifecycle: w.makeLifecycleJob(), jobExpiry: w.makeExpiryJob(), jobBackfill: w.makeBackfillJob(),
+	}
 	return w
 }
 

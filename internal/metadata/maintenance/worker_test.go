@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/maintenance"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
@@ -92,6 +93,8 @@ func (f *fixture) Query(_ context.Context, key keys.RangeKey, query *pb.Query) (
 func (f *fixture) GetTime() *pb.CommandTime {
 	return &pb.CommandTime{WallUs: time.Now().UnixMicro(), UptimeUs: time.Since(f.start).Microseconds()}
 }
+
+func (*fixture) GetClusterVersion() clusterversion.Version { return clusterversion.Base }
 
 func (f *fixture) GetSettings() *pb.Settings {
 	return &pb.Settings{ReclaimDelayUs: f.reclaimDelayUs.Load(), CommitFloorUs: commitFloor.Microseconds(), LifecycleDayUs: lifecycleDay.Microseconds()}

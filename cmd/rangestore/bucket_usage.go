@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/rangestore/rangestore/internal/admin"
+)
+
+type bucketListCommand struct {
+	adminFlags `embed:""`
+}
+
+func (c *bucketListCommand) Run(ctx context.Context) error {
+	client, err := c.connectCluster(ctx)
+	if err != nil {
+		return err
+	}
+	usages, err := admin.ListBucketUsage(ctx, client.Metadata)
+	if err != nil {
+		return err
+	}
+	return c.printResult(usages, func() { printUsage(usages...) })
+}
+
+type bucketUsageCommand struct {
+	bucketFlags `embed:""`
+}
+
+func (c *bucketUsageCommand) Run(ctx context.Context) error {
+	client, err := c.connectCluster(ctx)
+	if err != nil {
+		return err
+	}
+	usage, err := client.GetBucketUsage(ctx, c.Bucket)
+	if err != nil {
+		return err
+	}
+	return c.printResult(usage, func() { printUsage(usage) })
+}
+
+func formatSize(size int64) string { return humanize.IBytes(uint64(size)) }
+
+func printUsage(usages ...admin.BucketUsage) {
+	if slices.ContainsFunc(usages, func(usage admin.BucketUsage) bool { return !usage.IsComplete }) {
+		fmt.Fprintln(os.Stderr, "Usage is incomplete: the data of earlier releases is counted in the background after `rangestore upgrade finalize`.")
+	}
+	table := newTable("BUCKET\tOBJECTS\tVERSIONS\tSIZE\tDELETE MARKERS\tUPLOADS\tUPLOAD SIZE\tLAST WRITE")
+	defer table.Flush()
+	for _, usage := range usages {
+		lastWrite := "-"
+		if !usage.LastWrite.IsZero() {
+			lastWrite = usage.LastWrite.Format(time.RFC3339)
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d\t%d\t%s\t%s\n", usage.Name, usage.ObjectCount, usage.VersionCount, formatSize(usage.VersionBytes),
+			usage.DeleteMarkerCount, usage.UploadCount, formatSize(usage.UploadBytes), lastWrite)
+	}
+}

@@ -1,0 +1,137 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// maxBucketLabelCount bounds the cardinality of the bucket metrics.
+const maxBucketLabelCount = 100
+
+// BucketUsage is the output of `rangestore bucket usage --json`, and one entry of `rangestore bucket list --json`.
+type BucketUsage struct {
+	Name      string    `json:"name"`
+	Tenant    string    `json:"tenant"`
+	CreatedAt time.Time `json:"created_at"`
+	// ObjectCount counts the keys whose current version is not a delete marker.
+	ObjectCount int64 `json:"object_count"`
+	// VersionCount and VersionBytes cover current and noncurrent versions, without delete markers.
+	VersionCount      int64 `json:"version_count"`
+	VersionBytes      int64 `json:"version_bytes"`
+	DeleteMarkerCount int64 `json:"delete_marker_count"`
+	// UploadCount and UploadBytes cover the open multipart uploads.
+	UploadCount int64 `json:"upload_count"`
+	UploadBytes int64 `json:"upload_bytes"`
+	// LastWrite is when the newest object was committed, even if it has been deleted.
+	LastWrite time.Time `json:"last_write,omitzero"`
+	// IsComplete is false until the cluster has version 3 and has counted the data of earlier releases.
+	IsComplete bool `json:"complete"`
+}
+
+// ListBucketUsage returns the usage of every bucket in name order. It sends one query to each object range.
+func ListBucketUsage(ctx context.Context, metadata *metadataclient.Client) ([]BucketUsage, error) {
+	buckets, err := listBuckets(ctx, metadata)
+	if err != nil || len(buckets) == 0 {
+		return []BucketUsage{}, err
+	}
+	usages, err := readUsage(ctx, metadata, buckets)
+	slices.SortFunc(usages, func(left, right BucketUsage) int { return cmp.Compare(left.Name, right.Name) })
+	return usages, err
+}
+
+// GetBucketUsage returns the usage of one bucket.
+func (c *Client) GetBucketUsage(ctx context.Context, name string) (BucketUsage, error) {
+	bucket, err := c.GetBucket(ctx, name)
+	if err != nil {
+		return BucketUsage{}, err
+	}
+	usages, err := readUsage(ctx, c.Metadata, []*pb.Bucket{bucket})
+	if err != nil {
+		return BucketUsage{}, err
+	}
+	return usages[0], nil
+}
+
+// divideSpan cuts span at the range boundaries that the controller knows.
+func divideSpan(ctx context.Context, metadata *metadataclient.Client, span keys.Span) (spans []keys.Span, err error) {
+	reports, err := listRangeReports(ctx, metadata, span)
+	for _, report := range reports {
+		if boundary := report.Location.Range.StartKey; bytes.Compare(boundary, span.Start) > 0 {
+			spans, span.Start = append(spans, keys.Span{Start: span.Start, End: boundary}), boundary
+		}
+	}
+	return append(spans, span), err
+}
+
+// readUsage requires at least one bucket, in key order.
+func readUsage(ctx context.Context, metadata *metadataclient.Client, buckets []*pb.Bucket) ([]BucketUsage, error) {
+	status, err := GetStatus(ctx, metadata)
+	if err != nil {
+		return nil, err
+	}
+	span := keys.Span{Start: keys.GetBucketSpan(buckets[0].Id).Start, End: keys.GetBucketSpan(buckets[len(buckets)-1].Id).End}
+	sums := &metadataclient.UsageSums{IncompleteSpans: []keys.Span{span}}
+	if status.ClusterVersion >= clusterversion.Third {
+		spans, err := divideSpan(ctx, metadata, span)
+		if err != nil {
+			return nil, err
+		}
+		if sums, err = metadataclient.SumUsage(ctx, metadata.Query, spans); err != nil {
+			return nil, err
+		}
+	}
+	usages := make([]BucketUsage, len(buckets))
+	for index, bucket := range buckets {
+		sum := cmp.Or(sums.Buckets[bucket.Id], &pb.Usage{})
+		usages[index] = BucketUsage{
+			Name: bucket.Name, Tenant: object.GetTenantName(bucket), CreatedAt: time.UnixMicro(bucket.CreatedAtUs).UTC(),
+			ObjectCount: sum.ObjectCount, VersionCount: sum.VersionCount, VersionBytes: sum.VersionBytes,
+			DeleteMarkerCount: sum.DeleteMarkerCount, UploadCount: sum.UploadCount, UploadBytes: sum.UploadBytes,
+			IsComplete: !slices.ContainsFunc(sums.IncompleteSpans, keys.GetBucketSpan(bucket.Id).Overlaps),
+		}
+		if sum.LastWriteUs != 0 {
+			usages[index].LastWrite = time.UnixMicro(sum.LastWriteUs).UTC()
+		}
+	}
+	return usages, nil
+}
+
+// addBucketGauges exports the largest buckets by name, and the sum of the others with an empty name.
+func addBucketGauges(usages []BucketUsage, addGauge func(name, help string, value float64, labels prometheus.Labels)) {
+	addGauge("cluster_buckets", "Buckets.", float64(len(usages)), nil)
+	isIncomplete := slices.ContainsFunc(usages, func(usage BucketUsage) bool { return !usage.IsComplete })
+	addGauge("cluster_usage_complete", "1 if the bucket metrics include the data of earlier releases.", convertBool(!isIncomplete), nil)
+	slices.SortStableFunc(usages, func(left, right BucketUsage) int { return cmp.Compare(right.VersionBytes, left.VersionBytes) })
+	addBucketGauge := func(name, help string, getValue func(*BucketUsage) int64) {
+		var otherSum int64
+		for index := range usages {
+			if usage := &usages[index]; index < maxBucketLabelCount {
+				addGauge(name, help, float64(getValue(usage)), prometheus.Labels{"bucket": usage.Name})
+			} else {
+				otherSum += getValue(usage)
+			}
+		}
+		addGauge(name, help, float64(otherSum), prometheus.Labels{"bucket": ""})
+	}
+	addBucketGauge("bucket_objects", "Keys with a current object.", func(usage *BucketUsage) int64 { return usage.ObjectCount })
+	addBucketGauge("bucket_versions", "Versions, without delete markers.", func(usage *BucketUsage) int64 { return usage.VersionCount })
+	addBucketGauge("bucket_version_bytes", "Size of all versions.", func(usage *BucketUsage) int64 { return usage.VersionBytes })
+	addBucketGauge("bucket_upload_bytes", "Size of the parts of open uploads.", func(usage *BucketUsage) int64 { return usage.UploadBytes })
+	for _, usage := range usages[:min(len(usages), maxBucketLabelCount)] {
+		if !usage.LastWrite.IsZero() {
+			addGauge("bucket_last_write_timestamp_seconds", "When the newest object was committed.", float64(usage.LastWrite.Unix()),
+				prometheus.Labels{"bucket": usage.Name})
+		}
+	}
+}

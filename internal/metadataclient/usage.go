@@ -1,0 +1,63 @@
+package metadataclient
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const usageConcurrency = 32
+
+// UsageSums are the usages of buckets by ID.
+type UsageSums struct {
+	Buckets map[uint64]*pb.Usage
+	// IncompleteSpans are those whose counters await their backfill.
+	IncompleteSpans []keys.Span
+}
+
+// QueryFunction is Client.Query.
+type QueryFunction func(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error)
+
+// SumUsage reads disjoint spans in parallel. Each starts at the first key of a bucket or of a range.
+func SumUsage(ctx context.Context, runQuery QueryFunction, spans []keys.Span) (*UsageSums, error) {
+	sums := &UsageSums{Buckets: map[uint64]*pb.Usage{}}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(usageConcurrency)
+	for _, span := range spans {
+		group.Go(func() error {
+			query := &pb.Query{Operation: &pb.Query_GetUsage{GetUsage: &pb.GetUsage{EndKey: span.End}}}
+			for key := span.Start; bytes.Compare(key, span.End) < 0; {
+				result, err := runQuery(ctx, key, query)
+				if err != nil {
+					return err
+				}
+				mutex.Lock()
+				sums.addPage(key, result.UsagePage)
+				mutex.Unlock()
+				key = result.UsagePage.NextKey
+			}
+			return nil
+		})
+	}
+	return sums, group.Wait()
+}
+
+func (s *UsageSums) addPage(startKey keys.RangeKey, page *pb.UsagePage) {
+	if page.IsIncomplete {
+		s.IncompleteSpans = append(s.IncompleteSpans, keys.Span{Start: startKey, End: page.NextKey})
+	}
+	for _, term := range page.Terms {
+		if sum := s.Buckets[term.BucketId]; sum != nil {
+			object.AddUsage(sum, term)
+		} else {
+			s.Buckets[term.BucketId] = term
+		}
+	}
+}
