@@ -60,6 +60,21 @@ their fixed costs fill the CPUs. Quiet machine, two runs of 8 s each:
 
 The target is 75 ms. The rule for starting a batch made no difference outside the noise.
 
+## Later tuning
+
+With the other hops cheaper, a trace showed a part waiting 2 ms for its batch, 20 ms for its bytes and 32 ms for its commit, in batches of 25: the timer ended
+nearly every batch. Quiet machine, runs of 8 s, µs per part:
+
+| Variant | Runs | Kept |
+|---|---|---|
+| A quarter, or 2 ms | 145, 128 | |
+| A quarter, or 8 ms | 135, 123 | Yes: it also makes about a sixth fewer syncs |
+| Half, or 8 ms | 120, 133, 129, 117 | No: it delays lightly loaded gateways more |
+| As many, or 8 ms and 1 MiB | 125, 118 | No, for the same reason |
+| Half, and 2 / 3 / 8 cores per node instead of 4 | 129, 136 / 121, 128 / 125, 128 | No |
+| Half, and metadata rounds of at most 4 ms | 131, 122 | No |
+| Profile-guided build, each paired with the run beside it | 123 : 145, 125 : 120, 128 : 133, 126 : 128, 124 : 129, 117 : 117 | Yes; about 3%, at the edge of the noise |
+
 ## Not built
 
 One AES key for a whole batch, with the write ID in the nonce. Key setup and its allocations are 1.2% of the profile, which does not pay for a new stored format.
