@@ -51,6 +51,10 @@ func printHealth(status *admin.Status) {
 	if size := status.Volumes.QuarantinedBytes; size > 0 {
 		fmt.Printf("%s of writes that a restart interrupted are quarantined, and are not swept\n", humanize.IBytes(uint64(size)))
 	}
+	if volumes := status.Volumes; volumes.ReencodingCount > 0 {
+		fmt.Printf("%d volumes hold copies that await re-encoding; %s are re-encoded\n",
+			volumes.ReencodingCount, humanize.IBytes(uint64(volumes.ReencodedBytes)))
+	}
 	for _, check := range status.Checks {
 		fmt.Printf("\n%s %s: %s (%d)\n", check.Severity, check.Code, check.Summary, check.Count)
 		for _, detail := range check.Details {

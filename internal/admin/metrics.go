@@ -45,6 +45,8 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	} else {
 		c.options.Logger.Warn("collect bucket metrics", "error", err)
 	}
+	addGauge("cluster_volumes_reencoding", "Volumes with copies that await re-encoding.", float64(status.Volumes.ReencodingCount), nil)
+	addGauge("cluster_reencoded_bytes", "Bytes re-encoded under the current controller.", float64(status.Volumes.ReencodedBytes), nil)
 	for _, check := range status.Cluster.Checks {
 		addGauge("cluster_check_failing", "Items affected by a health check that does not pass.", float64(max(1, check.Count)),
 			prometheus.Labels{"code": check.Code, "severity": formatEnum(check.Severity)})

@@ -79,6 +79,9 @@ type VolumeStatus struct {
 	BlockingCause      string `json:"blocking_cause,omitempty"`
 	// QuarantinedBytes is the size of the unreferenced chunks that are kept because a restart interrupted their writes.
 	QuarantinedBytes int64 `json:"quarantined_bytes"`
+	// ReencodingCount counts the volumes with large chunks that are stored as copies and await the erasure code.
+	ReencodingCount uint64 `json:"reencoding_count"`
+	ReencodedBytes  int64  `json:"reencoded_bytes"`
 }
 
 // NodeProgress describes a drain or a decommission.
@@ -112,7 +115,8 @@ func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, e
 	volumes := cluster.Volumes
 	status.Controller, status.Progress = cluster.ControllerName, []NodeProgress{}
 	status.Volumes = VolumeStatus{volumes.GetVolumeCount(), volumes.GetDegradedCount(), volumes.GetUnavailableCount(),
-		volumes.GetRunningRepairCount(), volumes.GetRepairedBytes(), volumes.GetBlockingCause(), volumes.GetQuarantinedBytes()}
+		volumes.GetRunningRepairCount(), volumes.GetRepairedBytes(), volumes.GetBlockingCause(), volumes.GetQuarantinedBytes(),
+		volumes.GetReencodingCount(), volumes.GetReencodedBytes()}
 	for _, progress := range cluster.Progress {
 		status.Progress = append(status.Progress, NodeProgress{progress.Name, formatEnum(progress.State), progress.RemainingLeaderCount,
 			progress.RemainingReplicaCount, progress.RemainingMemberCount, progress.MovesPerMinute, progress.BlockingCause})

@@ -152,7 +152,7 @@ func (v *verifier) verifyParts(ctx context.Context, name gateway.ObjectName, hea
 			return err
 		}
 		for _, part := range page.Parts {
-			if err := v.verifyPart(ctx, name, part); err != nil {
+			if err := v.verifyPart(ctx, name, head, part); err != nil {
 				return fmt.Errorf("part %d: %w", part.Number, err)
 			}
 			size, afterNumber = size+part.Size, part.Number
@@ -165,8 +165,8 @@ func (v *verifier) verifyParts(ctx context.Context, name gateway.ObjectName, hea
 	return nil
 }
 
-func (v *verifier) verifyPart(ctx context.Context, name gateway.ObjectName, part *pb.Part) error {
-	digest, content := md5.New(), v.objects.OpenPart(ctx, name, part)
+func (v *verifier) verifyPart(ctx context.Context, name gateway.ObjectName, head *gateway.ObjectResult, part *pb.Part) error {
+	digest, content := md5.New(), v.objects.OpenPart(ctx, name, head, part)
 	defer content.Close()
 	for remainingSize := part.Size; remainingSize > 0; remainingSize -= object.ChunkSize {
 		size, err := io.CopyN(digest, content, min(remainingSize, object.ChunkSize))

@@ -212,6 +212,11 @@ func (t *term) readView(read func(statemachine.View) error) error {
 // GetSettings implements volumeplanner.Cluster. It returns nil until the cluster is initialized.
 func (t *term) GetSettings() *pb.Settings { return t.confirmed.Load().config.GetSettings() }
 
+// GetClusterVersion implements volumeplanner.Cluster.
+func (t *term) GetClusterVersion() clusterversion.Version {
+	return t.confirmed.Load().config.GetClusterVersion()
+}
+
 // ListStorageNodes implements volumeplanner.Cluster.
 func (t *term) ListStorageNodes() []*pb.NodeStatus {
 	return t.nodes.listNodes(pb.NodeRole_NODE_ROLE_STORAGE)

@@ -51,9 +51,9 @@ func (g *Gateway) openObject(ctx context.Context, request *GetObjectRequest) (Ob
 	return result, err
 }
 
-// OpenPart returns the bytes of a part that ListVersionParts returned for name. The caller closes the result.
-func (g *Gateway) OpenPart(ctx context.Context, name ObjectName, part *pb.Part) *ObjectReader {
-	return g.newReader(ctx, name, nil, &pb.QueryResult{Parts: []*pb.Part{part}, Length: part.Size})
+// OpenPart returns the bytes of a part that ListVersionParts returned for head, the version of name. The caller closes the result.
+func (g *Gateway) OpenPart(ctx context.Context, name ObjectName, head *ObjectResult, part *pb.Part) *ObjectReader {
+	return g.newReader(ctx, name, head.key, &pb.QueryResult{Version: head.Version, Parts: []*pb.Part{part}, Length: part.Size})
 }
 
 func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, maxParts uint32) (ObjectResult, *pb.QueryResult, error) {

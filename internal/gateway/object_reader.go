@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
@@ -27,7 +29,7 @@ const (
 
 // ObjectReader streams the selected bytes of a version, and reads ahead with spare memory. It is not safe for concurrent use.
 //
-// The part records of a content ID never change, and are removed together once their chunks are, so it loads them in pages.
+// The part records of a content ID change only in their volume IDs, and are removed together once their chunks are, so it loads them in pages.
 type ObjectReader struct {
 	gateway *Gateway
 	ctx     context.Context
@@ -197,12 +199,26 @@ func (r *ObjectReader) peekBytes() ([]byte, error) {
 	first := r.fetches[0]
 	if first.waitUntilDone(); first.err != nil {
 		if r.ctx.Err() == nil && !errors.Is(first.err, object.SlowDown) {
+			if !object.IsSmallChunk(first.address.Size) && r.reloadMovedParts() {
+				r.dropFetches()
+				return r.peekBytes()
+			}
 			r.gateway.logger.Error("cannot read chunk", "volume", first.address.VolumeID, "chunk_index", first.address.Index, "error", first.err)
 		}
 		r.err = convertVolumeError("read chunk", first.err)
 		return nil, r.err
 	}
 	return first.slices[0].Bytes, nil
+}
+
+// reloadMovedParts reports whether a chunk has been re-encoded since parts were read. A download can outlast the copies.
+func (r *ObjectReader) reloadMovedParts() bool {
+	scan := &pb.GetParts{ContentId: r.contentID, AfterNumber: r.parts[0].Number - 1}
+	page, err := r.gateway.listParts(r.ctx, r.key, scan, len(r.parts))
+	isSameWrite := func(left, right *pb.Part) bool { return bytes.Equal(left.WriteId, right.WriteId) }
+	hasSameVolumes := func(left, right *pb.Part) bool { return slices.Equal(left.VolumeIds, right.VolumeIds) }
+	return err == nil && slices.EqualFunc(page.Parts, r.parts, isSameWrite) && !slices.EqualFunc(page.Parts, r.parts, hasSameVolumes) &&
+		r.setParts(page.Parts, r.partsOffset) == nil
 }
 
 func (r *ObjectReader) discardBytes(count int) {

@@ -3,6 +3,7 @@ package metadataclient
 import (
 	"context"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -31,7 +32,11 @@ func getVolume(ctx context.Context, querySystem systemReader, volumeID uint64) (
 // PutVolume stores volume if the stored generation (0 if absent) is volume.Generation - 1, and
 // otherwise returns object.Conflict.
 func (c *Client) PutVolume(ctx context.Context, volume *pb.Volume) error {
-	_, err := c.ProposeSystem(ctx, keys.MakeVolumeKey(volume.Id), &pb.SystemCommand{Operation: &pb.SystemCommand_PutVolume{PutVolume: volume}})
+	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutVolume{PutVolume: volume}}
+	if volume.HasLargeCopies || volume.ReencodingUptimeUs != 0 {
+		command.RequiredVersion = clusterversion.Third
+	}
+	_, err := c.ProposeSystem(ctx, keys.MakeVolumeKey(volume.Id), command)
 	return err
 }
 

@@ -20,6 +20,8 @@
 //     default, and no retention beyond its maximum.
 //  10. The part log has parts of open uploads only, and is empty after a split. partSet reads every part, from the same
 //     iterator or batch as the other records.
+//  11. A chunk moves only to a volume with a re-encoding uptime. Until the commit floor passes that, no chunk there is
+//     reclaimable, and afterward none moves there. So an address that was once reclaimable is never referenced.
 //
 // docs/metadata-format.md describes the records.
 package objectstate

@@ -90,7 +90,7 @@ func (t *transaction) removeGarbage(request *pb.RemoveGarbage) {
 			continue
 		}
 		t.deleteRecord(keys.ColumnGarbage, target.RangeKey, target.Id)
-		if len(record.Part) == 0 {
+		if len(record.Part) == 0 && record.MovedChunk == nil {
 			t.deleteContent(target.RangeKey, identifier(target.Id))
 		}
 	}
@@ -176,12 +176,15 @@ func (r *reader) collectChunks(recordKey []byte, record *pb.GarbageRecord) Garba
 		}
 		return true
 	}
-	if r.checkDecoded(len(id) == object.IDSize, "garbage", recordKey); r.err != nil {
-		return garbage
-	}
-	if len(record.Part) == 0 {
+	moved := record.MovedChunk
+	r.checkDecoded(len(id) == object.IDSize && (moved == nil || len(moved.WriteId) == object.IDSize), "garbage", recordKey)
+	switch {
+	case r.err != nil:
+	case moved != nil:
+		garbage.Chunks = []ChunkAddress{{VolumeID: moved.VolumeId, WriteID: object.WriteID(moved.WriteId), Index: moved.Index}}
+	case len(record.Part) == 0:
 		r.openParts(key, identifier(id)).scanParts(1, addChunks)
-	} else {
+	default:
 		var part partRecord
 		r.decodePart(&part, 0, record.Part)
 		addChunks(&part)
@@ -211,18 +214,33 @@ func (r *reader) checkChunks(request *pb.CheckChunks) *pb.QueryResult {
 		if !r.span.Contains(chunk.Owner.GetRangeKey()) {
 			break
 		}
-		result.ChunkStates = append(result.ChunkStates, r.getChunkState(request.VolumeId, chunk))
+		result.ChunkStates = append(result.ChunkStates, r.getChunkState(request, chunk))
 	}
 	return result
 }
 
-// getChunkState relies on the floor being no newer than the records: a write that the floor refuses
+// getChunkState relies on the floor being no newer than the records: a write or a move that the floor refuses
 // cannot have committed after they were read.
-func (r *reader) getChunkState(volumeID uint64, chunk *pb.ChunkReference) pb.ChunkState {
-	owner := chunk.Owner
-	if len(chunk.WriteId) != object.IDSize || len(owner.ContentId) != object.IDSize || owner.PartNumber < 1 || owner.PartNumber > object.MaxPartCount {
+func (r *reader) getChunkState(request *pb.CheckChunks, chunk *pb.ChunkReference) pb.ChunkState {
+	if !isValidReference(chunk) {
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED
 	}
+	state, reencodingUptime := r.getWriteState(request.VolumeId, chunk), request.ReencodingUptimeUs
+	switch {
+	case state != pb.ChunkState_CHUNK_STATE_RECLAIMABLE:
+		return state
+	case reencodingUptime != 0 && reencodingUptime >= r.state.FloorUptimeUs,
+		r.hasRecord(keys.ColumnGarbage, chunk.Owner.RangeKey, makeMovedChunkID(chunk, request.VolumeId)):
+		return pb.ChunkState_CHUNK_STATE_UNDECIDED
+	case reencodingUptime != 0 && r.isQuarantined(reencodingUptime):
+		return pb.ChunkState_CHUNK_STATE_QUARANTINED
+	}
+	return state
+}
+
+// getWriteState is getChunkState without regard to MoveChunk.
+func (r *reader) getWriteState(volumeID uint64, chunk *pb.ChunkReference) pb.ChunkState {
+	owner := chunk.Owner
 	writeID := object.WriteID(chunk.WriteId)
 	parts := r.openParts(owner.RangeKey, identifier(owner.ContentId))
 	if part, found := parts.getPart(owner.PartNumber); found && part.writeID == writeID {
@@ -241,7 +259,7 @@ func (r *reader) getChunkState(volumeID uint64, chunk *pb.ChunkReference) pb.Chu
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED
 	}
 	switch isBehindFloor := r.isBehindFloor(writeID); {
-	case isBehindFloor && r.isQuarantined(writeID):
+	case isBehindFloor && r.isQuarantined(writeID.GetStartUptime()):
 		return pb.ChunkState_CHUNK_STATE_QUARANTINED
 	case isBehindFloor || r.hasRecord(keys.ColumnToken, owner.RangeKey, makeTokenSuffix(kindFence, chunk.WriteId)):
 		return pb.ChunkState_CHUNK_STATE_RECLAIMABLE

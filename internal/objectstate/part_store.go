@@ -229,6 +229,22 @@ func (t *transaction) saveUploadPart(upload *openUpload, part *pb.Part) {
 	t.countUpload(t.key, upload.id, 0, part.Size)
 }
 
+// replacePart overwrites an existing part of the command's key, in any location.
+func (t *transaction) replacePart(contentID identifier, number uint32, record []byte) {
+	if upload := t.getOpenUpload(contentID); upload != nil && upload.isPacked {
+		t.getPartLog().logPart(t.key, upload, number, record)
+		return
+	}
+	suffix := makePartSuffix(contentID, getPackNumber(number))
+	if value, _ := t.getRecord(keys.ColumnPart, t.key, suffix[:]); len(value) == 0 || value[0] != packHeader {
+		t.setPartRecord(t.key, contentID, number, record)
+		return
+	}
+	buffer := &partBuffer{key: t.key, uploadID: contentID, storedNumber: object.MaxPartCount}
+	buffer.setPart(number, record)
+	t.writePacks(buffer)
+}
+
 // sealParts ends the buffering of an upload that is being closed, and removes the parts that its version omits.
 func (t *transaction) sealParts(key keys.RangeKey, uploadID identifier, isPacked bool, removed []partRecord) {
 	if !isPacked {

@@ -104,6 +104,9 @@ type simulation struct {
 	tokenOutcomes map[string]*pb.Outcome
 	reclaimed     map[string]bool
 	chunks        []*pb.ChunkReference
+	moves         []*move
+	// isDeleted has the addresses that the reclaimer or the sweeper has deleted, and isVacated those that a chunk has left.
+	isDeleted, isVacated map[objectstate.ChunkAddress]bool
 }
 
 // attempt is one command, which may arrive late and more than once.
@@ -124,6 +127,7 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), store: objectstatetest.NewStore(t), uncached: objectstatetest.NewStore(t),
 		writtenOut: objectstatetest.NewStore(t), uploadVersions: map[string]clusterversion.Version{},
 		tokenOutcomes: map[string]*pb.Outcome{}, reclaimed: map[string]bool{},
+		isDeleted: map[objectstate.ChunkAddress]bool{}, isVacated: map[objectstate.ChunkAddress]bool{},
 	}
 	for index, id := range []uint64{0xff, 0x100, 1<<64 - 1} {
 		bucket := &modelBucket{id: id, keys: map[string]*modelKey{}, config: &pb.BucketConfig{}}
@@ -419,11 +423,13 @@ func (s *simulation) reclaimChunks() {
 	require.Equal(s.t, deleted[0], deleted[1])
 	require.Equal(s.t, deleted[0], deleted[2])
 	for _, chunk := range deleted[0] {
-		s.reclaimed[string(chunk.WriteID[:])] = true
+		if s.isDeleted[chunk] = true; !s.isVacated[chunk] {
+			s.reclaimed[string(chunk.WriteID[:])] = true
+		}
 	}
 	// This loop is the sweeper.
 	for _, chunk := range s.chunks {
-		if !s.reclaimed[string(chunk.WriteId)] && getChunkState(s.store, testVolumeID, chunk) == pb.ChunkState_CHUNK_STATE_RECLAIMABLE {
+		if !s.reclaimed[string(chunk.WriteId)] && !s.isVacated[makeAddress(testVolumeID, chunk)] && getChunkState(s.store, testVolumeID, chunk) == pb.ChunkState_CHUNK_STATE_RECLAIMABLE {
 			s.reclaimed[string(chunk.WriteId)] = true
 			isCommitted := slices.ContainsFunc(s.attempts, func(a *attempt) bool {
 				return a.outcome != nil && string(getPart(a.command).GetWriteId()) == string(chunk.WriteId)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -37,8 +36,7 @@ func (t *transaction) resumeRange(request *pb.ResumeRange) {
 	t.state.Quarantines = intervals
 }
 
-func (r *reader) isQuarantined(writeID object.WriteID) bool {
-	start := writeID.GetStartUptime()
+func (r *reader) isQuarantined(start int64) bool {
 	return slices.ContainsFunc(r.state.Quarantines, func(interval *pb.UptimeInterval) bool {
 		return interval.StartUs <= start && start <= interval.EndUs
 	})

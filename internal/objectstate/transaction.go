@@ -95,6 +95,8 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 	case *pb.Command_RemoveGarbage:
 		t.removeGarbage(operation.RemoveGarbage)
 		return nil
+	case *pb.Command_MoveChunk:
+		return makeRejection(t.moveChunk(operation.MoveChunk))
 	case *pb.Command_ExpireRecords:
 		return makeRejection(t.expireRecords(operation.ExpireRecords))
 	case *pb.Command_ApplyLifecycle:

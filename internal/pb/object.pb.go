@@ -956,6 +956,7 @@ type Command struct {
 	//	*Command_InheritTokens
 	//	*Command_BackfillUsage
 	//	*Command_ResumeRange
+	//	*Command_MoveChunk
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The sender may not change the bucket's lock configuration, so its default and maximum retention bind it.
 	IsRetentionBounded bool `protobuf:"varint,25,opt,name=is_retention_bounded,json=isRetentionBounded,proto3" json:"is_retention_bounded,omitempty"`
@@ -1198,6 +1199,15 @@ func (x *Command) GetResumeRange() *ResumeRange {
 	return nil
 }
 
+func (x *Command) GetMoveChunk() *MoveChunk {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_MoveChunk); ok {
+			return x.MoveChunk
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetIsRetentionBounded() bool {
 	if x != nil {
 		return x.IsRetentionBounded
@@ -1316,6 +1326,10 @@ type Command_ResumeRange struct {
 	ResumeRange *ResumeRange `protobuf:"bytes,50,opt,name=resume_range,json=resumeRange,proto3,oneof"`
 }
 
+type Command_MoveChunk struct {
+	MoveChunk *MoveChunk `protobuf:"bytes,60,opt,name=move_chunk,json=moveChunk,proto3,oneof"`
+}
+
 func (*Command_PutObject) isCommand_Operation() {}
 
 func (*Command_CreateUpload) isCommand_Operation() {}
@@ -1353,6 +1367,8 @@ func (*Command_InheritTokens) isCommand_Operation() {}
 func (*Command_BackfillUsage) isCommand_Operation() {}
 
 func (*Command_ResumeRange) isCommand_Operation() {}
+
+func (*Command_MoveChunk) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
 type PutObject struct {
@@ -2084,6 +2100,77 @@ func (x *RemoveGarbage) GetRecords() []*GarbageID {
 	return nil
 }
 
+// MoveChunk changes the volume of one chunk of the request's key, from cluster version 3. Every member of the target
+// has synced its shard. It fails with Conflict unless the chunk is referenced in the source or already in the target.
+type MoveChunk struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Chunk          *ChunkReference        `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	SourceVolumeId uint64                 `protobuf:"varint,2,opt,name=source_volume_id,json=sourceVolumeId,proto3" json:"source_volume_id,omitempty"`
+	TargetVolumeId uint64                 `protobuf:"varint,3,opt,name=target_volume_id,json=targetVolumeId,proto3" json:"target_volume_id,omitempty"`
+	// That of the target's record. The command also fails once the commit floor has passed it.
+	ReencodingUptimeUs int64 `protobuf:"varint,4,opt,name=reencoding_uptime_us,json=reencodingUptimeUs,proto3" json:"reencoding_uptime_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *MoveChunk) Reset() {
+	*x = MoveChunk{}
+	mi := &file_object_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveChunk) ProtoMessage() {}
+
+func (x *MoveChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveChunk.ProtoReflect.Descriptor instead.
+func (*MoveChunk) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *MoveChunk) GetChunk() *ChunkReference {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *MoveChunk) GetSourceVolumeId() uint64 {
+	if x != nil {
+		return x.SourceVolumeId
+	}
+	return 0
+}
+
+func (x *MoveChunk) GetTargetVolumeId() uint64 {
+	if x != nil {
+		return x.TargetVolumeId
+	}
+	return 0
+}
+
+func (x *MoveChunk) GetReencodingUptimeUs() int64 {
+	if x != nil {
+		return x.ReencodingUptimeUs
+	}
+	return 0
+}
+
 // ExpireRecords advances the commit floor like AdvanceFloor, and drops the expired tokens and fences
 // among a bounded number of records from cursor.
 type ExpireRecords struct {
@@ -2096,7 +2183,7 @@ type ExpireRecords struct {
 
 func (x *ExpireRecords) Reset() {
 	*x = ExpireRecords{}
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2195,7 @@ func (x *ExpireRecords) String() string {
 func (*ExpireRecords) ProtoMessage() {}
 
 func (x *ExpireRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2208,7 @@ func (x *ExpireRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRecords.ProtoReflect.Descriptor instead.
 func (*ExpireRecords) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{23}
+	return file_object_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExpireRecords) GetCursor() []byte {
@@ -2150,7 +2237,7 @@ type ApplyLifecycle struct {
 
 func (x *ApplyLifecycle) Reset() {
 	*x = ApplyLifecycle{}
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2249,7 @@ func (x *ApplyLifecycle) String() string {
 func (*ApplyLifecycle) ProtoMessage() {}
 
 func (x *ApplyLifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2262,7 @@ func (x *ApplyLifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyLifecycle.ProtoReflect.Descriptor instead.
 func (*ApplyLifecycle) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{24}
+	return file_object_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ApplyLifecycle) GetCursor() []byte {
@@ -2210,7 +2297,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2309,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2322,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{25}
+	return file_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Outcome) GetError() *Error {
@@ -2300,7 +2387,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2399,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2412,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TokenRecord) GetObjectKey() []byte {
@@ -2359,7 +2446,7 @@ type TokenRecords struct {
 
 func (x *TokenRecords) Reset() {
 	*x = TokenRecords{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2458,7 @@ func (x *TokenRecords) String() string {
 func (*TokenRecords) ProtoMessage() {}
 
 func (x *TokenRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2471,7 @@ func (x *TokenRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecords.ProtoReflect.Descriptor instead.
 func (*TokenRecords) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TokenRecords) GetRecords() []*TokenRecord {
@@ -2405,7 +2492,7 @@ type ScanTokens struct {
 
 func (x *ScanTokens) Reset() {
 	*x = ScanTokens{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2504,7 @@ func (x *ScanTokens) String() string {
 func (*ScanTokens) ProtoMessage() {}
 
 func (x *ScanTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2517,7 @@ func (x *ScanTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanTokens.ProtoReflect.Descriptor instead.
 func (*ScanTokens) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScanTokens) GetStartSuffix() []byte {
@@ -2452,7 +2539,7 @@ type TokenPage struct {
 
 func (x *TokenPage) Reset() {
 	*x = TokenPage{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2551,7 @@ func (x *TokenPage) String() string {
 func (*TokenPage) ProtoMessage() {}
 
 func (x *TokenPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2564,7 @@ func (x *TokenPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenPage.ProtoReflect.Descriptor instead.
 func (*TokenPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TokenPage) GetRecords() []*TokenRecord {
@@ -2520,7 +2607,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2619,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2632,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Query) GetOperation() isQuery_Operation {
@@ -2694,7 +2781,7 @@ type CopyClaim struct {
 
 func (x *CopyClaim) Reset() {
 	*x = CopyClaim{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2793,7 @@ func (x *CopyClaim) String() string {
 func (*CopyClaim) ProtoMessage() {}
 
 func (x *CopyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2806,7 @@ func (x *CopyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyClaim.ProtoReflect.Descriptor instead.
 func (*CopyClaim) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CopyClaim) GetRequestId() []byte {
@@ -2755,7 +2842,7 @@ type CopyClaimResult struct {
 
 func (x *CopyClaimResult) Reset() {
 	*x = CopyClaimResult{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2854,7 @@ func (x *CopyClaimResult) String() string {
 func (*CopyClaimResult) ProtoMessage() {}
 
 func (x *CopyClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2867,7 @@ func (x *CopyClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyClaimResult.ProtoReflect.Descriptor instead.
 func (*CopyClaimResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CopyClaimResult) GetError() *Error {
@@ -2815,7 +2902,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2914,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2927,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ByteRange) GetFirst() int64 {
@@ -2873,7 +2960,7 @@ type GetObject struct {
 
 func (x *GetObject) Reset() {
 	*x = GetObject{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2972,7 @@ func (x *GetObject) String() string {
 func (*GetObject) ProtoMessage() {}
 
 func (x *GetObject) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2985,7 @@ func (x *GetObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObject.ProtoReflect.Descriptor instead.
 func (*GetObject) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetObject) GetVersion() *VersionID {
@@ -2943,7 +3030,7 @@ type GetParts struct {
 
 func (x *GetParts) Reset() {
 	*x = GetParts{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3042,7 @@ func (x *GetParts) String() string {
 func (*GetParts) ProtoMessage() {}
 
 func (x *GetParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3055,7 @@ func (x *GetParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetParts.ProtoReflect.Descriptor instead.
 func (*GetParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetParts) GetContentId() []byte {
@@ -3010,7 +3097,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3109,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3122,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Upload) GetUploadId() []byte {
@@ -3075,7 +3162,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3174,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3187,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *List) GetKind() ListKind {
@@ -3166,7 +3253,7 @@ type ListEntry struct {
 
 func (x *ListEntry) Reset() {
 	*x = ListEntry{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3265,7 @@ func (x *ListEntry) String() string {
 func (*ListEntry) ProtoMessage() {}
 
 func (x *ListEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3278,7 @@ func (x *ListEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntry.ProtoReflect.Descriptor instead.
 func (*ListEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListEntry) GetKey() []byte {
@@ -3283,7 +3370,7 @@ type ListResult struct {
 
 func (x *ListResult) Reset() {
 	*x = ListResult{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3382,7 @@ func (x *ListResult) String() string {
 func (*ListResult) ProtoMessage() {}
 
 func (x *ListResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3395,7 @@ func (x *ListResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResult.ProtoReflect.Descriptor instead.
 func (*ListResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListResult) GetEntries() []*ListEntry {
@@ -3337,7 +3424,7 @@ type ChunkOwner struct {
 
 func (x *ChunkOwner) Reset() {
 	*x = ChunkOwner{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3436,7 @@ func (x *ChunkOwner) String() string {
 func (*ChunkOwner) ProtoMessage() {}
 
 func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3449,7 @@ func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkOwner.ProtoReflect.Descriptor instead.
 func (*ChunkOwner) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChunkOwner) GetRangeKey() []byte {
@@ -3397,7 +3484,7 @@ type ChunkReference struct {
 
 func (x *ChunkReference) Reset() {
 	*x = ChunkReference{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3496,7 @@ func (x *ChunkReference) String() string {
 func (*ChunkReference) ProtoMessage() {}
 
 func (x *ChunkReference) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3509,7 @@ func (x *ChunkReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReference.ProtoReflect.Descriptor instead.
 func (*ChunkReference) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ChunkReference) GetOwner() *ChunkOwner {
@@ -3449,16 +3536,18 @@ func (x *ChunkReference) GetChunkIndex() uint32 {
 // CheckChunks holds chunks of one volume in range key order. The result covers the leading chunks
 // that lie in the range. It needs no bucket record.
 type CheckChunks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint64                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	Chunks        []*ChunkReference      `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId uint64                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Chunks   []*ChunkReference      `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// That of the volume's record.
+	ReencodingUptimeUs int64 `protobuf:"varint,3,opt,name=reencoding_uptime_us,json=reencodingUptimeUs,proto3" json:"reencoding_uptime_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CheckChunks) Reset() {
 	*x = CheckChunks{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3559,7 @@ func (x *CheckChunks) String() string {
 func (*CheckChunks) ProtoMessage() {}
 
 func (x *CheckChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3572,7 @@ func (x *CheckChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunks.ProtoReflect.Descriptor instead.
 func (*CheckChunks) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CheckChunks) GetVolumeId() uint64 {
@@ -3500,6 +3589,13 @@ func (x *CheckChunks) GetChunks() []*ChunkReference {
 	return nil
 }
 
+func (x *CheckChunks) GetReencodingUptimeUs() int64 {
+	if x != nil {
+		return x.ReencodingUptimeUs
+	}
+	return 0
+}
+
 // CheckGarbage holds garbage records in key order. The result covers the leading ones that lie in the range.
 type CheckGarbage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3510,7 +3606,7 @@ type CheckGarbage struct {
 
 func (x *CheckGarbage) Reset() {
 	*x = CheckGarbage{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3618,7 @@ func (x *CheckGarbage) String() string {
 func (*CheckGarbage) ProtoMessage() {}
 
 func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3631,7 @@ func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckGarbage.ProtoReflect.Descriptor instead.
 func (*CheckGarbage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CheckGarbage) GetRecords() []*GarbageID {
@@ -3573,7 +3669,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3681,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3694,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *QueryResult) GetError() *Error {
@@ -3782,7 +3878,7 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xab\f\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xe3\f\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -3808,7 +3904,9 @@ const file_object_proto_rawDesc = "" +
 	"\x0ereject_request\x18\x13 \x01(\v2\x11.rangestore.ErrorH\x00R\rrejectRequest\x12A\n" +
 	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokens\x12:\n" +
 	"\x0ebackfill_usage\x18F \x01(\v2\x11.rangestore.EmptyH\x00R\rbackfillUsage\x12<\n" +
-	"\fresume_range\x182 \x01(\v2\x17.rangestore.ResumeRangeH\x00R\vresumeRange\x120\n" +
+	"\fresume_range\x182 \x01(\v2\x17.rangestore.ResumeRangeH\x00R\vresumeRange\x126\n" +
+	"\n" +
+	"move_chunk\x18< \x01(\v2\x15.rangestore.MoveChunkH\x00R\tmoveChunk\x120\n" +
 	"\x14is_retention_bounded\x18\x19 \x01(\bR\x12isRetentionBounded\x12,\n" +
 	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
 	"\x11source_version_id\x18\x1b \x01(\tR\x0fsourceVersionId\x12)\n" +
@@ -3865,7 +3963,12 @@ const file_object_proto_rawDesc = "" +
 	"\trange_key\x18\x01 \x01(\fR\brangeKey\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\"@\n" +
 	"\rRemoveGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"I\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xc3\x01\n" +
+	"\tMoveChunk\x120\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x1a.rangestore.ChunkReferenceR\x05chunk\x12(\n" +
+	"\x10source_volume_id\x18\x02 \x01(\x04R\x0esourceVolumeId\x12(\n" +
+	"\x10target_volume_id\x18\x03 \x01(\x04R\x0etargetVolumeId\x120\n" +
+	"\x14reencoding_uptime_us\x18\x04 \x01(\x03R\x12reencodingUptimeUs\"I\n" +
 	"\rExpireRecords\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12 \n" +
 	"\ffloor_lag_us\x18\x02 \x01(\x03R\n" +
@@ -3982,10 +4085,11 @@ const file_object_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\v2\x16.rangestore.ChunkOwnerR\x05owner\x12\x19\n" +
 	"\bwrite_id\x18\x02 \x01(\fR\awriteId\x12\x1f\n" +
 	"\vchunk_index\x18\x03 \x01(\rR\n" +
-	"chunkIndex\"^\n" +
+	"chunkIndex\"\x90\x01\n" +
 	"\vCheckChunks\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x122\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\"?\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\x120\n" +
+	"\x14reencoding_uptime_us\x18\x03 \x01(\x03R\x12reencodingUptimeUs\"?\n" +
 	"\fCheckGarbage\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xf2\x05\n" +
 	"\vQueryResult\x12'\n" +
@@ -4049,7 +4153,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
 	(LegalHold)(0),           // 1: rangestore.LegalHold
@@ -4079,44 +4183,45 @@ var file_object_proto_goTypes = []any{
 	(*AdvanceFloor)(nil),     // 25: rangestore.AdvanceFloor
 	(*GarbageID)(nil),        // 26: rangestore.GarbageID
 	(*RemoveGarbage)(nil),    // 27: rangestore.RemoveGarbage
-	(*ExpireRecords)(nil),    // 28: rangestore.ExpireRecords
-	(*ApplyLifecycle)(nil),   // 29: rangestore.ApplyLifecycle
-	(*Outcome)(nil),          // 30: rangestore.Outcome
-	(*TokenRecord)(nil),      // 31: rangestore.TokenRecord
-	(*TokenRecords)(nil),     // 32: rangestore.TokenRecords
-	(*ScanTokens)(nil),       // 33: rangestore.ScanTokens
-	(*TokenPage)(nil),        // 34: rangestore.TokenPage
-	(*Query)(nil),            // 35: rangestore.Query
-	(*CopyClaim)(nil),        // 36: rangestore.CopyClaim
-	(*CopyClaimResult)(nil),  // 37: rangestore.CopyClaimResult
-	(*ByteRange)(nil),        // 38: rangestore.ByteRange
-	(*GetObject)(nil),        // 39: rangestore.GetObject
-	(*GetParts)(nil),         // 40: rangestore.GetParts
-	(*Upload)(nil),           // 41: rangestore.Upload
-	(*List)(nil),             // 42: rangestore.List
-	(*ListEntry)(nil),        // 43: rangestore.ListEntry
-	(*ListResult)(nil),       // 44: rangestore.ListResult
-	(*ChunkOwner)(nil),       // 45: rangestore.ChunkOwner
-	(*ChunkReference)(nil),   // 46: rangestore.ChunkReference
-	(*CheckChunks)(nil),      // 47: rangestore.CheckChunks
-	(*CheckGarbage)(nil),     // 48: rangestore.CheckGarbage
-	(*QueryResult)(nil),      // 49: rangestore.QueryResult
-	(RetentionMode)(0),       // 50: rangestore.RetentionMode
-	(*Attribute)(nil),        // 51: rangestore.Attribute
-	(*CommandTime)(nil),      // 52: rangestore.CommandTime
-	(*Empty)(nil),            // 53: rangestore.Empty
-	(*BucketConfig)(nil),     // 54: rangestore.BucketConfig
-	(*Error)(nil),            // 55: rangestore.Error
-	(*ResumeRange)(nil),      // 56: rangestore.ResumeRange
-	(Versioning)(0),          // 57: rangestore.Versioning
-	(*GetUsage)(nil),         // 58: rangestore.GetUsage
-	(*UsagePage)(nil),        // 59: rangestore.UsagePage
+	(*MoveChunk)(nil),        // 28: rangestore.MoveChunk
+	(*ExpireRecords)(nil),    // 29: rangestore.ExpireRecords
+	(*ApplyLifecycle)(nil),   // 30: rangestore.ApplyLifecycle
+	(*Outcome)(nil),          // 31: rangestore.Outcome
+	(*TokenRecord)(nil),      // 32: rangestore.TokenRecord
+	(*TokenRecords)(nil),     // 33: rangestore.TokenRecords
+	(*ScanTokens)(nil),       // 34: rangestore.ScanTokens
+	(*TokenPage)(nil),        // 35: rangestore.TokenPage
+	(*Query)(nil),            // 36: rangestore.Query
+	(*CopyClaim)(nil),        // 37: rangestore.CopyClaim
+	(*CopyClaimResult)(nil),  // 38: rangestore.CopyClaimResult
+	(*ByteRange)(nil),        // 39: rangestore.ByteRange
+	(*GetObject)(nil),        // 40: rangestore.GetObject
+	(*GetParts)(nil),         // 41: rangestore.GetParts
+	(*Upload)(nil),           // 42: rangestore.Upload
+	(*List)(nil),             // 43: rangestore.List
+	(*ListEntry)(nil),        // 44: rangestore.ListEntry
+	(*ListResult)(nil),       // 45: rangestore.ListResult
+	(*ChunkOwner)(nil),       // 46: rangestore.ChunkOwner
+	(*ChunkReference)(nil),   // 47: rangestore.ChunkReference
+	(*CheckChunks)(nil),      // 48: rangestore.CheckChunks
+	(*CheckGarbage)(nil),     // 49: rangestore.CheckGarbage
+	(*QueryResult)(nil),      // 50: rangestore.QueryResult
+	(RetentionMode)(0),       // 51: rangestore.RetentionMode
+	(*Attribute)(nil),        // 52: rangestore.Attribute
+	(*CommandTime)(nil),      // 53: rangestore.CommandTime
+	(*Empty)(nil),            // 54: rangestore.Empty
+	(*BucketConfig)(nil),     // 55: rangestore.BucketConfig
+	(*Error)(nil),            // 56: rangestore.Error
+	(*ResumeRange)(nil),      // 57: rangestore.ResumeRange
+	(Versioning)(0),          // 58: rangestore.Versioning
+	(*GetUsage)(nil),         // 59: rangestore.GetUsage
+	(*UsagePage)(nil),        // 60: rangestore.UsagePage
 }
 var file_object_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	50, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	51, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	51, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	51, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	52, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	52, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
 	7,  // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
 	1,  // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
 	5,  // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
@@ -4125,7 +4230,7 @@ var file_object_proto_depIdxs = []int32{
 	6,  // 9: rangestore.Version.etag:type_name -> rangestore.ETag
 	8,  // 10: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
 	5,  // 11: rangestore.Version.checksum:type_name -> rangestore.Checksum
-	52, // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
+	53, // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
 	12, // 13: rangestore.Command.token:type_name -> rangestore.RequestToken
 	13, // 14: rangestore.Command.precondition:type_name -> rangestore.Precondition
 	15, // 15: rangestore.Command.put_object:type_name -> rangestore.PutObject
@@ -4137,71 +4242,73 @@ var file_object_proto_depIdxs = []int32{
 	22, // 21: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
 	23, // 22: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
 	24, // 23: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	53, // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	54, // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	54, // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	55, // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
 	25, // 26: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
 	27, // 27: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
-	28, // 28: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
-	29, // 29: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	55, // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
-	32, // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	53, // 32: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
-	56, // 33: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
-	8,  // 34: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	9,  // 35: rangestore.PutObject.part:type_name -> rangestore.Part
-	8,  // 36: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	5,  // 37: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	9,  // 38: rangestore.CommitPart.part:type_name -> rangestore.Part
-	18, // 39: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	18, // 40: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	5,  // 41: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	10, // 42: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	10, // 43: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	7,  // 44: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	10, // 45: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,  // 46: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	10, // 47: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	51, // 48: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	26, // 49: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	55, // 50: rangestore.Outcome.error:type_name -> rangestore.Error
-	11, // 51: rangestore.Outcome.version:type_name -> rangestore.Version
-	57, // 52: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	9,  // 53: rangestore.Outcome.part:type_name -> rangestore.Part
-	31, // 54: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	31, // 55: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	39, // 56: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	40, // 57: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	42, // 58: rangestore.Query.list:type_name -> rangestore.List
-	47, // 59: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	33, // 60: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	58, // 61: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	48, // 62: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	12, // 63: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	55, // 64: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	10, // 65: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	38, // 66: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	5,  // 67: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	3,  // 68: rangestore.List.kind:type_name -> rangestore.ListKind
-	10, // 69: rangestore.List.after_version:type_name -> rangestore.VersionID
-	43, // 70: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	45, // 71: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	46, // 72: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	26, // 73: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	55, // 74: rangestore.QueryResult.error:type_name -> rangestore.Error
-	11, // 75: rangestore.QueryResult.version:type_name -> rangestore.Version
-	57, // 76: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	9,  // 77: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	41, // 78: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	44, // 79: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,  // 80: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	34, // 81: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	59, // 82: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	30, // 83: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	29, // 28: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
+	30, // 29: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
+	56, // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
+	33, // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
+	54, // 32: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
+	57, // 33: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	28, // 34: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
+	8,  // 35: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	9,  // 36: rangestore.PutObject.part:type_name -> rangestore.Part
+	8,  // 37: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	5,  // 38: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	9,  // 39: rangestore.CommitPart.part:type_name -> rangestore.Part
+	18, // 40: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	18, // 41: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	5,  // 42: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	10, // 43: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	10, // 44: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	7,  // 45: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	10, // 46: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,  // 47: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	10, // 48: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	52, // 49: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	26, // 50: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	47, // 51: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	56, // 52: rangestore.Outcome.error:type_name -> rangestore.Error
+	11, // 53: rangestore.Outcome.version:type_name -> rangestore.Version
+	58, // 54: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	9,  // 55: rangestore.Outcome.part:type_name -> rangestore.Part
+	32, // 56: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	32, // 57: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	40, // 58: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	41, // 59: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	43, // 60: rangestore.Query.list:type_name -> rangestore.List
+	48, // 61: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	34, // 62: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	59, // 63: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	49, // 64: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	12, // 65: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	56, // 66: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	10, // 67: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	39, // 68: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	5,  // 69: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	3,  // 70: rangestore.List.kind:type_name -> rangestore.ListKind
+	10, // 71: rangestore.List.after_version:type_name -> rangestore.VersionID
+	44, // 72: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	46, // 73: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	47, // 74: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	26, // 75: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	56, // 76: rangestore.QueryResult.error:type_name -> rangestore.Error
+	11, // 77: rangestore.QueryResult.version:type_name -> rangestore.Version
+	58, // 78: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	9,  // 79: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	42, // 80: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	45, // 81: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,  // 82: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	35, // 83: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	60, // 84: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	31, // 85: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -4233,9 +4340,10 @@ func file_object_proto_init() {
 		(*Command_InheritTokens)(nil),
 		(*Command_BackfillUsage)(nil),
 		(*Command_ResumeRange)(nil),
+		(*Command_MoveChunk)(nil),
 	}
 	file_object_proto_msgTypes[14].OneofWrappers = []any{}
-	file_object_proto_msgTypes[30].OneofWrappers = []any{
+	file_object_proto_msgTypes[31].OneofWrappers = []any{
 		(*Query_GetObject)(nil),
 		(*Query_GetParts)(nil),
 		(*Query_List)(nil),
@@ -4245,14 +4353,14 @@ func file_object_proto_init() {
 		(*Query_CheckGarbage)(nil),
 		(*Query_FindOutcome)(nil),
 	}
-	file_object_proto_msgTypes[33].OneofWrappers = []any{}
+	file_object_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

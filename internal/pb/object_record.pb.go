@@ -406,9 +406,11 @@ func (x *OutcomeRecord) GetOutcome() *Outcome {
 type GarbageRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	CreatedUptimeUs int64                  `protobuf:"varint,1,opt,name=created_uptime_us,json=createdUptimeUs,proto3" json:"created_uptime_us,omitempty"`
-	// The packed part record of a single write. If empty, the record's ID is a content ID, and the
+	// The packed part record of a single write. Without it and moved_chunk, the record's ID is a content ID, and the
 	// record owns that content's part records.
-	Part          []byte `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	Part []byte `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	// If set, the record owns only this former address of a chunk. From cluster version 3.
+	MovedChunk    *MovedChunk `protobuf:"bytes,3,opt,name=moved_chunk,json=movedChunk,proto3" json:"moved_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,73 @@ func (x *GarbageRecord) GetPart() []byte {
 	return nil
 }
 
+func (x *GarbageRecord) GetMovedChunk() *MovedChunk {
+	if x != nil {
+		return x.MovedChunk
+	}
+	return nil
+}
+
+type MovedChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId      uint64                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	WriteId       []byte                 `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovedChunk) Reset() {
+	*x = MovedChunk{}
+	mi := &file_object_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovedChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovedChunk) ProtoMessage() {}
+
+func (x *MovedChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_object_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovedChunk.ProtoReflect.Descriptor instead.
+func (*MovedChunk) Descriptor() ([]byte, []int) {
+	return file_object_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MovedChunk) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *MovedChunk) GetWriteId() []byte {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
+func (x *MovedChunk) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_object_record_proto protoreflect.FileDescriptor
 
 const file_object_record_proto_rawDesc = "" +
@@ -496,10 +565,17 @@ const file_object_record_proto_rawDesc = "" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x19\n" +
 	"\bbody_md5\x18\x03 \x01(\fR\abodyMd5\x12-\n" +
-	"\aoutcome\x18\x04 \x01(\v2\x13.rangestore.OutcomeR\aoutcome\"O\n" +
+	"\aoutcome\x18\x04 \x01(\v2\x13.rangestore.OutcomeR\aoutcome\"\x88\x01\n" +
 	"\rGarbageRecord\x12*\n" +
 	"\x11created_uptime_us\x18\x01 \x01(\x03R\x0fcreatedUptimeUs\x12\x12\n" +
-	"\x04part\x18\x02 \x01(\fR\x04partB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x04part\x18\x02 \x01(\fR\x04part\x127\n" +
+	"\vmoved_chunk\x18\x03 \x01(\v2\x16.rangestore.MovedChunkR\n" +
+	"movedChunk\"Z\n" +
+	"\n" +
+	"MovedChunk\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x19\n" +
+	"\bwrite_id\x18\x02 \x01(\fR\awriteId\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05indexB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_object_record_proto_rawDescOnce sync.Once
@@ -513,31 +589,33 @@ func file_object_record_proto_rawDescGZIP() []byte {
 	return file_object_record_proto_rawDescData
 }
 
-var file_object_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_object_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_object_record_proto_goTypes = []any{
 	(*ObjectRangeState)(nil), // 0: rangestore.ObjectRangeState
 	(*VersionDetails)(nil),   // 1: rangestore.VersionDetails
 	(*UploadRecord)(nil),     // 2: rangestore.UploadRecord
 	(*OutcomeRecord)(nil),    // 3: rangestore.OutcomeRecord
 	(*GarbageRecord)(nil),    // 4: rangestore.GarbageRecord
-	(*UptimeInterval)(nil),   // 5: rangestore.UptimeInterval
-	(*ObjectAttributes)(nil), // 6: rangestore.ObjectAttributes
-	(*Checksum)(nil),         // 7: rangestore.Checksum
-	(*Retention)(nil),        // 8: rangestore.Retention
-	(*Outcome)(nil),          // 9: rangestore.Outcome
+	(*MovedChunk)(nil),       // 5: rangestore.MovedChunk
+	(*UptimeInterval)(nil),   // 6: rangestore.UptimeInterval
+	(*ObjectAttributes)(nil), // 7: rangestore.ObjectAttributes
+	(*Checksum)(nil),         // 8: rangestore.Checksum
+	(*Retention)(nil),        // 9: rangestore.Retention
+	(*Outcome)(nil),          // 10: rangestore.Outcome
 }
 var file_object_record_proto_depIdxs = []int32{
-	5, // 0: rangestore.ObjectRangeState.quarantines:type_name -> rangestore.UptimeInterval
-	6, // 1: rangestore.VersionDetails.attributes:type_name -> rangestore.ObjectAttributes
-	7, // 2: rangestore.VersionDetails.checksum:type_name -> rangestore.Checksum
-	8, // 3: rangestore.VersionDetails.requested_retention:type_name -> rangestore.Retention
-	1, // 4: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
-	9, // 5: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6,  // 0: rangestore.ObjectRangeState.quarantines:type_name -> rangestore.UptimeInterval
+	7,  // 1: rangestore.VersionDetails.attributes:type_name -> rangestore.ObjectAttributes
+	8,  // 2: rangestore.VersionDetails.checksum:type_name -> rangestore.Checksum
+	9,  // 3: rangestore.VersionDetails.requested_retention:type_name -> rangestore.Retention
+	1,  // 4: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
+	10, // 5: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
+	5,  // 6: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_object_record_proto_init() }
@@ -553,7 +631,7 @@ func file_object_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_record_proto_rawDesc), len(file_object_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -455,6 +455,15 @@ func (m *Command_ResumeRange) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_MoveChunk) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_MoveChunk)(nil)
+	}
+	r := new(Command_MoveChunk)
+	r.MoveChunk = m.MoveChunk.CloneVT()
+	return r
+}
+
 func (m *PutObject) CloneVT() *PutObject {
 	if m == nil {
 		return (*PutObject)(nil)
@@ -746,6 +755,26 @@ func (m *RemoveGarbage) CloneVT() *RemoveGarbage {
 }
 
 func (m *RemoveGarbage) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *MoveChunk) CloneVT() *MoveChunk {
+	if m == nil {
+		return (*MoveChunk)(nil)
+	}
+	r := new(MoveChunk)
+	r.Chunk = m.Chunk.CloneVT()
+	r.SourceVolumeId = m.SourceVolumeId
+	r.TargetVolumeId = m.TargetVolumeId
+	r.ReencodingUptimeUs = m.ReencodingUptimeUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *MoveChunk) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1313,6 +1342,7 @@ func (m *CheckChunks) CloneVT() *CheckChunks {
 	}
 	r := new(CheckChunks)
 	r.VolumeId = m.VolumeId
+	r.ReencodingUptimeUs = m.ReencodingUptimeUs
 	if rhs := m.Chunks; rhs != nil {
 		tmpContainer := make([]*ChunkReference, len(rhs))
 		for k, v := range rhs {
@@ -2214,6 +2244,31 @@ func (this *Command_ResumeRange) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_MoveChunk) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_MoveChunk)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.MoveChunk, that.MoveChunk; p != q {
+		if p == nil {
+			p = &MoveChunk{}
+		}
+		if q == nil {
+			q = &MoveChunk{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Command_BackfillUsage) EqualVT(thatIface isCommand_Operation) bool {
 	that, ok := thatIface.(*Command_BackfillUsage)
 	if !ok {
@@ -2591,6 +2646,34 @@ func (this *RemoveGarbage) EqualVT(that *RemoveGarbage) bool {
 
 func (this *RemoveGarbage) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RemoveGarbage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *MoveChunk) EqualVT(that *MoveChunk) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Chunk.EqualVT(that.Chunk) {
+		return false
+	}
+	if this.SourceVolumeId != that.SourceVolumeId {
+		return false
+	}
+	if this.TargetVolumeId != that.TargetVolumeId {
+		return false
+	}
+	if this.ReencodingUptimeUs != that.ReencodingUptimeUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *MoveChunk) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MoveChunk)
 	if !ok {
 		return false
 	}
@@ -3366,6 +3449,9 @@ func (this *CheckChunks) EqualVT(that *CheckChunks) bool {
 				return false
 			}
 		}
+	}
+	if this.ReencodingUptimeUs != that.ReencodingUptimeUs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4572,6 +4658,27 @@ func (m *Command_ResumeRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_MoveChunk) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_MoveChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.MoveChunk != nil {
+		size, err := m.MoveChunk.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Command_BackfillUsage) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -5281,6 +5388,64 @@ func (m *RemoveGarbage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *MoveChunk) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MoveChunk) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MoveChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReencodingUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReencodingUptimeUs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.TargetVolumeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetVolumeId))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.SourceVolumeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceVolumeId))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Chunk != nil {
+		size, err := m.Chunk.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -6577,6 +6742,11 @@ func (m *CheckChunks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReencodingUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReencodingUptimeUs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Chunks) > 0 {
 		for iNdEx := len(m.Chunks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Chunks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7331,6 +7501,18 @@ func (m *Command_ResumeRange) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_MoveChunk) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MoveChunk != nil {
+		l = m.MoveChunk.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Command_BackfillUsage) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7591,6 +7773,29 @@ func (m *RemoveGarbage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *MoveChunk) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Chunk != nil {
+		l = m.Chunk.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceVolumeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceVolumeId))
+	}
+	if m.TargetVolumeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetVolumeId))
+	}
+	if m.ReencodingUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReencodingUptimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8130,6 +8335,9 @@ func (m *CheckChunks) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReencodingUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReencodingUptimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10757,6 +10965,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_ResumeRange{ResumeRange: v}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveChunk", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_MoveChunk); ok {
+				if err := oneof.MoveChunk.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &MoveChunk{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_MoveChunk{MoveChunk: v}
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackfillUsage", wireType)
@@ -12396,6 +12645,150 @@ func (m *RemoveGarbage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MoveChunk) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MoveChunk: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MoveChunk: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chunk", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Chunk == nil {
+				m.Chunk = &ChunkReference{}
+			}
+			if err := m.Chunk.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceVolumeId", wireType)
+			}
+			m.SourceVolumeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceVolumeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetVolumeId", wireType)
+			}
+			m.TargetVolumeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetVolumeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReencodingUptimeUs", wireType)
+			}
+			m.ReencodingUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReencodingUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15551,6 +15944,25 @@ func (m *CheckChunks) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReencodingUptimeUs", wireType)
+			}
+			m.ReencodingUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReencodingUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -114,8 +114,10 @@ type SweepVolumeRequest struct {
 	CheckedDigest uint64 `protobuf:"fixed64,3,opt,name=checked_digest,json=checkedDigest,proto3" json:"checked_digest,omitempty"`
 	// From the same result.
 	QuarantinedBytes int64 `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cluster version allows Volume.has_large_copies.
+	RecordsLargeCopies bool `protobuf:"varint,60,opt,name=records_large_copies,json=recordsLargeCopies,proto3" json:"records_large_copies,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SweepVolumeRequest) Reset() {
@@ -176,6 +178,67 @@ func (x *SweepVolumeRequest) GetQuarantinedBytes() int64 {
 	return 0
 }
 
+func (x *SweepVolumeRequest) GetRecordsLargeCopies() bool {
+	if x != nil {
+		return x.RecordsLargeCopies
+	}
+	return false
+}
+
+// ReencodeVolumeRequest moves the referenced large chunks of a sealed, replicated volume to a coded one.
+type ReencodeVolumeRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId uint64                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// 0 only measures the chunks, and clears Volume.has_large_copies if none can need re-encoding.
+	TargetVolumeId uint64 `protobuf:"varint,2,opt,name=target_volume_id,json=targetVolumeId,proto3" json:"target_volume_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReencodeVolumeRequest) Reset() {
+	*x = ReencodeVolumeRequest{}
+	mi := &file_repair_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReencodeVolumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReencodeVolumeRequest) ProtoMessage() {}
+
+func (x *ReencodeVolumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReencodeVolumeRequest.ProtoReflect.Descriptor instead.
+func (*ReencodeVolumeRequest) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReencodeVolumeRequest) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *ReencodeVolumeRequest) GetTargetVolumeId() uint64 {
+	if x != nil {
+		return x.TargetVolumeId
+	}
+	return 0
+}
+
 type VolumeTaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record after the task.
@@ -197,13 +260,22 @@ type VolumeTaskResult struct {
 	SkippedCause string `protobuf:"bytes,8,opt,name=skipped_cause,json=skippedCause,proto3" json:"skipped_cause,omitempty"`
 	// Sweep: the size of the quarantined chunks.
 	QuarantinedBytes int64 `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Sweep: the volume is replicated, and has a referenced large chunk.
+	HasLargeCopies bool `protobuf:"varint,64,opt,name=has_large_copies,json=hasLargeCopies,proto3" json:"has_large_copies,omitempty"`
+	// Re-encoding: the size of the referenced large chunks that were found, and of those among them that have moved.
+	CopiedBytes    int64 `protobuf:"varint,60,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	ReencodedBytes int64 `protobuf:"varint,61,opt,name=reencoded_bytes,json=reencodedBytes,proto3" json:"reencoded_bytes,omitempty"`
+	// Re-encoding: further large chunks may yet be committed.
+	HasUndecidedCopies bool `protobuf:"varint,62,opt,name=has_undecided_copies,json=hasUndecidedCopies,proto3" json:"has_undecided_copies,omitempty"`
+	// Re-encoding: the cluster's uptime at the end of the task.
+	UptimeUs      int64 `protobuf:"varint,63,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeTaskResult) Reset() {
 	*x = VolumeTaskResult{}
-	mi := &file_repair_proto_msgTypes[2]
+	mi := &file_repair_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +287,7 @@ func (x *VolumeTaskResult) String() string {
 func (*VolumeTaskResult) ProtoMessage() {}
 
 func (x *VolumeTaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[2]
+	mi := &file_repair_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +300,7 @@ func (x *VolumeTaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeTaskResult.ProtoReflect.Descriptor instead.
 func (*VolumeTaskResult) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{2}
+	return file_repair_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VolumeTaskResult) GetVolume() *Volume {
@@ -294,6 +366,41 @@ func (x *VolumeTaskResult) GetQuarantinedBytes() int64 {
 	return 0
 }
 
+func (x *VolumeTaskResult) GetHasLargeCopies() bool {
+	if x != nil {
+		return x.HasLargeCopies
+	}
+	return false
+}
+
+func (x *VolumeTaskResult) GetCopiedBytes() int64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *VolumeTaskResult) GetReencodedBytes() int64 {
+	if x != nil {
+		return x.ReencodedBytes
+	}
+	return 0
+}
+
+func (x *VolumeTaskResult) GetHasUndecidedCopies() bool {
+	if x != nil {
+		return x.HasUndecidedCopies
+	}
+	return false
+}
+
+func (x *VolumeTaskResult) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
+	}
+	return 0
+}
+
 // ComparedBoot is the boot in which all members of a disk were compared with their peers. The
 // worker keeps it in memory, so that a new controller does not repeat the comparison. A request
 // with boot_id 0 only reads it.
@@ -307,7 +414,7 @@ type ComparedBoot struct {
 
 func (x *ComparedBoot) Reset() {
 	*x = ComparedBoot{}
-	mi := &file_repair_proto_msgTypes[3]
+	mi := &file_repair_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +426,7 @@ func (x *ComparedBoot) String() string {
 func (*ComparedBoot) ProtoMessage() {}
 
 func (x *ComparedBoot) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[3]
+	mi := &file_repair_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +439,7 @@ func (x *ComparedBoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedBoot.ProtoReflect.Descriptor instead.
 func (*ComparedBoot) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{3}
+	return file_repair_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ComparedBoot) GetDiskId() uint64 {
@@ -362,12 +469,16 @@ const file_repair_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12#\n" +
 	"\roffline_slots\x18\x04 \x01(\x04R\fofflineSlots\x12*\n" +
-	"\x11complete_boot_ids\x18\x05 \x03(\x06R\x0fcompleteBootIds\"\xaa\x01\n" +
+	"\x11complete_boot_ids\x18\x05 \x03(\x06R\x0fcompleteBootIds\"\xdc\x01\n" +
 	"\x12SweepVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12#\n" +
 	"\roffline_slots\x18\x02 \x01(\x04R\fofflineSlots\x12%\n" +
 	"\x0echecked_digest\x18\x03 \x01(\x06R\rcheckedDigest\x12+\n" +
-	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\"\x80\x03\n" +
+	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x120\n" +
+	"\x14records_large_copies\x18< \x01(\bR\x12recordsLargeCopies\"^\n" +
+	"\x15ReencodeVolumeRequest\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12(\n" +
+	"\x10target_volume_id\x18\x02 \x01(\x04R\x0etargetVolumeId\"\xc5\x04\n" +
 	"\x10VolumeTaskResult\x12*\n" +
 	"\x06volume\x18\x01 \x01(\v2\x12.rangestore.VolumeR\x06volume\x12\x1f\n" +
 	"\vmember_size\x18\x02 \x01(\x03R\n" +
@@ -378,7 +489,12 @@ const file_repair_proto_rawDesc = "" +
 	"\x0echecked_digest\x18\x06 \x01(\x06R\rcheckedDigest\x12+\n" +
 	"\x11unreachable_slots\x18\a \x01(\x04R\x10unreachableSlots\x12#\n" +
 	"\rskipped_cause\x18\b \x01(\tR\fskippedCause\x12+\n" +
-	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\"@\n" +
+	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x12(\n" +
+	"\x10has_large_copies\x18@ \x01(\bR\x0ehasLargeCopies\x12!\n" +
+	"\fcopied_bytes\x18< \x01(\x03R\vcopiedBytes\x12'\n" +
+	"\x0freencoded_bytes\x18= \x01(\x03R\x0ereencodedBytes\x120\n" +
+	"\x14has_undecided_copies\x18> \x01(\bR\x12hasUndecidedCopies\x12\x1b\n" +
+	"\tuptime_us\x18? \x01(\x03R\buptimeUs\"@\n" +
 	"\fComparedBoot\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootIdB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
@@ -395,18 +511,19 @@ func file_repair_proto_rawDescGZIP() []byte {
 	return file_repair_proto_rawDescData
 }
 
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_repair_proto_goTypes = []any{
-	(*RepairMemberRequest)(nil), // 0: rangestore.RepairMemberRequest
-	(*SweepVolumeRequest)(nil),  // 1: rangestore.SweepVolumeRequest
-	(*VolumeTaskResult)(nil),    // 2: rangestore.VolumeTaskResult
-	(*ComparedBoot)(nil),        // 3: rangestore.ComparedBoot
-	(*MemberID)(nil),            // 4: rangestore.MemberID
-	(*Volume)(nil),              // 5: rangestore.Volume
+	(*RepairMemberRequest)(nil),   // 0: rangestore.RepairMemberRequest
+	(*SweepVolumeRequest)(nil),    // 1: rangestore.SweepVolumeRequest
+	(*ReencodeVolumeRequest)(nil), // 2: rangestore.ReencodeVolumeRequest
+	(*VolumeTaskResult)(nil),      // 3: rangestore.VolumeTaskResult
+	(*ComparedBoot)(nil),          // 4: rangestore.ComparedBoot
+	(*MemberID)(nil),              // 5: rangestore.MemberID
+	(*Volume)(nil),                // 6: rangestore.Volume
 }
 var file_repair_proto_depIdxs = []int32{
-	4, // 0: rangestore.RepairMemberRequest.target:type_name -> rangestore.MemberID
-	5, // 1: rangestore.VolumeTaskResult.volume:type_name -> rangestore.Volume
+	5, // 0: rangestore.RepairMemberRequest.target:type_name -> rangestore.MemberID
+	6, // 1: rangestore.VolumeTaskResult.volume:type_name -> rangestore.Volume
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -426,7 +543,7 @@ func file_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,7 @@ func (m *SweepVolumeRequest) CloneVT() *SweepVolumeRequest {
 	r.OfflineSlots = m.OfflineSlots
 	r.CheckedDigest = m.CheckedDigest
 	r.QuarantinedBytes = m.QuarantinedBytes
+	r.RecordsLargeCopies = m.RecordsLargeCopies
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -62,6 +63,24 @@ func (m *SweepVolumeRequest) CloneVT() *SweepVolumeRequest {
 }
 
 func (m *SweepVolumeRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ReencodeVolumeRequest) CloneVT() *ReencodeVolumeRequest {
+	if m == nil {
+		return (*ReencodeVolumeRequest)(nil)
+	}
+	r := new(ReencodeVolumeRequest)
+	r.VolumeId = m.VolumeId
+	r.TargetVolumeId = m.TargetVolumeId
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ReencodeVolumeRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -79,6 +98,11 @@ func (m *VolumeTaskResult) CloneVT() *VolumeTaskResult {
 	r.UnreachableSlots = m.UnreachableSlots
 	r.SkippedCause = m.SkippedCause
 	r.QuarantinedBytes = m.QuarantinedBytes
+	r.HasLargeCopies = m.HasLargeCopies
+	r.CopiedBytes = m.CopiedBytes
+	r.ReencodedBytes = m.ReencodedBytes
+	r.HasUndecidedCopies = m.HasUndecidedCopies
+	r.UptimeUs = m.UptimeUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -163,11 +187,36 @@ func (this *SweepVolumeRequest) EqualVT(that *SweepVolumeRequest) bool {
 	if this.QuarantinedBytes != that.QuarantinedBytes {
 		return false
 	}
+	if this.RecordsLargeCopies != that.RecordsLargeCopies {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *SweepVolumeRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SweepVolumeRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ReencodeVolumeRequest) EqualVT(that *ReencodeVolumeRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.VolumeId != that.VolumeId {
+		return false
+	}
+	if this.TargetVolumeId != that.TargetVolumeId {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ReencodeVolumeRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ReencodeVolumeRequest)
 	if !ok {
 		return false
 	}
@@ -204,6 +253,21 @@ func (this *VolumeTaskResult) EqualVT(that *VolumeTaskResult) bool {
 		return false
 	}
 	if this.QuarantinedBytes != that.QuarantinedBytes {
+		return false
+	}
+	if this.CopiedBytes != that.CopiedBytes {
+		return false
+	}
+	if this.ReencodedBytes != that.ReencodedBytes {
+		return false
+	}
+	if this.HasUndecidedCopies != that.HasUndecidedCopies {
+		return false
+	}
+	if this.UptimeUs != that.UptimeUs {
+		return false
+	}
+	if this.HasLargeCopies != that.HasLargeCopies {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -335,6 +399,18 @@ func (m *SweepVolumeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordsLargeCopies {
+		i--
+		if m.RecordsLargeCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.QuarantinedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedBytes))
 		i--
@@ -350,6 +426,49 @@ func (m *SweepVolumeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.OfflineSlots != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfflineSlots))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.VolumeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ReencodeVolumeRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ReencodeVolumeRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReencodeVolumeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TargetVolumeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetVolumeId))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -390,6 +509,51 @@ func (m *VolumeTaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLargeCopies {
+		i--
+		if m.HasLargeCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.UptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.HasUndecidedCopies {
+		i--
+		if m.HasUndecidedCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.ReencodedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReencodedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.CopiedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.QuarantinedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedBytes))
@@ -538,6 +702,25 @@ func (m *SweepVolumeRequest) SizeVT() (n int) {
 	if m.QuarantinedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantinedBytes))
 	}
+	if m.RecordsLargeCopies {
+		n += 3
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ReencodeVolumeRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.VolumeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VolumeId))
+	}
+	if m.TargetVolumeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetVolumeId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -576,6 +759,21 @@ func (m *VolumeTaskResult) SizeVT() (n int) {
 	}
 	if m.QuarantinedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantinedBytes))
+	}
+	if m.CopiedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedBytes))
+	}
+	if m.ReencodedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReencodedBytes))
+	}
+	if m.HasUndecidedCopies {
+		n += 3
+	}
+	if m.UptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UptimeUs))
+	}
+	if m.HasLargeCopies {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -889,6 +1087,115 @@ func (m *SweepVolumeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsLargeCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsLargeCopies = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ReencodeVolumeRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ReencodeVolumeRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ReencodeVolumeRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeId", wireType)
+			}
+			m.VolumeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VolumeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetVolumeId", wireType)
+			}
+			m.TargetVolumeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetVolumeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1132,6 +1439,103 @@ func (m *VolumeTaskResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedBytes", wireType)
+			}
+			m.CopiedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReencodedBytes", wireType)
+			}
+			m.ReencodedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReencodedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUndecidedCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUndecidedCopies = bool(v != 0)
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeUs", wireType)
+			}
+			m.UptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLargeCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLargeCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

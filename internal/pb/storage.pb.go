@@ -95,8 +95,12 @@ type Volume struct {
 	HasSkippedChunks bool `protobuf:"varint,8,opt,name=has_skipped_chunks,json=hasSkippedChunks,proto3" json:"has_skipped_chunks,omitempty"`
 	// The size of the quarantined chunks, as of the sweep that set is_swept.
 	QuarantinedBytes int64 `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The next two exist from cluster version 3. A replicated volume may hold large chunks, which await re-encoding.
+	HasLargeCopies bool `protobuf:"varint,60,opt,name=has_large_copies,json=hasLargeCopies,proto3" json:"has_large_copies,omitempty"`
+	// If not 0, the volume takes only re-encoded chunks, and this is their start for the commit floor. It never changes.
+	ReencodingUptimeUs int64 `protobuf:"varint,61,opt,name=reencoding_uptime_us,json=reencodingUptimeUs,proto3" json:"reencoding_uptime_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -188,6 +192,20 @@ func (x *Volume) GetHasSkippedChunks() bool {
 func (x *Volume) GetQuarantinedBytes() int64 {
 	if x != nil {
 		return x.QuarantinedBytes
+	}
+	return 0
+}
+
+func (x *Volume) GetHasLargeCopies() bool {
+	if x != nil {
+		return x.HasLargeCopies
+	}
+	return false
+}
+
+func (x *Volume) GetReencodingUptimeUs() int64 {
+	if x != nil {
+		return x.ReencodingUptimeUs
 	}
 	return 0
 }
@@ -427,7 +445,9 @@ type WriteShardRequest struct {
 	Member *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	Header *ShardHeader           `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
 	// Repair writes are accepted by a sealed member, replace a damaged shard and have low priority.
-	IsRepair      bool `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	IsRepair bool `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	// The write has the priority of a repair, and the rules of a client write.
+	IsBackground  bool `protobuf:"varint,60,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +499,13 @@ func (x *WriteShardRequest) GetHeader() *ShardHeader {
 func (x *WriteShardRequest) GetIsRepair() bool {
 	if x != nil {
 		return x.IsRepair
+	}
+	return false
+}
+
+func (x *WriteShardRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
 	}
 	return false
 }
@@ -1279,7 +1306,7 @@ const file_storage_proto_rawDesc = "" +
 	"rangestore\x1a\fcommon.proto\x1a\fobject.proto\x1a\x0fslow_node.proto\"A\n" +
 	"\fVolumeMember\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf6\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd2\x03\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1291,7 +1318,9 @@ const file_storage_proto_rawDesc = "" +
 	"\bis_swept\x18\x06 \x01(\bR\aisSwept\x12E\n" +
 	"\x11unchecked_members\x18\a \x03(\v2\x18.rangestore.VolumeMemberR\x10uncheckedMembers\x12,\n" +
 	"\x12has_skipped_chunks\x18\b \x01(\bR\x10hasSkippedChunks\x12+\n" +
-	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\"@\n" +
+	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x12(\n" +
+	"\x10has_large_copies\x18< \x01(\bR\x0ehasLargeCopies\x120\n" +
+	"\x14reencoding_uptime_us\x18= \x01(\x03R\x12reencodingUptimeUs\"@\n" +
 	"\bMemberID\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\":\n" +
@@ -1306,11 +1335,12 @@ const file_storage_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1b\n" +
-	"\tis_sealed\x18\x04 \x01(\bR\bisSealed\"\x8f\x01\n" +
+	"\tis_sealed\x18\x04 \x01(\bR\bisSealed\"\xb4\x01\n" +
 	"\x11WriteShardRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12/\n" +
 	"\x06header\x18\x02 \x01(\v2\x17.rangestore.ShardHeaderR\x06header\x12\x1b\n" +
-	"\tis_repair\x18\x03 \x01(\bR\bisRepair\"\xff\x01\n" +
+	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12#\n" +
+	"\ris_background\x18< \x01(\bR\fisBackground\"\xff\x01\n" +
 	"\x10ReadShardRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12)\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x13.rangestore.ChunkIDR\x05chunk\x12\x16\n" +

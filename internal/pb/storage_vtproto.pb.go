@@ -50,6 +50,8 @@ func (m *Volume) CloneVT() *Volume {
 	r.IsSwept = m.IsSwept
 	r.HasSkippedChunks = m.HasSkippedChunks
 	r.QuarantinedBytes = m.QuarantinedBytes
+	r.HasLargeCopies = m.HasLargeCopies
+	r.ReencodingUptimeUs = m.ReencodingUptimeUs
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*VolumeMember, len(rhs))
 		for k, v := range rhs {
@@ -161,6 +163,7 @@ func (m *WriteShardRequest) CloneVT() *WriteShardRequest {
 	r.Member = m.Member.CloneVT()
 	r.Header = m.Header.CloneVT()
 	r.IsRepair = m.IsRepair
+	r.IsBackground = m.IsBackground
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -506,6 +509,12 @@ func (this *Volume) EqualVT(that *Volume) bool {
 	if this.QuarantinedBytes != that.QuarantinedBytes {
 		return false
 	}
+	if this.HasLargeCopies != that.HasLargeCopies {
+		return false
+	}
+	if this.ReencodingUptimeUs != that.ReencodingUptimeUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -623,6 +632,9 @@ func (this *WriteShardRequest) EqualVT(that *WriteShardRequest) bool {
 		return false
 	}
 	if this.IsRepair != that.IsRepair {
+		return false
+	}
+	if this.IsBackground != that.IsBackground {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1078,6 +1090,25 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReencodingUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReencodingUptimeUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.HasLargeCopies {
+		i--
+		if m.HasLargeCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.QuarantinedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedBytes))
 		i--
@@ -1392,6 +1423,18 @@ func (m *WriteShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsRepair {
 		i--
@@ -2232,6 +2275,12 @@ func (m *Volume) SizeVT() (n int) {
 	if m.QuarantinedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantinedBytes))
 	}
+	if m.HasLargeCopies {
+		n += 3
+	}
+	if m.ReencodingUptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReencodingUptimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2325,6 +2374,9 @@ func (m *WriteShardRequest) SizeVT() (n int) {
 	}
 	if m.IsRepair {
 		n += 2
+	}
+	if m.IsBackground {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2956,6 +3008,45 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLargeCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLargeCopies = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReencodingUptimeUs", wireType)
+			}
+			m.ReencodingUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReencodingUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3525,6 +3616,26 @@ func (m *WriteShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRepair = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

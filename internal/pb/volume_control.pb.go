@@ -36,9 +36,11 @@ type GetOpenVolumes struct {
 	// Those of avoided_addresses that are reachable. They are avoided only if that costs no redundancy.
 	SlowAddresses []string `protobuf:"bytes,5,rep,name=slow_addresses,json=slowAddresses,proto3" json:"slow_addresses,omitempty"`
 	// Disks that refused a write to one of closed_volume_ids for lack of space.
-	FullDiskIds   []uint64 `protobuf:"fixed64,160,rep,packed,name=full_disk_ids,json=fullDiskIds,proto3" json:"full_disk_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FullDiskIds []uint64 `protobuf:"fixed64,160,rep,packed,name=full_disk_ids,json=fullDiskIds,proto3" json:"full_disk_ids,omitempty"`
+	// Replicated volumes that have been sent a large chunk since the previous request.
+	CopiedVolumeIds []uint64 `protobuf:"varint,161,rep,packed,name=copied_volume_ids,json=copiedVolumeIds,proto3" json:"copied_volume_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetOpenVolumes) Reset() {
@@ -109,6 +111,13 @@ func (x *GetOpenVolumes) GetSlowAddresses() []string {
 func (x *GetOpenVolumes) GetFullDiskIds() []uint64 {
 	if x != nil {
 		return x.FullDiskIds
+	}
+	return nil
+}
+
+func (x *GetOpenVolumes) GetCopiedVolumeIds() []uint64 {
+	if x != nil {
+		return x.CopiedVolumeIds
 	}
 	return nil
 }
@@ -341,9 +350,12 @@ type VolumeStatus struct {
 	QuarantinedBytes int64        `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
 	DiskDrains       []*DiskDrain `protobuf:"bytes,140,rep,name=disk_drains,json=diskDrains,proto3" json:"disk_drains,omitempty"`
 	// Why no volume takes new chunks; empty if one does, or is about to.
-	WriteFailure  string `protobuf:"bytes,160,opt,name=write_failure,json=writeFailure,proto3" json:"write_failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteFailure string `protobuf:"bytes,160,opt,name=write_failure,json=writeFailure,proto3" json:"write_failure,omitempty"`
+	// Replicated volumes whose large chunks await re-encoding, and the chunk bytes re-encoded in this term.
+	ReencodingCount uint64 `protobuf:"varint,161,opt,name=reencoding_count,json=reencodingCount,proto3" json:"reencoding_count,omitempty"`
+	ReencodedBytes  int64  `protobuf:"varint,162,opt,name=reencoded_bytes,json=reencodedBytes,proto3" json:"reencoded_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -488,6 +500,20 @@ func (x *VolumeStatus) GetWriteFailure() string {
 	return ""
 }
 
+func (x *VolumeStatus) GetReencodingCount() uint64 {
+	if x != nil {
+		return x.ReencodingCount
+	}
+	return 0
+}
+
+func (x *VolumeStatus) GetReencodedBytes() int64 {
+	if x != nil {
+		return x.ReencodedBytes
+	}
+	return 0
+}
+
 // DiskDrain is the progress of a disk whose members are moving away.
 type DiskDrain struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -564,14 +590,15 @@ var File_volume_control_proto protoreflect.FileDescriptor
 const file_volume_control_proto_rawDesc = "" +
 	"\n" +
 	"\x14volume_control.proto\x12\n" +
-	"rangestore\x1a\rstorage.proto\"\xf7\x01\n" +
+	"rangestore\x1a\rstorage.proto\"\xa4\x02\n" +
 	"\x0eGetOpenVolumes\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12#\n" +
 	"\rlocal_address\x18\x02 \x01(\tR\flocalAddress\x12*\n" +
 	"\x11closed_volume_ids\x18\x03 \x03(\x04R\x0fclosedVolumeIds\x12+\n" +
 	"\x11avoided_addresses\x18\x04 \x03(\tR\x10avoidedAddresses\x12%\n" +
 	"\x0eslow_addresses\x18\x05 \x03(\tR\rslowAddresses\x12#\n" +
-	"\rfull_disk_ids\x18\xa0\x01 \x03(\x06R\vfullDiskIds\"\x8f\x02\n" +
+	"\rfull_disk_ids\x18\xa0\x01 \x03(\x06R\vfullDiskIds\x12+\n" +
+	"\x11copied_volume_ids\x18\xa1\x01 \x03(\x04R\x0fcopiedVolumeIds\"\x8f\x02\n" +
 	"\vOpenVolumes\x122\n" +
 	"\n" +
 	"replicated\x18\x01 \x03(\v2\x12.rangestore.VolumeR\n" +
@@ -585,7 +612,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
 	"\toperation\"S\n" +
 	"\x15VolumeControlResponse\x12:\n" +
-	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xfe\x05\n" +
+	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xd4\x06\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -605,7 +632,9 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x127\n" +
 	"\vdisk_drains\x18\x8c\x01 \x03(\v2\x15.rangestore.DiskDrainR\n" +
 	"diskDrains\x12$\n" +
-	"\rwrite_failure\x18\xa0\x01 \x01(\tR\fwriteFailure\x1a?\n" +
+	"\rwrite_failure\x18\xa0\x01 \x01(\tR\fwriteFailure\x12*\n" +
+	"\x10reencoding_count\x18\xa1\x01 \x01(\x04R\x0freencodingCount\x12(\n" +
+	"\x0freencoded_bytes\x18\xa2\x01 \x01(\x03R\x0ereencodedBytes\x1a?\n" +
 	"\x11MemberCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x01\n" +

@@ -47,6 +47,11 @@ func (m *GetOpenVolumes) CloneVT() *GetOpenVolumes {
 		copy(tmpContainer, rhs)
 		r.FullDiskIds = tmpContainer
 	}
+	if rhs := m.CopiedVolumeIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CopiedVolumeIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -164,6 +169,8 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.WeakCount = m.WeakCount
 	r.QuarantinedBytes = m.QuarantinedBytes
 	r.WriteFailure = m.WriteFailure
+	r.ReencodingCount = m.ReencodingCount
+	r.ReencodedBytes = m.ReencodedBytes
 	if rhs := m.MemberCounts; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -253,6 +260,15 @@ func (this *GetOpenVolumes) EqualVT(that *GetOpenVolumes) bool {
 	}
 	for i, vx := range this.FullDiskIds {
 		vy := that.FullDiskIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.CopiedVolumeIds) != len(that.CopiedVolumeIds) {
+		return false
+	}
+	for i, vx := range this.CopiedVolumeIds {
+		vy := that.CopiedVolumeIds[i]
 		if vx != vy {
 			return false
 		}
@@ -492,6 +508,12 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 	if this.WriteFailure != that.WriteFailure {
 		return false
 	}
+	if this.ReencodingCount != that.ReencodingCount {
+		return false
+	}
+	if this.ReencodedBytes != that.ReencodedBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -560,6 +582,28 @@ func (m *GetOpenVolumes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CopiedVolumeIds) > 0 {
+		var pksize2 int
+		for _, num := range m.CopiedVolumeIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.CopiedVolumeIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x8a
+	}
 	if len(m.FullDiskIds) > 0 {
 		for iNdEx := len(m.FullDiskIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -590,22 +634,22 @@ func (m *GetOpenVolumes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.ClosedVolumeIds) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.ClosedVolumeIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.ClosedVolumeIds {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -863,6 +907,20 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReencodedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReencodedBytes))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.ReencodingCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReencodingCount))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.WriteFailure) > 0 {
 		i -= len(m.WriteFailure)
 		copy(dAtA[i:], m.WriteFailure)
@@ -1087,6 +1145,13 @@ func (m *GetOpenVolumes) SizeVT() (n int) {
 	if len(m.FullDiskIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.FullDiskIds)*8)) + len(m.FullDiskIds)*8
 	}
+	if len(m.CopiedVolumeIds) > 0 {
+		l = 0
+		for _, e := range m.CopiedVolumeIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1231,6 +1296,12 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	l = len(m.WriteFailure)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReencodingCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReencodingCount))
+	}
+	if m.ReencodedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReencodedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1543,6 +1614,82 @@ func (m *GetOpenVolumes) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FullDiskIds", wireType)
+			}
+		case 161:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.CopiedVolumeIds = append(m.CopiedVolumeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.CopiedVolumeIds) == 0 {
+					m.CopiedVolumeIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.CopiedVolumeIds = append(m.CopiedVolumeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedVolumeIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -2440,6 +2587,44 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WriteFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReencodingCount", wireType)
+			}
+			m.ReencodingCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReencodingCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReencodedBytes", wireType)
+			}
+			m.ReencodedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReencodedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

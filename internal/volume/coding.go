@@ -26,9 +26,9 @@ func (c *Client) getEncoder(code *pb.RedundancyCode) (reedsolomon.Encoder, error
 	return encoder, err
 }
 
-// encodeChunk returns the shards of data, which the caller releases. Data shards that need no
+// EncodeChunk returns the shards of data, which the caller releases. Data shards that need no
 // padding refer to data.
-func (c *Client) encodeChunk(code *pb.RedundancyCode, data *buffer.Buffer) ([]buffer.Slice, error) {
+func (c *Client) EncodeChunk(code *pb.RedundancyCode, data *buffer.Buffer) ([]buffer.Slice, error) {
 	encoder, err := c.getEncoder(code)
 	if err != nil {
 		return nil, err

@@ -26,6 +26,8 @@ type openVolume struct {
 	isLocal bool
 	// isClosed means that a member refused a write permanently.
 	isClosed atomic.Bool
+	// hasNewCopies means that the volume has been sent a large chunk as copies, and that the controller has not been told.
+	hasNewCopies atomic.Bool
 	// fullDiskID is the disk that refused a write for lack of space, or 0.
 	fullDiskID   atomic.Uint64
 	pendingBytes atomic.Int64
@@ -84,6 +86,9 @@ func (c *Client) refreshOpenVolumes() error {
 		if known[volume.Id] = volume; volume.isClosed.Load() {
 			request.ClosedVolumeIds = append(request.ClosedVolumeIds, volume.Id)
 		}
+		if volume.hasNewCopies.Swap(false) {
+			request.CopiedVolumeIds = append(request.CopiedVolumeIds, volume.Id)
+		}
 		if diskID := volume.fullDiskID.Load(); diskID != 0 {
 			request.FullDiskIds = append(request.FullDiskIds, diskID)
 		}
@@ -95,6 +100,9 @@ func (c *Client) refreshOpenVolumes() error {
 		Volume: &pb.VolumeControlRequest{Operation: &pb.VolumeControlRequest_GetOpenVolumes{GetOpenVolumes: request}},
 	}})
 	if err != nil {
+		for _, id := range request.CopiedVolumeIds {
+			known[id].hasNewCopies.Store(true)
+		}
 		return err
 	}
 	offered := response.GetVolume().GetOpenVolumes()

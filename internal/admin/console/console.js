@@ -98,6 +98,8 @@ function renderRepair({ volumes, progress }) {
     createElement("progress", { max: volumes.count || 1, value: intactCount }),
     createElement("p", {}, `${formatCount(intactCount)} of ${formatCount(volumes.count)} volumes have full redundancy. ` +
       `${volumes.running_repair_count} repairs are running; ${formatBytes(volumes.repaired_bytes)} rebuilt.${describeCause(volumes.blocking_cause)}`),
+    ...(volumes.reencoding_count > 0 ? [createElement("p", {},
+      `${formatCount(volumes.reencoding_count)} volumes hold copies that await re-encoding; ${formatBytes(volumes.reencoded_bytes)} re-encoded.`)] : []),
     ...progress.map((node) => createElement("p", {}, `${node.name} is ${node.state}: ${node.remaining_leader_count} leaders, ` +
       `${node.remaining_replica_count} replicas and ${node.remaining_member_count} volume members remain.${describeCause(node.blocking_cause)}`)),
   );

@@ -41,6 +41,8 @@ const (
 	poolCoded
 	// poolReduced holds replicated volumes that have vacant slots or a worse placement, opened only on demand.
 	poolReduced
+	// poolReencoding holds coded volumes that one re-encoding task writes to, and that no gateway gets.
+	poolReencoding
 	poolCount
 )
 
@@ -66,6 +68,8 @@ type openVolume struct {
 	disks []*disk
 	// record is nil while the volume is opening.
 	record *pb.Volume
+	// afterOpening is set for a volume of poolReencoding that this planner has opened, and is called with the outcome.
+	afterOpening func(error)
 	// isClosing means that the volume has left its pool and is sealed at sealAt.
 	isClosing bool
 
@@ -108,9 +112,12 @@ func (p *Planner) adoptOpenVolume(v *volume, record *pb.Volume) {
 	if open == nil || !slices.Equal(open.disks, disks) {
 		p.removeOpenVolume(v.id)
 		kind := poolReplicated
-		if v.dataCount > 1 {
+		switch {
+		case v.reencodingUptime != 0:
+			kind = poolReencoding
+		case v.dataCount > 1:
 			kind = poolCoded
-		} else if len(disks) < len(v.disks) {
+		case len(disks) < len(v.disks):
 			kind = poolReduced
 		}
 		open = p.addOpenVolume(v.id, kind, disks)
@@ -170,7 +177,9 @@ func (p *Planner) checkOpenVolumes() {
 		switch {
 		case isBroken:
 			p.closeVolume(id, 0)
-		case open.record == nil || open.isClosing:
+		case open.record == nil || open.isClosing || open.afterOpening != nil:
+		case open.kind == poolReencoding:
+			p.closeVolume(id, 0)
 		case open.kind != poolCoded && len(open.record.Members) < p.redundancy.copyCount:
 			p.closeVolume(id, 0) // Sealing adds the missing slots.
 		case open.kind == poolReduced && len(candidates) > len(open.disks) && p.now > open.neededUntil:
@@ -211,7 +220,7 @@ func (p *Planner) checkRotation(open *openVolume) {
 // getShape returns the data shards and the least number of members of a new volume of a pool.
 func (p *Planner) getShape(kind poolKind) (dataCount, memberCount int) {
 	switch kind {
-	case poolCoded:
+	case poolCoded, poolReencoding:
 		return p.redundancy.dataCount, p.redundancy.dataCount + p.redundancy.parityCount
 	case poolReduced:
 		return 1, minCopyCount
@@ -313,6 +322,11 @@ func (p *Planner) omitUbiquitousNodes(kind poolKind, candidates []*node) []*node
 // startOpening creates the members of a new volume and then its record. If either step fails, the
 // ID is skipped, and the members that exist become stale members.
 func (p *Planner) startOpening(kind poolKind, disks []*disk) {
+	p.startOpeningWithUptime(kind, disks, 0)
+}
+
+// startOpeningWithUptime is startOpening with a value for pb.Volume.ReencodingUptimeUs.
+func (p *Planner) startOpeningWithUptime(kind poolKind, disks []*disk, reencodingUptime int64) *openVolume {
 	dataCount, slotCount := p.getShape(kind)
 	if kind == poolReduced {
 		slotCount = p.redundancy.copyCount
@@ -321,6 +335,7 @@ func (p *Planner) startOpening(kind poolKind, disks []*disk) {
 	p.nextVolumeID++
 	p.openingCount++
 	record := makeRecord(open.id, 1, dataCount, slotCount, disks)
+	record.ReencodingUptimeUs = reencodingUptime
 	bootIDs := getBootIDs(disks)
 	p.startTask(func(ctx context.Context) func() {
 		var group errgroup.Group
@@ -337,8 +352,13 @@ func (p *Planner) startOpening(kind poolKind, disks []*disk) {
 		if err == nil {
 			err = p.records.PutVolume(ctx, record)
 		}
-		return func() { p.finishOpening(open, record, bootIDs, memberErrors, err) }
+		return func() {
+			if p.finishOpening(open, record, bootIDs, memberErrors, err); open.afterOpening != nil {
+				open.afterOpening(err)
+			}
+		}
 	})
+	return open
 }
 
 func (p *Planner) finishOpening(open *openVolume, record *pb.Volume, bootIDs []uint64, memberErrors []error, err error) {

@@ -55,6 +55,7 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 	if !p.isLoaded {
 		return nil
 	}
+	p.recordNewCopies(request.CopiedVolumeIds)
 	p.markFullDisks(request.FullDiskIds)
 	for _, id := range request.ClosedVolumeIds {
 		p.closeVolume(id, 0)

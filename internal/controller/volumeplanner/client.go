@@ -33,6 +33,7 @@ type storageClient interface {
 	RepairMember(ctx context.Context, address string, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error)
 	SweepVolume(ctx context.Context, address string, request *pb.SweepVolumeRequest) (*pb.VolumeTaskResult, error)
 	DropStaleMember(ctx context.Context, address string, member *pb.MemberID) (*pb.VolumeTaskResult, error)
+	ReencodeVolume(ctx context.Context, address string, request *pb.ReencodeVolumeRequest) (*pb.VolumeTaskResult, error)
 }
 
 type rpcStorageClient struct{ client *rpc.Client }
@@ -70,4 +71,8 @@ func (c rpcStorageClient) SweepVolume(ctx context.Context, address string, reque
 
 func (c rpcStorageClient) DropStaleMember(ctx context.Context, address string, member *pb.MemberID) (*pb.VolumeTaskResult, error) {
 	return repair.DropStaleMember.Call(ctx, c.client, address, member)
+}
+
+func (c rpcStorageClient) ReencodeVolume(ctx context.Context, address string, request *pb.ReencodeVolumeRequest) (*pb.VolumeTaskResult, error) {
+	return repair.ReencodeVolume.Call(ctx, c.client, address, request)
 }

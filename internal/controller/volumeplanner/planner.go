@@ -1,4 +1,4 @@
-// Package volumeplanner opens and seals volumes, and schedules their repair, movement and sweeping.
+// Package volumeplanner opens and seals volumes, and schedules their repair, movement, sweeping and re-encoding.
 //
 // Invariants:
 //
@@ -13,6 +13,7 @@
 //  6. A misplaced volume (see package failuredomain) counts as degraded, and is sealed and spread. No move
 //     adds a member to a domain at its limit unless the nodes allow nothing else, so spreading ends.
 //  7. A new volume has a vacant slot only if every reachable node holds a member or has failed to create one.
+//  8. No gateway gets a volume with a re-encoding uptime, and every later record of it has the same one.
 //
 // Periodic work is proportional to the disks and open volumes. A sealed volume is evaluated only
 // when one of its disks changes, its task ends or its timer expires.
@@ -26,6 +27,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -39,6 +41,7 @@ type Cluster interface {
 	ListStorageNodes() []*pb.NodeStatus
 	// GetSettings returns nil before the cluster is initialized.
 	GetSettings() *pb.Settings
+	GetClusterVersion() clusterversion.Version
 }
 
 // Options are the dependencies of a Planner.
@@ -81,6 +84,7 @@ type Planner struct {
 	scheduler
 	rebalancer
 	spreader
+	reencoder
 }
 
 // New returns a Planner that is idle until Run.
@@ -107,6 +111,7 @@ func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 			blockingCauses: map[*volume]string{}, skippedChunks: map[*volume]skippedChunks{}, sweepCancels: map[*volume]context.CancelFunc{},
 		},
 		rebalancer: rebalancer{moves: map[*volume]move{}},
+		reencoder:  reencoder{copiedVolumes: map[*volume]*reencoding{}},
 	}
 }
 
@@ -153,6 +158,7 @@ func (p *Planner) runTick() {
 			p.checkOpenVolumes()
 			p.checkDisks()
 			p.planMoves()
+			p.planReencodings()
 			p.isPoolStale = true
 			p.startDueWork()
 		}

@@ -68,16 +68,20 @@ type simulator struct {
 	repairs    []*pb.RepairMemberRequest
 	sweepCount int
 	writeCount int
+	// copiedBytes has the size of the large chunks in replicated volumes, by volume ID.
+	copiedBytes map[uint64]int64
+	isUpgrading bool
 }
 
 func runSimulation(t *testing.T, nodeCount, diskCount int, run func(*simulator)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &simulator{
-			t:         t,
-			startTime: time.Now(),
-			byAddress: map[string]*simulatedNode{},
-			records:   map[uint64]*pb.Volume{},
-			stop:      func() {},
+			t:           t,
+			startTime:   time.Now(),
+			byAddress:   map[string]*simulatedNode{},
+			records:     map[uint64]*pb.Volume{},
+			stop:        func() {},
+			copiedBytes: map[uint64]int64{},
 			settings: &pb.Settings{
 				ErasureCode:   &pb.RedundancyCode{DataCount: 4, ParityCount: 3},
 				RepairDelayUs: simulatedDelay.Microseconds(),

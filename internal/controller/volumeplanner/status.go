@@ -32,6 +32,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 			status.MemberCounts[n.address] = uint64(n.getMemberCount())
 		}
 		status.BlockingCause, status.DiskDrains = p.getBlockingCause(), p.listDrains()
+		status.ReencodingCount, status.ReencodedBytes = p.countPendingReencodings(), p.reencodedBytes
 		status.WriteFailure = p.describeWriteFailure()
 		isCounted := map[*volume]bool{}
 		countVolume := func(v *volume) {

@@ -44,7 +44,8 @@ func (p *Planner) startSeal(v *volume) {
 		slotCount = max(slotCount, p.redundancy.copyCount) // The cluster may have grown since the volume opened.
 	}
 	record := makeRecord(v.id, v.generation+1, int(v.dataCount), slotCount, v.disks)
-	record.IsSealed = true
+	record.IsSealed, record.ReencodingUptimeUs = true, v.reencodingUptime
+	record.HasLargeCopies = p.copiedVolumes[v] != nil && p.allowsReencoding
 	online := v.getSlotsIn(conditionOnline)
 	p.startTask(func(ctx context.Context) func() {
 		var group sync.WaitGroup
@@ -157,7 +158,7 @@ func (p *Planner) handleRepairError(v *volume, failed action, err error) {
 func (p *Planner) startSweep(v *volume, executor *node) {
 	v.isBusy = true
 	request := &pb.SweepVolumeRequest{VolumeId: v.id, OfflineSlots: uint64(v.getOfflineSlots()),
-		CheckedDigest: v.checkedDigest, QuarantinedBytes: v.quarantinedBytes}
+		CheckedDigest: v.checkedDigest, QuarantinedBytes: v.quarantinedBytes, RecordsLargeCopies: p.allowsReencoding}
 	p.startNodeTask(executor, copyTaskLoad, func(ctx context.Context) func() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -172,6 +173,9 @@ func (p *Planner) startSweep(v *volume, executor *node) {
 			} else {
 				v.sweepAt = p.now + time.Duration(result.NextSweepDelayUs)*time.Microsecond
 				v.memberSize, v.checkedDigest = result.MemberSize, result.CheckedDigest
+				if result.HasLargeCopies {
+					p.addCopiedVolume(v)
+				}
 				if !v.isSwept {
 					p.setQuarantinedBytes(v, result.QuarantinedBytes)
 				}

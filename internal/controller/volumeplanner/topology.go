@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -157,7 +158,9 @@ func (p *Planner) observeCluster() {
 	p.observeMutex.Lock()
 	defer p.observeMutex.Unlock()
 	statuses, settings := p.cluster.ListStorageNodes(), p.cluster.GetSettings()
+	version := p.cluster.GetClusterVersion()
 	p.runLocked(func() {
+		p.allowsReencoding = version >= clusterversion.Third
 		p.settings = cmp.Or(settings, p.settings)
 		statusByNode := make(map[*node]*pb.NodeStatus, len(statuses))
 		for _, status := range statuses {

@@ -53,6 +53,8 @@ type volume struct {
 	partialTarget    *disk
 	checkedDigest    uint64
 	quarantinedBytes int64
+	// reencodingUptime is pb.Volume.ReencodingUptimeUs.
+	reencodingUptime int64
 
 	retryAt, repairedAt, sweepAt, timerAt time.Duration
 }
@@ -113,7 +115,7 @@ func makeRecord(id, generation uint64, dataCount, slotCount int, disks []*disk) 
 func (p *Planner) applyRecord(record *pb.Volume) *volume {
 	v := p.volumes[record.Id]
 	if v == nil {
-		v = &volume{id: record.Id, dataCount: uint8(record.Code.GetDataCount())}
+		v = &volume{id: record.Id, dataCount: uint8(record.Code.GetDataCount()), reencodingUptime: record.ReencodingUptimeUs}
 		p.volumes[v.id] = v
 		p.nextVolumeID = max(p.nextVolumeID, v.id+1)
 		if len(record.Members) == 0 {
@@ -125,6 +127,9 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 	}
 	if v.isSwept && !record.IsSwept {
 		v.sweepAt = 0
+	}
+	if record.HasLargeCopies {
+		p.addCopiedVolume(v)
 	}
 	if record.IsSwept {
 		p.setQuarantinedBytes(v, record.QuarantinedBytes)

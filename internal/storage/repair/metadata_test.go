@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -24,6 +25,8 @@ type metadata struct {
 	// beforePut, if set, runs before a record is stored, and may fail the request.
 	beforePut                func(*pb.Volume) error
 	queryCount, advanceCount int
+	// beforeMove, if set, runs before a MoveChunk command is applied.
+	beforeMove func(*pb.MoveChunk)
 }
 
 func (m *metadata) runLocked(function func()) {
@@ -49,6 +52,8 @@ func (*metadata) GetSettings() *pb.Settings {
 		ScrubIntervalUs: time.Hour.Microseconds(),
 	}
 }
+
+func (*metadata) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
 
 func (m *metadata) GetVolume(_ context.Context, id uint64) (record *pb.Volume, err error) {
 	if m.runLocked(func() { record = m.records[id].CloneVT() }); record == nil {
@@ -105,7 +110,7 @@ func (m *metadata) Query(_ context.Context, key keys.RangeKey, query *pb.Query) 
 		state := pb.ChunkState_CHUNK_STATE_UNDECIDED
 		if writeID := object.WriteID(chunk.WriteId); m.referenced[writeID] == query.GetCheckChunks().VolumeId {
 			state = pb.ChunkState_CHUNK_STATE_REFERENCED
-		} else if writeID.GetStartUptime() < m.floors[getRangeIndex(key)] {
+		} else if max(writeID.GetStartUptime(), query.GetCheckChunks().ReencodingUptimeUs) < m.floors[getRangeIndex(key)] {
 			state = pb.ChunkState_CHUNK_STATE_RECLAIMABLE
 		}
 		result.ChunkStates = append(result.ChunkStates, state)
@@ -114,10 +119,28 @@ func (m *metadata) Query(_ context.Context, key keys.RangeKey, query *pb.Query) 
 }
 
 func (m *metadata) Propose(_ context.Context, key keys.RangeKey, command *pb.Command) (*pb.Outcome, error) {
+	if move := command.GetMoveChunk(); move != nil {
+		return &pb.Outcome{}, m.moveChunk(key, move)
+	}
 	m.runLocked(func() {
 		m.advanceCount++
 		floor := &m.floors[getRangeIndex(key)]
 		*floor = max(*floor, command.Time.UptimeUs-command.GetAdvanceFloor().LagUs)
 	})
 	return &pb.Outcome{}, nil
+}
+
+func (m *metadata) moveChunk(key keys.RangeKey, move *pb.MoveChunk) error {
+	var hook func(*pb.MoveChunk)
+	if m.runLocked(func() { hook = m.beforeMove }); hook != nil {
+		hook(move)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	writeID := object.WriteID(move.Chunk.WriteId)
+	if m.referenced[writeID] != move.SourceVolumeId || move.ReencodingUptimeUs < m.floors[getRangeIndex(key)] {
+		return object.Conflict
+	}
+	m.referenced[writeID] = move.TargetVolumeId
+	return nil
 }

@@ -31,7 +31,7 @@ func (w *Worker) getCommitFloor() (commitFloor, error) {
 
 // checkChunks asks the owner ranges about chunks, which all have an owner. It sorts chunks by owner,
 // and returns their states in that order.
-func (w *Worker) checkChunks(ctx context.Context, volumeID uint64, chunks []*listedChunk) ([]pb.ChunkState, error) {
+func (w *Worker) checkChunks(ctx context.Context, record *pb.Volume, chunks []*listedChunk) ([]pb.ChunkState, error) {
 	floor, err := w.getCommitFloor()
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (w *Worker) checkChunks(ctx context.Context, volumeID uint64, chunks []*lis
 	})
 	states := make([]pb.ChunkState, 0, len(chunks))
 	for querySize := maxQuerySize; len(chunks) > 0; {
-		covered, err := w.checkLeadingChunks(ctx, volumeID, chunks[:min(querySize, len(chunks))], floor)
+		covered, err := w.checkLeadingChunks(ctx, record, chunks[:min(querySize, len(chunks))], floor)
 		if err != nil {
 			return nil, err
 		}
@@ -54,13 +54,13 @@ func (w *Worker) checkChunks(ctx context.Context, volumeID uint64, chunks []*lis
 
 // checkLeadingChunks returns the states of the leading chunks that one range owns. It advances the
 // range's floor only if that can decide one of them.
-func (w *Worker) checkLeadingChunks(ctx context.Context, volumeID uint64, chunks []*listedChunk, floor commitFloor) ([]pb.ChunkState, error) {
-	states, err := w.queryChunks(ctx, volumeID, chunks)
+func (w *Worker) checkLeadingChunks(ctx context.Context, record *pb.Volume, chunks []*listedChunk, floor commitFloor) ([]pb.ChunkState, error) {
+	states, err := w.queryChunks(ctx, record, chunks)
 	if err != nil {
 		return nil, err
 	}
 	for index, state := range states {
-		if state != pb.ChunkState_CHUNK_STATE_UNDECIDED || chunks[index].getStartUptime() >= floor.uptime {
+		if state != pb.ChunkState_CHUNK_STATE_UNDECIDED || max(chunks[index].getStartUptime(), record.ReencodingUptimeUs) >= floor.uptime {
 			continue
 		}
 		command := &pb.Command{
@@ -70,13 +70,14 @@ func (w *Worker) checkLeadingChunks(ctx context.Context, volumeID uint64, chunks
 		if _, err := w.options.Metadata.Propose(ctx, chunks[0].header.Chunk.Owner.RangeKey, command); err != nil {
 			return nil, err
 		}
-		return w.queryChunks(ctx, volumeID, chunks[:len(states)])
+		return w.queryChunks(ctx, record, chunks[:len(states)])
 	}
 	return states, nil
 }
 
-func (w *Worker) queryChunks(ctx context.Context, volumeID uint64, chunks []*listedChunk) ([]pb.ChunkState, error) {
-	check := &pb.CheckChunks{VolumeId: volumeID, Chunks: make([]*pb.ChunkReference, len(chunks))}
+func (w *Worker) queryChunks(ctx context.Context, record *pb.Volume, chunks []*listedChunk) ([]pb.ChunkState, error) {
+	check := &pb.CheckChunks{VolumeId: record.Id, ReencodingUptimeUs: record.ReencodingUptimeUs}
+	check.Chunks = make([]*pb.ChunkReference, len(chunks))
 	for index, chunk := range chunks {
 		check.Chunks[index] = chunk.header.Chunk
 	}
@@ -86,7 +87,7 @@ func (w *Worker) queryChunks(ctx context.Context, volumeID uint64, chunks []*lis
 		return nil, err
 	}
 	if count := len(result.ChunkStates); count == 0 || count > len(chunks) {
-		return nil, object.NewError(object.InternalError, "CheckChunks returned %d states for %d chunks of volume %d", count, len(chunks), volumeID)
+		return nil, object.NewError(object.InternalError, "CheckChunks returned %d states for %d chunks of volume %d", count, len(chunks), record.Id)
 	}
 	return result.ChunkStates, nil
 }

@@ -158,13 +158,8 @@ func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk, hold
 	}
 	defer shard.Release()
 	request := &pb.WriteShardRequest{Member: p.target, Header: chunk.header, IsRepair: true}
-	for {
-		if _, _, err = rpc.WriteShard.CallWithPayload(ctx, p.options.Client, p.address, request, shard); err == nil {
-			break
-		} else if !errors.Is(err, object.SlowDown) || ctx.Err() != nil {
-			return nil, err
-		}
-		time.Sleep(overloadDelay)
+	if err = p.sendShard(ctx, rpc.LaneShard, p.address, request, shard); err != nil {
+		return nil, err
 	}
 	if p.isInPlace() {
 		err = p.verifyWrittenShard(ctx, chunk)
@@ -173,6 +168,17 @@ func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk, hold
 	defer p.resultMutex.Unlock()
 	p.writtenBytes += int64(len(shard.Bytes))
 	return nil, err
+}
+
+// sendShard repeats a write while the disk refuses it as overloaded.
+func (w *Worker) sendShard(ctx context.Context, lane rpc.Lane, address string, request *pb.WriteShardRequest, shard buffer.Slice) error {
+	for {
+		_, _, err := rpc.WriteShard.WithLane(lane).CallWithPayload(ctx, w.options.Client, address, request, shard)
+		if !errors.Is(err, object.SlowDown) || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(overloadDelay)
+	}
 }
 
 // verifyWrittenShard reads a shard back from a disk that has lost data before, so that the member moves

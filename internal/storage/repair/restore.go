@@ -88,7 +88,7 @@ func (p *restorePass) restoreBatch(ctx context.Context, chunks []*listedChunk) e
 	if len(chunks) == 0 {
 		return nil
 	}
-	states, err := p.checkChunks(ctx, p.stale.VolumeId, chunks)
+	states, err := p.checkChunks(ctx, p.members.record, chunks)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ type sweepPass struct {
 	deletedCount     int
 	quarantinedBytes int64
 	hasUndecided     bool
+	hasLargeCopies   bool
 	// nextDueDelay is the time until the floor reaches the first chunk that the pass did not check.
 	nextDueDelay time.Duration
 }
@@ -47,7 +48,7 @@ func (w *Worker) sweepVolume(ctx context.Context, request *pb.SweepVolumeRequest
 			return nil, err
 		}
 	}
-	result.QuarantinedBytes = pass.quarantinedBytes
+	result.QuarantinedBytes, result.HasLargeCopies = pass.quarantinedBytes, pass.hasLargeCopies
 	if pass.deletedCount > 0 {
 		w.options.Logger.Info("deleted unreferenced chunks", "volume_id", record.Id, "chunk_count", pass.deletedCount)
 	} else if !pass.hasUndecided {
@@ -60,7 +61,10 @@ func (w *Worker) sweepVolume(ctx context.Context, request *pb.SweepVolumeRequest
 	result.NextSweepDelayUs = max(delay, minSweepDelay, sweepIdleFactor*time.Since(startTime)).Microseconds()
 	if record.IsSealed && !record.IsSwept && !pass.hasUndecided && members.lost|members.unreachable == 0 {
 		// A repair that adds shards raises the generation, so this fails if one has begun since the listing.
-		markSwept := func(updated *pb.Volume) { updated.IsSwept, updated.QuarantinedBytes = true, pass.quarantinedBytes }
+		markSwept := func(updated *pb.Volume) {
+			updated.IsSwept, updated.QuarantinedBytes = true, pass.quarantinedBytes
+			updated.HasLargeCopies = updated.HasLargeCopies || pass.hasLargeCopies && request.RecordsLargeCopies
+		}
 		if result.Volume, err = w.updateRecord(ctx, record, markSwept); err != nil {
 			return nil, err
 		}
@@ -96,7 +100,7 @@ func (w *Worker) runSweepPass(ctx context.Context, members *survey, floor commit
 			batch = append(batch, chunk)
 		}
 		if len(batch) == checkBatchSize || isFinished && len(batch) > 0 {
-			if err := w.sweepBatch(ctx, members.record.Id, cursors, batch, &pass); err != nil {
+			if err := w.sweepBatch(ctx, members.record, cursors, batch, &pass); err != nil {
 				return pass, err
 			}
 			batch = batch[:0]
@@ -105,8 +109,8 @@ func (w *Worker) runSweepPass(ctx context.Context, members *survey, floor commit
 	return pass, nil
 }
 
-func (w *Worker) sweepBatch(ctx context.Context, volumeID uint64, cursors []*cursor, batch []*listedChunk, pass *sweepPass) error {
-	states, err := w.checkChunks(ctx, volumeID, batch)
+func (w *Worker) sweepBatch(ctx context.Context, record *pb.Volume, cursors []*cursor, batch []*listedChunk, pass *sweepPass) error {
+	states, err := w.checkChunks(ctx, record, batch)
 	if err != nil {
 		return err
 	}
@@ -115,6 +119,8 @@ func (w *Worker) sweepBatch(ctx context.Context, volumeID uint64, cursors []*cur
 		switch state {
 		case pb.ChunkState_CHUNK_STATE_RECLAIMABLE:
 			reclaimable = append(reclaimable, batch[index])
+		case pb.ChunkState_CHUNK_STATE_REFERENCED:
+			pass.hasLargeCopies = pass.hasLargeCopies || isLargeCopy(record, batch[index])
 		case pb.ChunkState_CHUNK_STATE_UNDECIDED:
 			pass.hasUndecided = true
 		case pb.ChunkState_CHUNK_STATE_QUARANTINED:

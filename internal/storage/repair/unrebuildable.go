@@ -26,7 +26,7 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 	var states []pb.ChunkState
 	var checkErr error
 	if len(owned) > 0 {
-		states, checkErr = p.checkChunks(ctx, p.record.Id, owned)
+		states, checkErr = p.checkChunks(ctx, p.record, owned)
 	}
 	for index, chunk := range owned {
 		state := pb.ChunkState_CHUNK_STATE_UNDECIDED

@@ -1,5 +1,5 @@
 // Package repair runs the volume planner's tasks on a storage node: it completes members, drops
-// stale ones and sweeps unreferenced chunks. It reaches every disk, its own too, through RPC.
+// stale ones, sweeps unreferenced chunks and re-encodes copies. It reaches every disk, its own too, through RPC.
 //
 // Invariants:
 //
@@ -14,6 +14,8 @@
 //  4. Only a node's own worker puts its disks into an existing record or drops their members, under
 //     one lock per volume. It raises the record's generation before a drop, so no swap that is still
 //     in flight can name the dropped member.
+//  5. A re-encoded chunk is written as a client would write it, so a sealed member refuses it. Its move is proposed only
+//     after every member has synced its shard, and its copies are left to the owner range.
 //
 // A task trusts its request only for what to try, and for facts about named boots, which stay true: a
 // stale or repeated request is harmless.
@@ -41,6 +43,8 @@ var (
 	// It first copies the referenced chunks that only a stale or unchecked member has to the others.
 	DropStaleMember      = rpc.NewMethod[pb.MemberID, pb.VolumeTaskResult](142, rpc.LaneBackground)
 	ExchangeComparedBoot = rpc.NewMethod[pb.ComparedBoot, pb.ComparedBoot](143, rpc.LaneBackground)
+	// ReencodeVolume requires clusterversion.Third.
+	ReencodeVolume = rpc.NewMethod[pb.ReencodeVolumeRequest, pb.VolumeTaskResult](144, rpc.LaneBackground)
 )
 
 // maxBufferedSize bounds the chunk bytes that all repairs of a node have in progress.
@@ -63,6 +67,7 @@ type Metadata interface {
 // ShardRebuilder is the part of *volume.Client that a Worker uses.
 type ShardRebuilder interface {
 	RebuildShard(ctx context.Context, volume *pb.Volume, chunk *pb.ChunkID, chunkSize, slot int) (buffer.Slice, error)
+	EncodeChunk(code *pb.RedundancyCode, data *buffer.Buffer) ([]buffer.Slice, error)
 }
 
 // Options are the dependencies of a Worker.
@@ -104,6 +109,7 @@ func New(options Options) *Worker {
 	RepairMember.Handle(options.Server, bindToLifetime(w, w.repairMember))
 	SweepVolume.Handle(options.Server, bindToLifetime(w, w.sweepVolume))
 	DropStaleMember.Handle(options.Server, bindToLifetime(w, w.dropStaleMember))
+	ReencodeVolume.Handle(options.Server, bindToLifetime(w, w.reencodeVolume))
 	ExchangeComparedBoot.Handle(options.Server, w.exchangeComparedBoot)
 	return w
 }

@@ -31,6 +31,10 @@ type Status struct {
 		Live        bool   `json:"live"`
 		StoredBytes int64  `json:"stored_bytes"`
 	} `json:"nodes"`
+	Volumes struct {
+		ReencodingCount int   `json:"reencoding_count"`
+		ReencodedBytes  int64 `json:"reencoded_bytes"`
+	} `json:"volumes"`
 	Checks json.RawMessage `json:"checks"`
 }
 

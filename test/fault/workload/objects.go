@@ -3,6 +3,8 @@ package workload
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,6 +68,20 @@ func (o *Objects) writeContent(affinity int, content history.Content) *history.O
 		o.writes = append(o.writes, write)
 	}
 	return write
+}
+
+// DeleteRandomObject deletes a version that was written, unless there is none. It must not run concurrently with itself.
+func (o *Objects) DeleteRandomObject(random *rand.Rand) {
+	o.mutex.Lock()
+	if len(o.writes) == 0 {
+		o.mutex.Unlock()
+		return
+	}
+	index := random.IntN(len(o.writes))
+	request := newVersionRead(o.writes[index])
+	o.writes, request.Kind = slices.Concat(o.writes[:index], o.writes[index+1:]), history.DeleteObject
+	o.mutex.Unlock()
+	o.client.Send(0, request)
 }
 
 // Run implements Workload.

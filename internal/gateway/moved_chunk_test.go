@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// moveLargeChunks re-encodes them, and deletes their copies at once.
+func (c *fakeCluster) moveLargeChunks() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for address, chunk := range maps.Clone(c.chunks) {
+		if object.IsSmallChunk(address.Size) {
+			continue
+		}
+		move := &pb.MoveChunk{
+			Chunk:          &pb.ChunkReference{Owner: chunk.owner, WriteId: address.WriteID[:], ChunkIndex: address.Index},
+			SourceVolumeId: address.VolumeID, TargetVolumeId: address.VolumeID + 1000, ReencodingUptimeUs: c.uptime.Load(),
+		}
+		command := &pb.Command{Time: c.GetTime(), RequiredVersion: clusterversion.Third, Operation: &pb.Command_MoveChunk{MoveChunk: move}}
+		require.Nil(c.t, c.store.ApplyCommand(chunk.owner.RangeKey, command).Error)
+		delete(c.chunks, address)
+		address.VolumeID = move.TargetVolumeId
+		c.chunks[address] = chunk
+	}
+}
+
+func TestDownloadOutlastsTheCopiesOfReencodedChunks(t *testing.T) {
+	parts := [][]byte{generateBytes(200 << 10), generateBytes(10), generateBytes(maxReadAheadSize + object.ChunkSize)}
+	expected := slices.Concat(parts...)
+	for name, write := range map[string]func(*Gateway){
+		"put":       func(g *Gateway) { putBytes(t, g, testName.Key, expected) },
+		"multipart": func(g *Gateway) { putParts(t, g, parts) },
+	} {
+		c, g := newFakeCluster(t)
+		write(g)
+		result, err := g.GetObject(t.Context(), &GetObjectRequest{VersionName: VersionName{ObjectName: testName}})
+		require.NoError(t, err)
+		var actual bytes.Buffer
+		_, err = io.CopyN(&actual, result.Body, 1000)
+		require.NoError(t, err)
+		c.moveLargeChunks()
+		_, err = actual.ReadFrom(result.Body)
+		result.Body.Close()
+		require.NoError(t, err, name)
+		require.True(t, bytes.Equal(expected, actual.Bytes()), name)
+	}
+}

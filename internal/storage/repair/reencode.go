@@ -1,0 +1,176 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	// maxMoveCount is the number of chunks that one task re-encodes at a time.
+	maxMoveCount = 8
+	// moveBufferFactor times a chunk's size covers the copy that is read, the encoder's input and the parity shards.
+	moveBufferFactor = 3
+)
+
+func isLargeCopy(record *pb.Volume, chunk *listedChunk) bool {
+	return record.Code.GetDataCount() == 1 && !object.IsSmallChunk(chunk.header.ChunkSize)
+}
+
+func (w *Worker) reencodeVolume(ctx context.Context, request *pb.ReencodeVolumeRequest) (*pb.VolumeTaskResult, error) {
+	source, err := w.options.Metadata.GetVolume(ctx, request.VolumeId)
+	if err != nil {
+		return nil, err
+	}
+	result := &pb.VolumeTaskResult{Volume: source}
+	chunks, err := w.listLargeCopies(ctx, source, result)
+	if err == nil && request.TargetVolumeId != 0 {
+		result.ReencodedBytes, err = w.moveChunks(ctx, source, request.TargetVolumeId, chunks)
+	} else if err == nil && source.HasLargeCopies && len(chunks) == 0 && !result.HasUndecidedCopies {
+		result.Volume, err = w.updateRecord(ctx, source, func(updated *pb.Volume) { updated.HasLargeCopies = false })
+	}
+	if err != nil {
+		return nil, err
+	}
+	result.UptimeUs = w.options.Cluster.GetTime().GetUptimeUs()
+	return result, nil
+}
+
+// listLargeCopies returns the referenced large chunks that have an intact copy, and describes them in result.
+// A member of 8 GiB has at most 65,536.
+func (w *Worker) listLargeCopies(ctx context.Context, source *pb.Volume, result *pb.VolumeTaskResult) ([]*listedChunk, error) {
+	if !source.IsSealed {
+		return nil, object.NewError(object.Conflict, "volume %d is not sealed", source.Id)
+	}
+	members := w.surveyMembers(ctx, source, 0, rpc.SealMember)
+	if count := members.present.getCount(); count < len(source.Members) {
+		return nil, object.NewError(object.ServiceUnavailable, "%d of the %d members of volume %d answer", count, len(source.Members), source.Id)
+	}
+	var listed, referenced []*listedChunk
+	for cursors := members.openCursors(); ; {
+		chunk, err := w.readNextChunk(ctx, cursors)
+		if err != nil {
+			return nil, err
+		} else if chunk == nil {
+			break
+		}
+		if chunk.header.Chunk.GetOwner() != nil && chunk.intact != 0 && isLargeCopy(source, chunk) {
+			listed = append(listed, chunk)
+		}
+	}
+	states, err := w.checkChunks(ctx, source, listed)
+	for index, state := range states {
+		if state == pb.ChunkState_CHUNK_STATE_REFERENCED {
+			referenced, result.CopiedBytes = append(referenced, listed[index]), result.CopiedBytes+int64(listed[index].header.ChunkSize)
+		}
+		result.HasUndecidedCopies = result.HasUndecidedCopies || state == pb.ChunkState_CHUNK_STATE_UNDECIDED
+	}
+	return referenced, err
+}
+
+// moveChunks returns the size of the chunks that have moved. It leaves the others to another target once
+// half of this one's time before the commit floor has passed.
+func (w *Worker) moveChunks(ctx context.Context, source *pb.Volume, targetID uint64, chunks []*listedChunk) (int64, error) {
+	target, err := w.options.Metadata.GetVolume(ctx, targetID)
+	if err != nil {
+		return 0, err
+	}
+	if target.ReencodingUptimeUs == 0 || slices.ContainsFunc(target.Members, func(member *pb.VolumeMember) bool { return member.DiskId == 0 }) {
+		return 0, object.NewError(object.InvalidArgument, "volume %d was not opened for re-encoding, or has a vacant slot", targetID)
+	}
+	var movedSize atomic.Int64
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxMoveCount)
+	for _, chunk := range chunks {
+		floor, err := w.getCommitFloor()
+		if err != nil || floor.uptime+floor.lag/2 > target.ReencodingUptimeUs || groupContext.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			isMoved, err := w.moveChunk(groupContext, source, target, chunk)
+			if isMoved {
+				movedSize.Add(int64(chunk.header.ChunkSize))
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return movedSize.Load(), err
+}
+
+// moveChunk skips a chunk that has been deleted, replaced or damaged since it was listed.
+func (w *Worker) moveChunk(ctx context.Context, source, target *pb.Volume, chunk *listedChunk) (isMoved bool, err error) {
+	size := min(moveBufferFactor*int64(chunk.header.ChunkSize), maxBufferedSize)
+	if err := w.bufferedBytes.Acquire(ctx, size); err != nil {
+		return false, err
+	}
+	defer w.bufferedBytes.Release(size)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	data := w.readCopy(ctx, source, chunk)
+	if data == nil {
+		return false, ctx.Err()
+	}
+	defer data.Release()
+	if err := w.writeCodedShards(ctx, target, chunk.header, data); err != nil {
+		return false, err
+	}
+	move := &pb.MoveChunk{
+		Chunk: chunk.header.Chunk, SourceVolumeId: source.Id, TargetVolumeId: target.Id, ReencodingUptimeUs: target.ReencodingUptimeUs,
+	}
+	_, err = w.options.Metadata.Propose(ctx, move.Chunk.Owner.RangeKey, &pb.Command{
+		Time: w.options.Cluster.GetTime(), RequiredVersion: clusterversion.Third, Operation: &pb.Command_MoveChunk{MoveChunk: move},
+	})
+	if errors.Is(err, object.Conflict) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// readCopy returns the verified bytes of chunk, or nil if no member can supply them. It tries the local member first.
+func (w *Worker) readCopy(ctx context.Context, source *pb.Volume, chunk *listedChunk) *buffer.Buffer {
+	firstSlot := max(0, slices.IndexFunc(source.Members, func(member *pb.VolumeMember) bool { return member.Address == w.address }))
+	for offset := range source.Members {
+		slot := (firstSlot + offset) % len(source.Members)
+		if !chunk.intact.hasSlot(slot) {
+			continue
+		}
+		request := &pb.ReadShardRequest{Member: getMemberID(source, slot), Chunk: getChunkID(chunk.header.Chunk), IsRepair: true}
+		_, content, err := rpc.ReadShard.WithLane(rpc.LaneBulk).
+			CallWithPayload(ctx, w.options.Client, source.Members[slot].Address, request, buffer.Slice{})
+		if err == nil && len(content.Bytes) == int(chunk.header.ChunkSize) {
+			data := buffer.Get(len(content.Bytes))
+			copy(data.Bytes, content.Bytes)
+			content.Release()
+			return data
+		}
+		content.Release()
+	}
+	return nil
+}
+
+// writeCodedShards returns nil once every member of target has synced its shard of data.
+func (w *Worker) writeCodedShards(ctx context.Context, target *pb.Volume, header *pb.ShardHeader, data *buffer.Buffer) error {
+	shards, err := w.options.Volumes.EncodeChunk(target.Code, data)
+	var group errgroup.Group
+	for slot, shard := range shards {
+		group.Go(func() error {
+			defer shard.Release()
+			if err != nil {
+				return nil
+			}
+			request := &pb.WriteShardRequest{Member: getMemberID(target, slot), Header: header, IsBackground: true}
+			return w.sendShard(ctx, rpc.LaneBulk, target.Members[slot].Address, request, shard)
+		})
+	}
+	return errors.Join(group.Wait(), err)
+}

@@ -1,0 +1,110 @@
+package repair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/storage/repair"
+)
+
+const targetVolumeID = 2
+
+// startReencoding returns a cluster with large chunks in a sealed, replicated volume, whose write IDs are
+// behind the floor, and an open 2+2 target.
+func startReencoding(t *testing.T, chunkCount int) (*cluster, []*testChunk) {
+	c := newCluster(t, 4)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(chunkCount, codedSize)
+	c.storeChunks(3, smallSize)
+	c.storePartialChunk(codedSize, 0, 1, 2)
+	c.sealRecord()
+	c.advanceUptime(2 * commitFloor)
+	target := &pb.Volume{
+		Id: targetVolumeID, Generation: 1, Code: &pb.RedundancyCode{DataCount: 2, ParityCount: 2}, ReencodingUptimeUs: c.GetTime().UptimeUs,
+	}
+	for slot, n := range c.nodes {
+		request := &pb.OpenMemberRequest{Member: &pb.MemberID{DiskId: n.diskID, VolumeId: target.Id}, BootId: n.bootID, Slot: uint32(slot)}
+		_, err := rpc.OpenMember.Call(t.Context(), c.client, n.address, request)
+		require.NoError(t, err)
+		target.Members = append(target.Members, &pb.VolumeMember{DiskId: n.diskID, Address: n.address})
+	}
+	require.NoError(t, c.PutVolume(t.Context(), target))
+	return c, chunks
+}
+
+func (c *cluster) reencodeVolume(targetID uint64) (*pb.VolumeTaskResult, error) {
+	request := &pb.ReencodeVolumeRequest{VolumeId: volumeID, TargetVolumeId: targetID}
+	return repair.ReencodeVolume.Call(c.t.Context(), c.client, c.nodes[0].address, request)
+}
+
+// sweepTarget returns the stored bytes of one member before the sweep.
+func (c *cluster) sweepTarget() int64 {
+	result, err := repair.SweepVolume.Call(c.t.Context(), c.client, c.nodes[1].address, &pb.SweepVolumeRequest{VolumeId: targetVolumeID})
+	assert.NoError(c.t, err)
+	return result.GetMemberSize()
+}
+
+func (c *cluster) requireReferencedIn(expectedID uint64, chunks []*testChunk) {
+	for _, chunk := range chunks {
+		c.runLocked(func() { chunk.volumeID = c.referenced[object.WriteID(chunk.reference.WriteId)] })
+		require.Equal(c.t, expectedID, chunk.volumeID)
+	}
+	c.requireComplete(chunks...)
+}
+
+func TestReencodedShardsSurviveASweepBeforeTheirMove(t *testing.T) {
+	t.Parallel()
+	c, chunks := startReencoding(t, 12)
+	request := &pb.SweepVolumeRequest{VolumeId: volumeID, RecordsLargeCopies: true}
+	_, err := repair.SweepVolume.Call(t.Context(), c.client, c.nodes[0].address, request)
+	require.NoError(t, err)
+	require.True(t, c.getRecord().HasLargeCopies, "the sweep finds what no gateway has reported")
+	c.flipBit(0, chunks[0].content)
+	c.runLocked(func() { c.beforeMove = func(*pb.MoveChunk) { c.sweepTarget() } })
+
+	result, err := c.reencodeVolume(targetVolumeID)
+	require.NoError(t, err)
+	require.Equal(t, result.CopiedBytes, result.ReencodedBytes)
+	c.requireReferencedIn(targetVolumeID, chunks)
+	require.Equal(t, len(chunks)+3, c.countShards(1), "only the owner range deletes the copies")
+
+	result, err = c.reencodeVolume(0)
+	require.NoError(t, err)
+	require.Zero(t, result.CopiedBytes)
+	require.False(t, c.getRecord().HasLargeCopies)
+}
+
+func TestMoveThatArrivesAfterTheSweepLeavesTheCopiesReferenced(t *testing.T) {
+	t.Parallel()
+	c, chunks := startReencoding(t, 1)
+	c.runLocked(func() {
+		c.beforeMove = func(*pb.MoveChunk) {
+			c.advanceUptime(commitFloor + time.Second)
+			assert.Positive(t, c.sweepTarget())
+		}
+	})
+	result, err := c.reencodeVolume(targetVolumeID)
+	require.NoError(t, err)
+	require.Zero(t, result.ReencodedBytes)
+	require.Zero(t, c.sweepTarget())
+	c.requireReferencedIn(volumeID, chunks)
+}
+
+// A repair seals the members before it lists them, and would miss a later shard.
+func TestNoChunkMovesToATargetWithASealedMember(t *testing.T) {
+	t.Parallel()
+	c, chunks := startReencoding(t, 2)
+	_, err := rpc.SealMember.Call(t.Context(), c.client, c.nodes[3].address, &pb.MemberID{DiskId: c.nodes[3].diskID, VolumeId: targetVolumeID})
+	require.NoError(t, err)
+	_, err = c.reencodeVolume(targetVolumeID)
+	require.ErrorIs(t, err, object.MemberSealed)
+	_, err = c.reencodeVolume(volumeID)
+	require.ErrorIs(t, err, object.InvalidArgument)
+	c.requireReferencedIn(volumeID, chunks)
+}
