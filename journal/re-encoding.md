@@ -35,11 +35,15 @@ range's floor has passed it, and until then `CheckChunks` calls nothing in that 
 | The version is deleted, the upload aborted, or the part replaced, first | `Conflict`. A move under a garbage record would escape a reclaimer that has read the addresses. |
 | Complete or a split | The move reads the part wherever it is, and writes it to the part log, its pack or its own record. |
 | The move commits | A garbage record, named by a digest of the old address, owns the copies, and keeps the sweeper from them during the reclaim delay. |
-| A majority is rolled back | The target's start is quarantined like that of a write. No test covers this. |
+| A majority is rolled back | Within the reclaim delay, the part refers to its copies again. A longer rollback is noticed by the witnesses; see below. |
 | A download outlasts the reclaim delay | After a failed read, the gateway reads the part records again. |
 
 The last row was not in the first design. The reclaim delay had only to cover downloads of deleted versions, and a live version of 5 GiB at
 1 MB/s takes 90 minutes.
+
+One loss is new, and lies beyond the failure of a minority. If an operator accepts the loss of a rollback that undoes a move whose copies
+are gone, an old version becomes unreadable. The remedy in `status` says so. The target's shards are kept if its start is in a quarantine,
+but the settled uptime does not wait for re-encodings, and nothing links such shards again.
 
 ## Finding the chunks
 

@@ -3,7 +3,8 @@ package witness
 import "github.com/rangestore/rangestore/internal/pb"
 
 const remedyAcceptLoss = "Only if all that fails, run `rangestore node confirm-disk --all --accept-loss`. That loses the writes " +
-	"and locks that the running nodes lack, with their bytes, and the absent metadata nodes may then return only with empty directories."
+	"and locks that the running nodes lack, with their bytes, and any older object that was re-encoded since. " +
+	"The absent metadata nodes may then return only with empty directories."
 
 // DescribeObstacle returns the health check, without findings, that reports stores with obstacle, or nil.
 func DescribeObstacle(obstacle pb.BootObstacle) *pb.HealthCheck {
