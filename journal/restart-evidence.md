@@ -28,6 +28,11 @@ restored disks elected a leader in an idle range, where no progress differs, and
 The position is that of the last applied entry, not of the last command; otherwise idle ranges still fork. A store without evidence also votes nowhere while
 any of its ranges lacks its witnessed entry on all voters that answer. Otherwise the ranges that are not behind would run on, and outdate the newer disks.
 
+A copy of all disks can still serve, since its witnesses agree with it. One of its disks, left beside two current ones, could win by its term, or even hold other entries
+at the same terms and indexes. Marks therefore carry the eras, and a store does not vote if it was in another era at the same progress, or if its log is
+ahead of the witnessed entry without containing it. It reports its logs as empty, so the others recover without it. At first a proven disk skipped this comparison; a script
+showed that the copy's own mark and a confirmation prove it.
+
 ## Evidence
 
 | Question | Decision |
@@ -55,15 +60,38 @@ A plain confirmation resumes it only if all witnesses answer and none objects an
 ## Checking
 
 The model check has 10 witnesses of which 5 are listed, replaces them, restores one, loses answers, moves nodes between two hosts, erases host memory, and stops nodes cleanly. A fifth
-of its schedules stays at cluster version 2, and a fifth reaches version 3 on the way. 3,000 schedules had no failure, with 36,254 writes, 5,934 restores of two disks,
-679 replaced witnesses, 3,508 crashes of proven boots and 2,717 refused rollbacks.
+of its schedules stays at cluster version 2, and a fifth reaches version 3 on the way. 5,000 schedules had no failure, with 61,825 writes, 9,033 restores of two disks,
+1,153 replaced witnesses, 5,913 crashes of proven boots and 4,519 refused rollbacks.
 
-Random schedules expose the removal of the boot numbers and of the count within seconds. "Evidence ends an unfinished recovery" took hundreds of schedules, so it and five other rules have scripts.
+Random schedules expose the removal of the boot numbers and of the count within seconds. "Evidence ends an unfinished recovery" took hundreds of schedules, so it and the other rules have scripts.
+Of 19 further mutations of the source, the scripts at first caught 12; they now catch all.
 Most schedules must lose their marks: otherwise the witnessed positions prevent the loss that a broken rule would cause, and hide it.
+
+On one machine, 7 + 8 nodes with 5 replicas were killed under the main job with 300 agents, and the controller's node and one storage node stayed down. All 30 ranges
+served after 4.7 to 5.7 s in 4 runs, and none of 12,437 acknowledged versions of a second client was missing.
 
 ## Not covered
 
 - An image from before the first number is noticed only if a peer that answers it is numbered, which all are within about a second of `init` or `upgrade finalize`.
 - A boot that the operator has let skip its witnesses is numbered at those that answer, and at the others when they return.
-- A copy that has *served*, because its witnesses were restored with it, and is later mixed with current disks, can win an election by its term. Followers
-  refuse appends that contradict what they have committed, but nothing repairs that range.
+- A diverged disk is recognized only once the witnesses have answered it. Descriptors that it has sent before then, of moves in the other copy, are believed.
+  It is not recognized at all if none of its ranges has durably applied a command in that copy, and their logs match the witnessed terms and indexes.
+  An era without progress may also be one that a lagging replica saw before it was replaced; telling them apart needs the era's log index.
+
+## Resuming with 4 of 5 after a power loss: not built
+
+A power loss leaves no evidence, and two of the four could be restored. They could resume if every acknowledged write were on 4 replicas, or else synced at the witnesses.
+
+A prototype of the first half made a leader apply an entry only once 4 members had it, unless fewer were live. The main job ran with 300 agents for 10 s on 5 + 4 nodes,
+alternately, on 16 cores that other work kept at a load average of 75 to 110:
+
+| Parts per second | Runs |
+|---|---|
+| Commit on 3 | 6,098, 4,764, 9,916, 4,987, 9,873 |
+| Apply on 4 | 7,550, 8,198, 5,414, 9,075, 7,209 |
+
+The noise is twenty times the 5% that the rule may cost, so this neither supports the design nor rules it out. Not measured: separate machines, a slow or absent replica, and
+the synced witnesses, whose hard disks would be in every commit while two replicas are slow.
+
+Nothing of it is model-checked, and on paper it needs more than the acknowledgments. Reads must not show an entry that only 3 have. And the absent replica may lead a term in
+which only the two restored ones have voted, which the term fence of recovery cannot bound, so elections need 4 votes or the witnesses too.

@@ -31,6 +31,8 @@ func describeAbsence(replica *pb.ReplicaDescriptor, status *pb.LocalStatus) stri
 		return status.Name + " has lost its store"
 	case status.BootObstacle == pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK:
 		return status.Name + " has a stale disk"
+	case status.BootObstacle == pb.BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK:
+		return status.Name + " has a diverged disk"
 	default:
 		return ""
 	}

@@ -37,7 +37,8 @@ func makeEmptyCheck(definition *pb.HealthCheck) Check {
 // diagnoseObstacles reports the first of these that any store has. The later ones follow from it.
 func diagnoseObstacles(probes []probe) []Check {
 	for _, obstacle := range []pb.BootObstacle{
-		pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK, pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK,
+		pb.BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK, pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK,
+		pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK,
 	} {
 		check := makeEmptyCheck(witness.DescribeObstacle(obstacle))
 		for _, result := range probes {

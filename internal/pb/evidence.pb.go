@@ -34,6 +34,8 @@ const (
 	BootObstacle_BOOT_OBSTACLE_ROLLED_BACK BootObstacle = 2
 	// The disk is proven to be old, so a confirmation does not end its recovery.
 	BootObstacle_BOOT_OBSTACLE_STALE_DISK BootObstacle = 3
+	// The disk has committed other entries than the witnesses know, as in a copy of the cluster that has served.
+	BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK BootObstacle = 4
 )
 
 // Enum value maps for BootObstacle.
@@ -43,12 +45,14 @@ var (
 		1: "BOOT_OBSTACLE_ABSENT_WITNESSES",
 		2: "BOOT_OBSTACLE_ROLLED_BACK",
 		3: "BOOT_OBSTACLE_STALE_DISK",
+		4: "BOOT_OBSTACLE_DIVERGED_DISK",
 	}
 	BootObstacle_value = map[string]int32{
 		"BOOT_OBSTACLE_NONE":             0,
 		"BOOT_OBSTACLE_ABSENT_WITNESSES": 1,
 		"BOOT_OBSTACLE_ROLLED_BACK":      2,
 		"BOOT_OBSTACLE_STALE_DISK":       3,
+		"BOOT_OBSTACLE_DIVERGED_DISK":    4,
 	}
 )
 
@@ -381,12 +385,13 @@ const file_evidence_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
-	"\x0fabstention_term\x18\x03 \x01(\x04R\x0eabstentionTerm*\x87\x01\n" +
+	"\x0fabstention_term\x18\x03 \x01(\x04R\x0eabstentionTerm*\xa8\x01\n" +
 	"\fBootObstacle\x12\x16\n" +
 	"\x12BOOT_OBSTACLE_NONE\x10\x00\x12\"\n" +
 	"\x1eBOOT_OBSTACLE_ABSENT_WITNESSES\x10\x01\x12\x1d\n" +
 	"\x19BOOT_OBSTACLE_ROLLED_BACK\x10\x02\x12\x1c\n" +
-	"\x18BOOT_OBSTACLE_STALE_DISK\x10\x03B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x18BOOT_OBSTACLE_STALE_DISK\x10\x03\x12\x1f\n" +
+	"\x1bBOOT_OBSTACLE_DIVERGED_DISK\x10\x04B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_evidence_proto_rawDescOnce sync.Once

@@ -218,9 +218,11 @@ type Mark struct {
 	// Only in History.forgotten_mark: it was found before the system range had resumed, which may be as old.
 	BlocksSystemRange bool `protobuf:"varint,6,opt,name=blocks_system_range,json=blocksSystemRange,proto3" json:"blocks_system_range,omitempty"`
 	// From cluster version 3: a committed log position of the range that had these keys.
-	RangeId       uint64 `protobuf:"varint,7,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	Term          uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
+	RangeId uint64 `protobuf:"varint,7,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Term    uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
+	Index   uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
+	// With a position: History.eras.
+	Eras          []*Era `protobuf:"bytes,10,rep,name=eras,proto3" json:"eras,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *Mark) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *Mark) GetEras() []*Era {
+	if x != nil {
+		return x.Eras
+	}
+	return nil
 }
 
 // HistoryChange is a log entry that package replica applies itself.
@@ -1074,7 +1083,7 @@ const file_witness_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x04eras\x18\x02 \x03(\v2\x0f.rangestore.EraR\x04eras\x12\x19\n" +
 	"\bboot_ids\x18\x03 \x03(\x06R\abootIds\x127\n" +
-	"\x0eforgotten_mark\x18\x04 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\"\xfa\x01\n" +
+	"\x0eforgotten_mark\x18\x04 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\"\x9f\x02\n" +
 	"\x04Mark\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x14\n" +
@@ -1084,7 +1093,9 @@ const file_witness_proto_rawDesc = "" +
 	"\x13blocks_system_range\x18\x06 \x01(\bR\x11blocksSystemRange\x12\x19\n" +
 	"\brange_id\x18\a \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\t \x01(\x04R\x05index\"\xaa\x02\n" +
+	"\x05index\x18\t \x01(\x04R\x05index\x12#\n" +
+	"\x04eras\x18\n" +
+	" \x03(\v2\x0f.rangestore.EraR\x04eras\"\xaa\x02\n" +
 	"\rHistoryChange\x12\x19\n" +
 	"\bboot_ids\x18\x01 \x03(\x06R\abootIds\x12\x15\n" +
 	"\x06era_id\x18\x02 \x01(\x06R\x05eraId\x12\x1f\n" +
@@ -1184,23 +1195,24 @@ var file_witness_proto_goTypes = []any{
 var file_witness_proto_depIdxs = []int32{
 	1,  // 0: rangestore.History.eras:type_name -> rangestore.Era
 	3,  // 1: rangestore.History.forgotten_mark:type_name -> rangestore.Mark
-	3,  // 2: rangestore.HistoryChange.forgotten_mark:type_name -> rangestore.Mark
-	2,  // 3: rangestore.Claim.history:type_name -> rangestore.History
-	5,  // 4: rangestore.WitnessRequest.claims:type_name -> rangestore.Claim
-	3,  // 5: rangestore.WitnessResponse.conflicts:type_name -> rangestore.Mark
-	16, // 6: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
-	5,  // 7: rangestore.BootRequest.spans:type_name -> rangestore.Claim
-	16, // 8: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
-	3,  // 9: rangestore.BootResponse.marks:type_name -> rangestore.Mark
-	3,  // 10: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
-	16, // 11: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
-	11, // 12: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
-	15, // 13: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 2: rangestore.Mark.eras:type_name -> rangestore.Era
+	3,  // 3: rangestore.HistoryChange.forgotten_mark:type_name -> rangestore.Mark
+	2,  // 4: rangestore.Claim.history:type_name -> rangestore.History
+	5,  // 5: rangestore.WitnessRequest.claims:type_name -> rangestore.Claim
+	3,  // 6: rangestore.WitnessResponse.conflicts:type_name -> rangestore.Mark
+	16, // 7: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
+	5,  // 8: rangestore.BootRequest.spans:type_name -> rangestore.Claim
+	16, // 9: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
+	3,  // 10: rangestore.BootResponse.marks:type_name -> rangestore.Mark
+	3,  // 11: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
+	16, // 12: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
+	11, // 13: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
+	15, // 14: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }

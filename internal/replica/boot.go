@@ -75,6 +75,9 @@ type Boot struct {
 	recovered map[uint64]*pb.RecoveredRecord
 	// isVersionReached is set once the cluster is known to have version 3.
 	isVersionReached atomic.Bool
+	// loggedCount belongs to FinishRound.
+	loggedCount    int
+	hasDivergedLog atomic.Bool
 
 	mutex   sync.Mutex
 	tracker *evidence.Tracker
@@ -132,6 +135,9 @@ func (b *Boot) closeEvidence(hasFailed bool) (err error) {
 
 func (b *Boot) getVerdict() *evidence.Verdict { return b.verdict.Load() }
 
+// isDiverged reports whether the store holds another history than its witnesses. It then reports its logs as empty.
+func (b *Boot) isDiverged() bool { return b.hasDivergedLog.Load() && !b.getVerdict().MayVote }
+
 // updateTracker runs change under the mutex, and publishes the verdict.
 func (b *Boot) updateTracker(change func(*evidence.Tracker)) {
 	b.mutex.Lock()
@@ -144,7 +150,7 @@ func (b *Boot) updateTracker(change func(*evidence.Tracker)) {
 	b.mutex.Unlock()
 	if hasChanged {
 		b.store.logger.Info("the boot has advanced", "may_vote", next.MayVote, "is_numbered", next.IsNumbered,
-			"is_proven_current", len(next.ProvenBootIDs) > 0, "is_stale", next.IsStale, "witness_count", len(next.WitnessAddresses))
+			"is_proven_current", len(next.ProvenBootIDs) > 0, "is_stale", next.IsStale)
 		b.store.scheduleAllReplicas()
 	}
 }
@@ -211,7 +217,15 @@ func (b *Boot) PlanRound() (*BootRound, error) {
 
 // FinishRound takes the responses to round, by address.
 func (b *Boot) FinishRound(round *BootRound, answers map[string]*pb.BootResponse) {
-	b.updateTracker(func(tracker *evidence.Tracker) { tracker.RecordAnswers(round.Round, answers) })
+	var acknowledgedCount int
+	b.updateTracker(func(tracker *evidence.Tracker) {
+		tracker.RecordAnswers(round.Round, answers)
+		acknowledgedCount = tracker.GetAcknowledgedCount()
+	})
+	if acknowledgedCount > b.loggedCount {
+		b.loggedCount = acknowledgedCount
+		b.store.logger.Info("the boot is registered", "witness_count", acknowledgedCount)
+	}
 }
 
 func (b *Boot) summarizeReplicas(verdict *evidence.Verdict) evidence.Progress {
@@ -219,17 +233,22 @@ func (b *Boot) summarizeReplicas(verdict *evidence.Verdict) evidence.Progress {
 	progress := evidence.Progress{CanVote: len(routes) == 0, IsRecovered: true}
 	for _, entry := range routes {
 		current := entry.replica.getStatus()
-		// A replica that has not seen its floor yet may lack it.
-		lacksFloor := verdict.Floors[entry.replica.rangeID] != nil && current.floor != floorReached
-		progress.LacksWitnessedEntry = progress.LacksWitnessedEntry || lacksFloor
+		if verdict.Floors[entry.replica.rangeID] != nil {
+			progress.LacksWitnessedEntry = progress.LacksWitnessedEntry || current.floor != floorReached
+			progress.MayHaveDiverged = progress.MayHaveDiverged || current.floor == floorAbsent
+		}
 		progress.CanVote = progress.CanVote || current.hasFinishedRounds
 		progress.IsRecovered = progress.IsRecovered && !current.isRecovering
 	}
+	progress.MayHaveDiverged = progress.MayHaveDiverged || b.hasDivergedLog.Load()
 	return progress
 }
 
 // GetObstacle returns what the store's replicas wait for, besides absent voters.
 func (b *Boot) GetObstacle() pb.BootObstacle {
+	if b.isDiverged() {
+		return pb.BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK
+	}
 	isRecovering := false
 	for _, entry := range b.store.registry.listRoutes() {
 		current := entry.replica.getStatus()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica/evidence"
 )
 
 // withNumbering runs script at cluster version 3. The witnesses get no marks, so that only the evidence protects a write.
@@ -223,6 +225,7 @@ func TestAbsentWitnessesAreExcusedByAMarkOrExplicitly(t *testing.T) {
 		s.cutPower(0, 2)
 		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true}, 0, 2)
 		require.False(t, s.tryWriteAmong(key, 0, 2))
+		require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, s.nodes[0].boot.GetObstacle())
 		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true, SkipAbsentWitnesses: true}, 0, 2)
 		require.True(t, s.tryWriteAmong(key, 0, 2))
 	}))
@@ -243,8 +246,183 @@ func TestAcceptedLossSupersedesTheMarks(t *testing.T) {
 		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true, AcceptLoss: true}, s.listAll()...)
 		require.True(t, s.tryWriteAmong(key, s.listAll()...))
 		require.False(t, s.isLastEraIntact)
+		require.Greater(t, s.findLeader(key).findReplica(key).log.last.term, uint64(1000), "a returning log must lose every election")
 		s.runTicks(recoveryTestTicks, s.listAll()...)
 		s.cutPower(s.listAll()...)
 		require.True(t, s.tryWriteAmong(key, s.listAll()...))
 	}))
+}
+
+// A copy of all disks, those of the witnesses included, has served for a while. One of its metadata disks stays in place afterward.
+func TestDiskOfACopyThatHasServedDoesNotVote(t *testing.T) {
+	// With clean copies on other hosts, both histories have the same terms.
+	for _, c := range []struct {
+		writeCount int
+		isClean    bool
+	}{{0, false}, {1, false}, {4, false}, {1, true}, {4, true}} {
+		requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+			copies, copiedWitnesses := s.takeImages(s.listAll()...), map[string]*simulatedWitness{}
+			if c.isClean {
+				for index, node := range s.nodes {
+					copies[index] = node.stopCleanly()
+				}
+			}
+			for address, w := range s.witnesses {
+				copiedWitnesses[address] = w.cloneWitness()
+			}
+			s.areMarksLost = false
+			s.restartNodes(copies, s.listAll()...)
+			for range 3 {
+				require.True(t, s.tryWriteAmong(key, s.listAll()...))
+			}
+			disks, witnesses, acknowledged := s.takeImages(0, 1), s.witnesses, s.acknowledged
+
+			s.isRolledBack, s.witnesses, s.acknowledged = true, copiedWitnesses, map[string]uint64{}
+			for _, node := range s.nodes {
+				if c.isClean {
+					node.host = simulatedHost{}
+				}
+			}
+			s.restartNodes(copies, s.listAll()...)
+			s.runTicks(recoveryTestTicks, s.listAll()...)
+			for range c.writeCount {
+				require.True(t, s.tryWriteAmong(key, s.listAll()...))
+			}
+
+			s.runTicks(recoveryTestTicks, s.listAll()...)
+			disks[2] = s.nodes[2].stopCleanly()
+			s.witnesses, s.acknowledged = witnesses, acknowledged
+			s.restartNodes(disks, s.listAll()...)
+			s.nodes[2].confirmDisk()
+			require.True(t, s.tryWriteAmong(key, s.listAll()...), "%+v", c)
+			require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK, s.nodes[2].boot.GetObstacle(), "%+v", c)
+			s.nodes[2].eraseDisk()
+			s.findLeader(key).startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()...)})
+		}))
+	}
+}
+
+// No witness has seen the write, so its loss goes unnoticed. The new era must then quarantine its chunks.
+func TestUnnoticedRollbackIsNeverIntact(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		images := s.takeImages(s.listAll()...)
+		require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess())
+		s.isRolledBack = true
+		s.restartNodes(images, s.listAll()...)
+		clear(s.acknowledged)
+		require.True(t, s.tryWriteAmong(key, s.listAll()...))
+		require.False(t, s.isLastEraIntact)
+	}))
+}
+
+// The image lacks only a snapshot, whose response was an acknowledgment too.
+func TestSnapshotAdvancesTheMark(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		for range 3 {
+			require.True(t, s.writeAmong(key, 1, 2).isSuccess())
+		}
+		s.inFlight = nil
+		s.nodes[1].forceTruncation(key)
+		var before evidence.Mark
+		s.onSnapshotRequest = func(request *pb.SnapshotRequest) {
+			if request.IsLast {
+				recipient := s.nodes[0]
+				before = recipient.host[recipient.storeID].ReadMark()
+				_, err := recipient.snapshots.handleRequest(request.CloneVT())
+				require.NoError(t, err)
+				require.Greater(t, recipient.host[recipient.storeID].ReadMark().Sequence, before.Sequence)
+			}
+		}
+		s.runTicks(recoveryTestTicks, s.listAll()...)
+		require.NotZero(t, before)
+	}))
+}
+
+// Only the range of key was rolled back. If the other one served, its progress would outdate the newer disks.
+func TestRestoredStoresServeNoRangeWhileOneIsBehind(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		otherKey := keys.SpaceObject.GetSpan().Start
+		s.nodes[1].startChange(key, &pb.ChangeRangeRequest{SplitKey: key})
+		s.runTicks(recoveryTestTicks, s.listAll()...)
+		images := s.takeImages(s.listAll()...)
+		require.True(t, s.tryWriteAmong(key, s.listAll()...))
+		s.publishMarks(s.listAll()...)
+		newer := s.takeImages(s.listAll()...)
+		s.restartNodes(images, s.listAll()...)
+		s.cutPower(s.listAll()...)
+		require.False(t, s.tryWriteAmong(otherKey, s.listAll()...))
+		s.restartNodes(newer, s.listAll()...)
+	}))
+}
+
+// Node 0 has forgotten a vote, and crashes after its recovery. It must still abstain in the term that it has fenced.
+func TestProvenRestartKeepsTheAbstention(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		s.cutPower(0)
+		s.runTicks(recoveryTestTicks, s.listAll()...)
+		expected := s.nodes[0].findReplica(key).recovery.abstentionTerm
+		require.NotZero(t, expected)
+		s.restartNodes(nil, 0)
+		require.True(t, s.tryWriteAmong(key, 0, 1))
+		require.Equal(t, expected, s.nodes[0].findReplica(key).recovery.abstentionTerm)
+	}))
+}
+
+// Otherwise the image with the clean shutdown would lack the write, and no witness would object to it.
+func TestRestartedStoreDoesNotVoteBeforeItIsNumbered(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		s.setWitnessesDown(0, 1, 2)
+		s.cutPower(0)
+		s.runTicks(recoveryTestTicks, s.listAll()...)
+		require.False(t, s.nodes[0].findReplica(key).recovery.isBlocking)
+		require.False(t, s.tryWriteAmong(key, 0, 1))
+		_, err := s.nodes[0].snapshots.handleRequest(&pb.SnapshotRequest{ToStoreId: s.nodes[0].storeID, ClusterId: testClusterID})
+		require.ErrorContains(t, err, "not registered")
+	}))
+}
+
+func TestConfirmationDoesNotOverrideTheWitnessedBoot(t *testing.T) {
+	requireDefectViolatesSafety(t, 3, 3, defectConfirmedStaleDisk, withNumbering(func(s *simulation, key keys.RangeKey) {
+		images := s.takeImages(0)
+		s.restartNodes(nil, 0)
+		s.commitOnTwoNodes(t, key)
+		s.nodes[0].host = simulatedHost{}
+		s.restartNodes(images, 0)
+		s.nodes[0].confirmDisk()
+		require.False(t, s.tryWriteAmong(key, 0, 2))
+	}))
+}
+
+// An image that names the former witnesses could otherwise find a majority of them that points nowhere.
+func TestBootKeepsItsWitnessesUntilTheirMajorityPointsToTheNewOnes(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, _ keys.RangeKey) {
+		former := s.listedWitnesses
+		s.setWitnessesDown(0, 1, 2)
+		s.listedWitnesses = slices.Sorted(maps.Keys(s.witnesses))
+		s.runTicks(1, s.listAll()...)
+		require.Equal(t, former, s.nodes[0].boot.getVerdict().WitnessAddresses)
+		s.setWitnessesDown(0, 1)
+		s.runTicks(1, s.listAll()...)
+		require.Equal(t, s.listedWitnesses, s.nodes[0].boot.getVerdict().WitnessAddresses)
+	}))
+}
+
+// A false confirmation at cluster version 2 has let nodes 0 and 2 replace entries that node 1 has committed.
+func TestFollowerDoesNotAcknowledgeEntriesThatContradictItsOwn(t *testing.T) {
+	requireScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+		s.areMarksLost, s.isRolledBack = true, true
+		images := s.takeImages(0, 2)
+		for range 8 {
+			require.True(t, s.writeAmong(key, 1, 0, 2).isSuccess())
+		}
+		clear(s.acknowledged)
+		s.restartNodes(images, 0, 2)
+		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true}, 0, 2)
+		require.True(t, s.tryWriteAmong(key, 0, 2))
+		leader := slices.IndexFunc(s.nodes, func(node *simulatedNode) bool { return node.index != 1 && node.isLeaderOf(key) })
+		s.runTicks(2*heartbeatTicks, s.listAll()...)
+		require.False(t, s.writeAmong(key, leader, 1).isSuccess())
+		s.nodes[1].eraseDisk()
+		s.nodes[leader].startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()...)})
+	})
 }

@@ -152,7 +152,7 @@ func (s *Store) ResumeRange(checked *RangeHistory, epoch uint64, key keys.RangeK
 func (s *Store) ReportConflict(mark *pb.Mark) {
 	// The entry has the fields of cluster version 2.
 	mark = mark.CloneVT()
-	mark.RangeId, mark.Term, mark.Index = 0, 0, 0
+	mark.RangeId, mark.Term, mark.Index, mark.Eras = 0, 0, 0, nil
 	for _, entry := range s.registry.findRoutesFrom(mark.StartKey) {
 		if !entry.span.Overlaps(witness.GetSpan(mark)) {
 			return

@@ -99,6 +99,9 @@ func (r *replica) applyVerdict() bool {
 		c.isBlocking, c.nonce, c.minimumPosition = false, 0, position{}
 	}
 	skippedTerm := c.floor.updateFloor(verdict, r.rangeID, r.applied.History.GetEpoch(), r.log.last)
+	if !verdict.MayVote && r.hasDivergedFromFloor() && !r.store.boot.hasDivergedLog.Swap(true) {
+		r.store.logger.Error("the log differs from the one that the storage nodes have witnessed", "range", r.rangeID)
+	}
 	if skippedTerm != 0 {
 		r.raiseTerm(skippedTerm)
 		r.scheduleWakeup()
@@ -250,10 +253,13 @@ func (r *replica) sendRecoveryReports() {
 		return
 	}
 	for _, request := range r.recovery.requests {
-		r.store.logWriter.enqueueWrite(nil, logCompletion{reportPeer: request.sender, report: &pb.RecoveryReport{
-			RangeId: r.rangeID, ReplicaId: r.replicaID, Nonce: request.nonce, BootId: r.store.bootID, IsRecovered: !r.isRecovering(),
-			Term: r.log.term, LastIndex: r.log.last.index, LastTerm: r.log.last.term, Range: r.newest,
-		}})
+		report := &pb.RecoveryReport{
+			RangeId: r.rangeID, ReplicaId: r.replicaID, Nonce: request.nonce, BootId: r.store.bootID, IsRecovered: !r.isRecovering(), Term: r.log.term,
+		}
+		if !r.store.boot.isDiverged() {
+			report.LastIndex, report.LastTerm, report.Range = r.log.last.index, r.log.last.term, r.newest
+		}
+		r.store.logWriter.enqueueWrite(nil, logCompletion{reportPeer: request.sender, report: report})
 	}
 	r.recovery.requests = nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // acceptedLossTermCount is added to the term of a position that the operator gives up, so that a
@@ -25,8 +26,10 @@ type witnessedFloor struct {
 type floorStatus uint8
 
 const (
-	// floorUnknown is the status before the witnesses have answered, and while too few voters have.
-	floorUnknown floorStatus = iota
+	// floorAbsent means that the replica has seen no mark.
+	floorAbsent floorStatus = iota
+	// floorUnknown means that too few voters have answered.
+	floorUnknown
 	floorReached
 	// floorLost means that a majority of the voters answers, and is behind.
 	floorLost
@@ -48,6 +51,23 @@ func (f *witnessedFloor) recordReport(report *pb.RecoveryReport) {
 	if f.nonce != 0 && report.Nonce == f.nonce {
 		f.reported[report.ReplicaId] = position{report.LastTerm, report.LastIndex}
 	}
+}
+
+// hasDivergedFromFloor reports whether the replica has committed what the witnessed history does not contain.
+func (r *replica) hasDivergedFromFloor() bool {
+	f := &r.recovery.floor
+	switch {
+	case f.position.index == 0:
+		return false
+	case witness.HasDiverged(r.applied.History, r.applied.Progress, f.mark):
+		return true
+	case r.log.last.isBehind(f.position) || f.position.index < r.applied.TruncatedIndex:
+		return false
+	case r.log.last.index < f.position.index:
+		return true
+	}
+	term, err := r.log.Term(f.position.index)
+	return err == nil && term != f.position.term
 }
 
 // needsFloorQuery reports whether the replica has to find out if any voter can be elected.
@@ -76,7 +96,7 @@ func (r *replica) getFloorStatus() floorStatus {
 	f := &r.recovery.floor
 	switch {
 	case f.mark == nil:
-		return floorUnknown
+		return floorAbsent
 	case !r.needsFloorQuery():
 		return floorReached
 	}

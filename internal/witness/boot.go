@@ -26,8 +26,8 @@ func (t *Table) RegisterBoot(request *pb.BootRequest) (response *pb.BootResponse
 	for _, span := range request.Spans {
 		for _, mark := range t.listOverlapping(GetSpan(span)) {
 			if mark.RangeId != 0 {
-				response.Marks = append(response.Marks,
-					&pb.Mark{Epoch: mark.Epoch, Progress: mark.Progress, RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index})
+				response.Marks = append(response.Marks, &pb.Mark{Epoch: mark.Epoch, Progress: mark.Progress,
+					RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index, Eras: mark.Eras})
 			}
 		}
 	}

@@ -18,6 +18,11 @@ func DescribeObstacle(obstacle pb.BootObstacle) *pb.HealthCheck {
 			Summary: "Metadata disks that are older copies or have lost writes, and whose replicas wait for the others",
 			Remedy: "Start the absent metadata nodes with their data directories, or put back the newest copy of these disks. " +
 				"If that is impossible, run `rangestore node confirm-disk --all`, which counts only the other disks. " + remedyAcceptLoss}
+	case pb.BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK:
+		return &pb.HealthCheck{Code: "disks_diverged", Severity: pb.Severity_SEVERITY_WARNING,
+			Summary: "Metadata disks that do not vote, because they have served another history than the storage nodes have witnessed",
+			Remedy: "Restart these nodes with their newest disks or, if the cluster serves without them, with empty directories. " +
+				remedyAcceptLoss}
 	default:
 		return nil
 	}

@@ -54,9 +54,20 @@ func findEra(history *pb.History, progress uint64) *pb.Era {
 
 // MakeMark returns the mark of the last command of claim.
 func MakeMark(claim *pb.Claim) *pb.Mark {
-	return &pb.Mark{StartKey: claim.StartKey, EndKey: claim.EndKey, Epoch: claim.History.GetEpoch(),
+	mark := &pb.Mark{StartKey: claim.StartKey, EndKey: claim.EndKey, Epoch: claim.History.GetEpoch(),
 		EraId: findEra(claim.History, claim.Progress).GetId(), Progress: claim.Progress,
 		RangeId: claim.RangeId, Term: claim.Term, Index: claim.Index}
+	if claim.RangeId != 0 {
+		mark.Eras = claim.History.GetEras()
+	}
+	return mark
+}
+
+// HasDiverged reports whether history, at progress, is neither a prefix nor a continuation of the history of mark.
+func HasDiverged(history *pb.History, progress uint64, mark *pb.Mark) bool {
+	common := min(progress, mark.Progress)
+	own, witnessed := findEra(history, common), findEra(&pb.History{Eras: mark.Eras}, common)
+	return own != nil && witnessed != nil && own.Id != witnessed.Id
 }
 
 // CompareMarks orders two marks of one key in one history.

@@ -83,6 +83,6 @@ func (t *Table) putSection(mark *pb.Mark, start, end []byte) bool {
 		return false
 	}
 	t.entries.Set(string(start), &pb.Mark{StartKey: start, EndKey: end, Epoch: mark.Epoch, EraId: mark.EraId, Progress: mark.Progress,
-		RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index})
+		RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index, Eras: mark.Eras})
 	return true
 }

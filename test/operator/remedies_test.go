@@ -36,8 +36,8 @@ func startOutage(t *testing.T) *outage {
 	o.cluster.WaitUntilHealthy(t)
 	o.client = o.cluster.NewS3Client(len(storageNames) - 2)
 	createBucket(t, o.client)
-	o.putObject("old")
 	waitUntilNumbered(t, o.cluster)
+	o.putObject("old")
 	return o
 }
 
@@ -249,6 +249,29 @@ func TestRemediesForALateWitness(t *testing.T) {
 			o.cluster.WaitUntilHealthy(t)
 		})
 	}
+}
+
+// A copy of all disks has served, and that of metadata-2 stays in place afterward.
+func TestRemedyForADivergedDisk(t *testing.T) {
+	o := startOutage(t)
+	restartWithOtherDisks := func(swapped ...string) {
+		o.cluster.WaitUntilHealthy(t)
+		for _, name := range allNames {
+			o.cluster.GetNode(name).SendSignal(syscall.SIGTERM)
+			o.cluster.GetNode(name).WaitForExit()
+		}
+		o.swapDisks(swapped...)
+		startNodes(t, o.cluster, allNames...)
+	}
+	o.copyDisks(allNames...)
+	o.putObject("new")
+	restartWithOtherDisks(allNames...)
+	o.putObject("only in the copy")
+	restartWithOtherDisks(slices.Concat(metadataNames[:2], storageNames)...)
+	o.requireService("old", "new")
+	require.Contains(t, o.waitForRemedy("disks_diverged"), "with empty directories")
+	eraseNodes(t, o.cluster, "metadata-2")
+	o.cluster.WaitUntilHealthy(t)
 }
 
 func TestRemedyForUnavailableData(t *testing.T) {

@@ -48,6 +48,8 @@ type Override struct {
 type Progress struct {
 	// LacksWitnessedEntry is set while a range has a witnessed log position that no voter is known to have.
 	LacksWitnessedEntry bool
+	// MayHaveDiverged is set until every log is known to be a prefix or a continuation of the witnessed one.
+	MayHaveDiverged bool
 	// CanVote is set if any replica waits for nothing but the boot number, or if there is none.
 	CanVote bool
 	// IsRecovered is set if no replica is in recovery.
@@ -116,7 +118,8 @@ func NewTracker(start Start) *Tracker {
 	previous, mark := start.Previous, start.Mark
 	t := &Tracker{Start: start, isClosed: previous.GetIsClosed(), highestNumber: max(previous.GetNumber(), mark.Number),
 		answered: map[string]bool{}, confirmed: map[string]bool{}, acknowledged: map[string]bool{}, floors: map[uint64]*pb.Mark{}}
-	if mark.BootID != 0 && mark.Number >= previous.GetNumber() {
+	// The mark of an earlier boot proves nothing. That of the same boot may predate its last change of witnesses.
+	if mark.BootID != 0 && (mark.BootID == previous.GetBootId() || mark.Number >= previous.GetNumber()) {
 		t.hasMark = mark.BootID == previous.GetBootId() && start.Sequence >= mark.Sequence
 		t.hasObjection = !t.hasMark
 	}
@@ -200,8 +203,20 @@ func (t *Tracker) hasMajorities(members map[string]bool) bool {
 
 // mayBeNumbered delays the loss of the newer disk's evidence until this disk can be of use.
 func (t *Tracker) mayBeNumbered(progress Progress) bool {
-	isTrusted := t.override.IsConfirmed && !t.isStale
-	return t.isChecked && (!t.needsNumber || t.isProven() || isTrusted || !progress.LacksWitnessedEntry && (!t.isStale || progress.CanVote))
+	switch {
+	case !t.isChecked:
+		return false
+	case !t.needsNumber || t.override.AcceptsLoss:
+		return true
+	case progress.MayHaveDiverged:
+		return false
+	case t.isProven():
+		return true
+	case t.isStale:
+		return !progress.LacksWitnessedEntry && progress.CanVote
+	default:
+		return !progress.LacksWitnessedEntry || t.override.IsConfirmed
+	}
 }
 
 // PlanRound returns the next round, or nil. If record is not nil, the caller first syncs it and calls SetSyncedRecord.
@@ -309,6 +324,9 @@ func (t *Tracker) recordEntry(address string, stored *pb.BootEntry) {
 		t.requiredSets = append(t.requiredSets, stored.WitnessAddresses)
 	}
 }
+
+// GetAcknowledgedCount returns how many of the boot's witnesses have synced its current number.
+func (t *Tracker) GetAcknowledgedCount() int { return countMembers(t.namedAddresses, t.acknowledged) }
 
 // GetVerdict returns the current verdict.
 func (t *Tracker) GetVerdict() *Verdict {
