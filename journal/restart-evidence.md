@@ -55,6 +55,7 @@ A plain confirmation excuses absent witnesses only for a store with a mark. A cl
 Without a mark it takes a flag, so that no history that was refused before is served now by the same command.
 
 A late witness still suspends a serving range: to serve on would sweep the bytes of the lost writes before anyone has decided. `--accept-loss` raises the epoch.
+At first the command returned at once, and a restart a second later met the old marks again; it now waits until all ranges have served for 3 s.
 A plain confirmation resumes it only if all witnesses answer and none objects any more.
 
 ## Checking

@@ -5,11 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	acceptanceTimeout = time.Minute
+	// witnessLag exceeds the time in which the first witnesses sync a mark, and that in which a leader reports a suspension.
+	witnessLag = 3 * time.Second
 )
 
 // Confirmation is the result of ConfirmDisks.
@@ -71,7 +78,31 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmO
 	if len(blocked) > 0 {
 		err = errors.Join(err, fmt.Errorf("%s\n%s", describeMissingMajority(blocked), remedyStartNodes))
 	}
+	if err == nil && options.AcceptsLoss {
+		err = c.waitForAcceptance(ctx)
+	}
 	return result, err
+}
+
+// waitForAcceptance returns once all ranges serve and their witnesses have had time to sync the new marks.
+// Until then the acceptance is only in memory, and a restart would compare the disks with the old marks again.
+func (c *Client) waitForAcceptance(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, acceptanceTimeout)
+	defer cancel()
+	isPending := func(check Check) bool {
+		return check.Code == "controller_starting" || check.Code == "ranges_electing" || check.Code == "ranges_unreported" ||
+			strings.HasPrefix(check.Code, "ranges_") && check.Severity == formatEnum(pb.Severity_SEVERITY_CRITICAL)
+	}
+	for servingSince := (time.Time{}); clock.WaitForDuration(ctx, reconnectInterval) == nil; {
+		if status, err := GetStatus(ctx, c.Metadata); err != nil || slices.ContainsFunc(status.Checks, isPending) {
+			servingSince = time.Time{}
+		} else if servingSince.IsZero() {
+			servingSince = time.Now()
+		} else if time.Since(servingSince) >= witnessLag {
+			return nil
+		}
+	}
+	return fmt.Errorf("not all ranges serve %s after the loss was accepted; see `rangestore status`", acceptanceTimeout)
 }
 
 // refuseRestoredDisks fails if targets are known to lack witnessed writes. With isAll, ranges that were found rolled
