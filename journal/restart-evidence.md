@@ -69,7 +69,7 @@ Of 19 further mutations of the source, the scripts at first caught 12; they now 
 Most schedules must lose their marks: otherwise the witnessed positions prevent the loss that a broken rule would cause, and hide it.
 
 On one machine, 7 + 8 nodes with 5 replicas were killed under the main job with 300 agents, and the controller's node and one storage node stayed down. All 30 ranges
-served after 4.7 to 5.7 s in 4 runs, and none of 12,437 acknowledged versions of a second client was missing.
+served after 4.7 to 7.0 s in 5 runs, and none of 14,126 acknowledged versions of a second client was missing.
 
 ## Not covered
 

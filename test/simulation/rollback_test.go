@@ -301,10 +301,10 @@ func TestRestoredMajorityOfSomeRangesRefusesAfterConfirmation(t *testing.T) {
 	require.ErrorContains(t, err, "some were restored")
 	r.requireRefusal(newest)
 
-	// The return of the replica with the newer disk changes nothing, and does not harm it.
+	// The restored replicas have elected nobody, so the one with the newer disk wins when it returns.
 	r.startMachines(absent)
-	r.requireRefusal(newest)
-	r.waitForCheck(codeRolledBack)
+	r.sendRequest(newest)
+	r.waitUntilHealthy()
 
 	r.stopMachines(holders...)
 	swapDisks(restored, newer)
