@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"reflect"
 	"regexp"
@@ -21,6 +22,7 @@ func getValueMappers() []kong.Option {
 		kong.NamedMapper("verbatim", newTextMapper(func(text string) (string, error) { return text, nil })),
 		kong.NamedMapper("path", kong.MapperFunc(decodePaths)),
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), newTextMapper(parseDuration)),
+		kong.TypeMapper(reflect.TypeFor[slog.Level](), newTextMapper(parseLogLevel)),
 	}
 }
 
@@ -82,4 +84,11 @@ func parseDuration(text string) (time.Duration, error) {
 		return 0, fmt.Errorf("%q is not a duration of zero or more, such as 30s, 12h or 7d", text)
 	}
 	return duration, nil
+}
+
+func parseLogLevel(text string) (level slog.Level, err error) {
+	if level.UnmarshalText([]byte(strings.Replace(strings.ToLower(strings.TrimSpace(text)), "warning", "warn", 1))) != nil {
+		return 0, fmt.Errorf("%q is not debug, info, warn or error", text)
+	}
+	return level, nil
 }

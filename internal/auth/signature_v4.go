@@ -48,7 +48,7 @@ func (s *signatureV4) parseHeader(authorization string, header httpserver.Fields
 		case "Credential":
 			credential = value
 		case "SignedHeaders":
-			s.signedHeaders = value
+			s.signedHeaders = strings.ToLower(value)
 		case "Signature":
 			s.value = value
 		}
@@ -82,7 +82,7 @@ func (s *signatureV4) parseHeader(authorization string, header httpserver.Fields
 
 func (s *signatureV4) parseQuery(request *Request, now time.Time) error {
 	query := request.Query
-	s.isPresigned, s.signedHeaders, s.value = true, query.Get("X-Amz-SignedHeaders"), query.Get("X-Amz-Signature")
+	s.isPresigned, s.signedHeaders, s.value = true, strings.ToLower(query.Get("X-Amz-SignedHeaders")), query.Get("X-Amz-Signature")
 	if query.Get("X-Amz-Algorithm") != algorithmV4 || s.signedHeaders == "" || s.value == "" || !s.parseTimestamp(query.Get("X-Amz-Date")) {
 		return object.NewError(AuthorizationQueryParametersError,
 			"A presigned URL requires X-Amz-Algorithm=%s, X-Amz-Credential, X-Amz-Date, X-Amz-Expires, X-Amz-SignedHeaders and X-Amz-Signature.", algorithmV4)

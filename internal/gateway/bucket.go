@@ -22,10 +22,10 @@ func (g *Gateway) GetBucketTags(ctx context.Context, name string) ([]*pb.Attribu
 	return bucket.GetTags(), err
 }
 
-// GetBucketLifecycle returns the lifecycle rules of a bucket.
-func (g *Gateway) GetBucketLifecycle(ctx context.Context, name string) ([]*pb.LifecycleRule, error) {
+// GetBucketLifecycle returns the lifecycle configuration of a bucket, or nil.
+func (g *Gateway) GetBucketLifecycle(ctx context.Context, name string) (*pb.Lifecycle, error) {
 	bucket, err := g.queryBucket(ctx, name, &pb.SystemQuery{IncludesLifecycle: true})
-	return bucket.GetConfig().GetLifecycle().GetRules(), err
+	return bucket.GetConfig().GetLifecycle(), err
 }
 
 func (g *Gateway) queryBucket(ctx context.Context, name string, query *pb.SystemQuery) (*pb.Bucket, error) {
@@ -72,8 +72,7 @@ func (g *Gateway) ListBuckets(
 }
 
 // CreateBucket creates a bucket. Object lock implies versioning.
-func (g *Gateway) CreateBucket(ctx context.Context, caller Caller, name string, isLockEnabled bool) error {
-	create := &pb.CreateBucket{IsLockEnabled: isLockEnabled}
+func (g *Gateway) CreateBucket(ctx context.Context, caller Caller, name string, create *pb.CreateBucket) error {
 	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_Create{Create: create}})
 }
 
@@ -158,8 +157,7 @@ func (g *Gateway) PutBucketLock(ctx context.Context, caller Caller, name string,
 }
 
 // PutBucketLifecycle replaces the lifecycle rules. No rules removes the configuration.
-func (g *Gateway) PutBucketLifecycle(ctx context.Context, caller Caller, name string, rules []*pb.LifecycleRule) error {
-	lifecycle := &pb.Lifecycle{Rules: rules}
+func (g *Gateway) PutBucketLifecycle(ctx context.Context, caller Caller, name string, lifecycle *pb.Lifecycle) error {
 	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}})
 }
 

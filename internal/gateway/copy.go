@@ -14,8 +14,10 @@ import (
 // CopyObject stores the bytes of the source as a new version, which inherits no lock.
 func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (CopyObjectResult, error) {
 	source := &request.Source
-	if source.ObjectName == request.ObjectName && source.VersionID == "" && !request.ReplaceHeaders && request.ChecksumAlgorithm == checksum.None {
-		return CopyObjectResult{}, object.NewError(object.InvalidRequest, "a copy of key %q onto itself must replace its metadata or checksum", request.Key)
+	changesAttributes := request.ReplaceHeaders || request.NamesStorageClass || request.ChecksumAlgorithm != checksum.None
+	if source.ObjectName == request.ObjectName && source.VersionID == "" && !changesAttributes {
+		return CopyObjectResult{}, object.NewError(object.InvalidRequest,
+			"a copy of key %q onto itself must replace its metadata, checksum or storage class", request.Key)
 	}
 	description := fmt.Sprintf("%s %t %t %d", source.describeRequest(),
 		request.ReplaceHeaders, request.ReplaceTags, request.ChecksumAlgorithm)

@@ -206,6 +206,8 @@ type CopyObjectRequest struct {
 	// Attributes supplies retention and legal hold, headers if ReplaceHeaders, and tags if ReplaceTags.
 	Attributes                  *pb.ObjectAttributes
 	ReplaceHeaders, ReplaceTags bool
+	// NamesStorageClass permits a copy onto the source that changes nothing else.
+	NamesStorageClass bool
 	// ChecksumAlgorithm defaults to that of the source.
 	ChecksumAlgorithm pb.ChecksumAlgorithm
 	Precondition      *pb.Precondition

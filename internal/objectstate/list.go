@@ -27,12 +27,13 @@ const listHeaderSize = 8
 // lister encodes one page. It reuses one ListEntry, so a page needs a constant number of allocations.
 type lister struct {
 	*reader
-	request *pb.List
-	encoded []byte
-	count   uint32
-	entry   pb.ListEntry
-	head    head
-	version version
+	request  *pb.List
+	encoded  []byte
+	count    uint32
+	entry    pb.ListEntry
+	head     head
+	version  version
+	checksum pb.Checksum
 	// previousKey is the key of the last version that precedes the iterator.
 	previousKey keys.RangeKey
 }
@@ -147,14 +148,17 @@ func (l *lister) decodeEntry(key keys.RangeKey, suffix, value []byte) {
 		readHead(&d, &l.head)
 		l.checkDecoded(!d.IsMalformed, "head", value)
 		l.setSummaryEntry(&l.head.current, true)
+		l.head.checksumKind.copyToEntry(&l.entry)
 	case pb.ListKind_LIST_KIND_VERSIONS:
-		l.decodeVersionFields(&l.version, suffix, value)
+		details := l.decodeVersionFields(&l.version, suffix, value)
 		l.setSummaryEntry(&l.version.summary, !bytes.Equal(key, l.previousKey))
+		l.decodeChecksumKind(details).copyToEntry(&l.entry)
 		l.previousKey = append(l.previousKey[:0], key...)
 	default:
 		var upload pb.UploadRecord
 		l.decodeMessage(&upload, value)
 		l.entry = pb.ListEntry{UploadId: suffix, LastModifiedUs: upload.InitiatedAtUs}
+		getChecksumKind(upload.Details.GetChecksum()).copyToEntry(&l.entry)
 	}
 }
 

@@ -79,7 +79,7 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 }
 
 func resolveByteRange(byteRange *pb.ByteRange, size int64) (offset, length int64, err error) {
-	if byteRange == nil || byteRange.First == nil && byteRange.Last == nil {
+	if byteRange == nil || byteRange.First == nil && (byteRange.Last == nil || size == 0 && *byteRange.Last > 0) {
 		return 0, size, nil
 	}
 	first, last := byteRange.GetFirst(), size-1

@@ -20,6 +20,7 @@ const (
 	flagUniqueETag
 	flagConsumedETags // Head records only.
 	flagRemovedDate   // Head records only, from cluster version 3.
+	flagChecksumKind  // Head records only, from cluster version 3.
 )
 
 // identifier is a write ID, a content ID or an upload ID.
@@ -48,6 +49,8 @@ type head struct {
 	key keys.RangeKey
 	// current has sequence 0 if the key has no version.
 	current summary
+	// checksumKind is that of current; 0 if that became current before cluster version 3.
+	checksumKind checksumKind
 	// nullSequence locates the null version; 0 if there is none.
 	nullSequence     uint64
 	hasConsumedETags bool
@@ -114,9 +117,13 @@ func readSummary(d *packed.Decoder, s *summary) (flags byte) {
 }
 
 func appendHead(destination []byte, h *head) []byte {
-	flags := selectFlag(h.hasConsumedETags, flagConsumedETags) | selectFlag(h.removedDate != 0, flagRemovedDate)
+	flags := selectFlag(h.hasConsumedETags, flagConsumedETags) | selectFlag(h.removedDate != 0, flagRemovedDate) |
+		selectFlag(h.checksumKind != 0, flagChecksumKind)
 	if destination = appendSummary(destination, &h.current, flags); h.removedDate != 0 {
 		destination = appendTime(destination, h.removedDate)
+	}
+	if h.checksumKind != 0 {
+		destination = append(destination, byte(h.checksumKind))
 	}
 	destination = binary.AppendUvarint(destination, h.current.sequence)
 	if h.current.isNull {
@@ -129,6 +136,9 @@ func readHead(d *packed.Decoder, h *head) {
 	flags := readSummary(d, &h.current)
 	if h.hasConsumedETags, h.removedDate = flags&flagConsumedETags != 0, 0; flags&flagRemovedDate != 0 {
 		h.removedDate = readTime(d)
+	}
+	if h.checksumKind = 0; flags&flagChecksumKind != 0 {
+		h.checksumKind = checksumKind(d.ReadBytes(1)[0])
 	}
 	h.current.sequence = d.ReadVarint()
 	h.nullSequence = h.current.sequence

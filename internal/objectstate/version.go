@@ -121,7 +121,8 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 	t.replaceConsumedETag(h, v)
 	t.saveVersion(h.key, v)
 	t.countVersion(h.key, v, 1)
-	if h.current, h.removedDate = v.summary, 0; v.isNull {
+	t.setCurrentVersion(h, v)
+	if h.removedDate = 0; v.isNull {
 		h.nullSequence = v.sequence
 	}
 	t.saveHead(h)
@@ -178,13 +179,19 @@ func (t *transaction) promoteOlderVersion(h *head) {
 		}
 	}
 	if older == nil {
-		h.current = summary{}
+		t.setCurrentVersion(h, &version{})
 		return
 	}
 	if t.replaceConsumedETag(h, older) {
 		t.saveVersion(h.key, older)
 	}
-	h.current = older.summary
+	t.setCurrentVersion(h, older)
+}
+
+func (t *transaction) setCurrentVersion(h *head, v *version) {
+	if h.current, h.checksumKind = v.summary, 0; !t.predatesVersion3() {
+		h.checksumKind = getChecksumKind(v.details.GetChecksum())
+	}
 }
 
 // deleteCurrent is a delete without a version ID. It returns the added marker, the removed version or nil.

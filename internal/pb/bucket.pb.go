@@ -534,10 +534,12 @@ func (x *LifecycleRule) GetExpirationUptimeUs() int64 {
 }
 
 type Lifecycle struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rules         []*LifecycleRule       `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rules []*LifecycleRule       `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	// x-amz-transition-default-minimum-object-size, which is only reported back. From cluster version 3.
+	HasTransitionSizeByClass bool `protobuf:"varint,2,opt,name=has_transition_size_by_class,json=hasTransitionSizeByClass,proto3" json:"has_transition_size_by_class,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Lifecycle) Reset() {
@@ -575,6 +577,13 @@ func (x *Lifecycle) GetRules() []*LifecycleRule {
 		return x.Rules
 	}
 	return nil
+}
+
+func (x *Lifecycle) GetHasTransitionSizeByClass() bool {
+	if x != nil {
+		return x.HasTransitionSizeByClass
+	}
+	return false
 }
 
 // BucketConfig is the part of a bucket of which every range of the bucket has a copy.
@@ -1057,6 +1066,8 @@ func (x *BucketRequester) GetGrantedBucketId() uint64 {
 type CreateBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsLockEnabled bool                   `protobuf:"varint,1,opt,name=is_lock_enabled,json=isLockEnabled,proto3" json:"is_lock_enabled,omitempty"`
+	// From cluster version 3.
+	Tags          []*Attribute `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1107,13 @@ func (x *CreateBucket) GetIsLockEnabled() bool {
 		return x.IsLockEnabled
 	}
 	return false
+}
+
+func (x *CreateBucket) GetTags() []*Attribute {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
 }
 
 type SetObjectLock struct {
@@ -1182,9 +1200,10 @@ const file_bucket_proto_rawDesc = "" +
 	"\a_prefixB\x14\n" +
 	"\x12_size_greater_thanB\x11\n" +
 	"\x0f_size_less_thanB\x1f\n" +
-	"\x1d_expired_object_delete_marker\"<\n" +
+	"\x1d_expired_object_delete_marker\"|\n" +
 	"\tLifecycle\x12/\n" +
-	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\"\xff\x02\n" +
+	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\x12>\n" +
+	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xff\x02\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1228,9 +1247,10 @@ const file_bucket_proto_rawDesc = "" +
 	"\x0fBucketRequester\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12/\n" +
 	"\x11granted_bucket_id\x18\x02 \x01(\x06H\x00R\x0fgrantedBucketId\x88\x01\x01B\x14\n" +
-	"\x12_granted_bucket_id\"6\n" +
+	"\x12_granted_bucket_id\"a\n" +
 	"\fCreateBucket\x12&\n" +
-	"\x0fis_lock_enabled\x18\x01 \x01(\bR\risLockEnabled\"Z\n" +
+	"\x0fis_lock_enabled\x18\x01 \x01(\bR\risLockEnabled\x12)\n" +
+	"\x04tags\x18\x02 \x03(\v2\x15.rangestore.AttributeR\x04tags\"Z\n" +
 	"\rSetObjectLock\x12I\n" +
 	"\x11default_retention\x18\x01 \x01(\v2\x1c.rangestore.DefaultRetentionR\x10defaultRetention*\\\n" +
 	"\n" +
@@ -1296,12 +1316,13 @@ var file_bucket_proto_depIdxs = []int32{
 	8,  // 14: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
 	6,  // 15: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
 	4,  // 16: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
-	3,  // 17: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 17: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
+	3,  // 18: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_bucket_proto_init() }

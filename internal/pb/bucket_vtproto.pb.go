@@ -155,6 +155,7 @@ func (m *Lifecycle) CloneVT() *Lifecycle {
 		return (*Lifecycle)(nil)
 	}
 	r := new(Lifecycle)
+	r.HasTransitionSizeByClass = m.HasTransitionSizeByClass
 	if rhs := m.Rules; rhs != nil {
 		tmpContainer := make([]*LifecycleRule, len(rhs))
 		for k, v := range rhs {
@@ -357,6 +358,13 @@ func (m *CreateBucket) CloneVT() *CreateBucket {
 	}
 	r := new(CreateBucket)
 	r.IsLockEnabled = m.IsLockEnabled
+	if rhs := m.Tags; rhs != nil {
+		tmpContainer := make([]*Attribute, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Tags = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -581,6 +589,9 @@ func (this *Lifecycle) EqualVT(that *Lifecycle) bool {
 				return false
 			}
 		}
+	}
+	if this.HasTransitionSizeByClass != that.HasTransitionSizeByClass {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -932,6 +943,23 @@ func (this *CreateBucket) EqualVT(that *CreateBucket) bool {
 	}
 	if this.IsLockEnabled != that.IsLockEnabled {
 		return false
+	}
+	if len(this.Tags) != len(that.Tags) {
+		return false
+	}
+	for i, vx := range this.Tags {
+		vy := that.Tags[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Attribute{}
+			}
+			if q == nil {
+				q = &Attribute{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1303,6 +1331,16 @@ func (m *Lifecycle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasTransitionSizeByClass {
+		i--
+		if m.HasTransitionSizeByClass {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Rules) > 0 {
 		for iNdEx := len(m.Rules) - 1; iNdEx >= 0; iNdEx-- {
@@ -1785,6 +1823,18 @@ func (m *CreateBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Tags) > 0 {
+		for iNdEx := len(m.Tags) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Tags[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if m.IsLockEnabled {
 		i--
 		if m.IsLockEnabled {
@@ -1978,6 +2028,9 @@ func (m *Lifecycle) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasTransitionSizeByClass {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2202,6 +2255,12 @@ func (m *CreateBucket) SizeVT() (n int) {
 	_ = l
 	if m.IsLockEnabled {
 		n += 2
+	}
+	if len(m.Tags) > 0 {
+		for _, e := range m.Tags {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3048,6 +3107,26 @@ func (m *Lifecycle) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTransitionSizeByClass", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTransitionSizeByClass = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4190,6 +4269,40 @@ func (m *CreateBucket) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLockEnabled = bool(v != 0)
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tags", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tags = append(m.Tags, &Attribute{})
+			if err := m.Tags[len(m.Tags)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

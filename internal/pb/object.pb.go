@@ -3241,14 +3241,16 @@ type ListEntry struct {
 	EtagDigest     []byte                 `protobuf:"bytes,4,opt,name=etag_digest,json=etagDigest,proto3" json:"etag_digest,omitempty"`
 	EtagPartCount  uint32                 `protobuf:"varint,5,opt,name=etag_part_count,json=etagPartCount,proto3" json:"etag_part_count,omitempty"`
 	// For an upload, its initiation time.
-	LastModifiedUs int64  `protobuf:"varint,6,opt,name=last_modified_us,json=lastModifiedUs,proto3" json:"last_modified_us,omitempty"`
-	Sequence       uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	IsNull         bool   `protobuf:"varint,8,opt,name=is_null,json=isNull,proto3" json:"is_null,omitempty"`
-	IsLatest       bool   `protobuf:"varint,9,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
-	IsDeleteMarker bool   `protobuf:"varint,10,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
-	UploadId       []byte `protobuf:"bytes,11,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LastModifiedUs      int64             `protobuf:"varint,6,opt,name=last_modified_us,json=lastModifiedUs,proto3" json:"last_modified_us,omitempty"`
+	Sequence            uint64            `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsNull              bool              `protobuf:"varint,8,opt,name=is_null,json=isNull,proto3" json:"is_null,omitempty"`
+	IsLatest            bool              `protobuf:"varint,9,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
+	IsDeleteMarker      bool              `protobuf:"varint,10,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
+	UploadId            []byte            `protobuf:"bytes,11,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	ChecksumAlgorithm   ChecksumAlgorithm `protobuf:"varint,12,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3,enum=rangestore.ChecksumAlgorithm" json:"checksum_algorithm,omitempty"`
+	IsChecksumComposite bool              `protobuf:"varint,13,opt,name=is_checksum_composite,json=isChecksumComposite,proto3" json:"is_checksum_composite,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListEntry) Reset() {
@@ -3356,6 +3358,20 @@ func (x *ListEntry) GetUploadId() []byte {
 		return x.UploadId
 	}
 	return nil
+}
+
+func (x *ListEntry) GetChecksumAlgorithm() ChecksumAlgorithm {
+	if x != nil {
+		return x.ChecksumAlgorithm
+	}
+	return ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE
+}
+
+func (x *ListEntry) GetIsChecksumComposite() bool {
+	if x != nil {
+		return x.IsChecksumComposite
+	}
+	return false
 }
 
 type ListResult struct {
@@ -4055,7 +4071,7 @@ const file_object_proto_rawDesc = "" +
 	"\tdelimiter\x18\x03 \x01(\fR\tdelimiter\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12:\n" +
 	"\rafter_version\x18\x05 \x01(\v2\x15.rangestore.VersionIDR\fafterVersion\x12&\n" +
-	"\x0fafter_upload_id\x18\x06 \x01(\fR\rafterUploadId\"\xe7\x02\n" +
+	"\x0fafter_upload_id\x18\x06 \x01(\fR\rafterUploadId\"\xe9\x03\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
 	"\x10is_common_prefix\x18\x02 \x01(\bR\x0eisCommonPrefix\x12\x12\n" +
@@ -4069,7 +4085,9 @@ const file_object_proto_rawDesc = "" +
 	"\tis_latest\x18\t \x01(\bR\bisLatest\x12(\n" +
 	"\x10is_delete_marker\x18\n" +
 	" \x01(\bR\x0eisDeleteMarker\x12\x1b\n" +
-	"\tupload_id\x18\v \x01(\fR\buploadId\"X\n" +
+	"\tupload_id\x18\v \x01(\fR\buploadId\x12L\n" +
+	"\x12checksum_algorithm\x18\f \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\x11checksumAlgorithm\x122\n" +
+	"\x15is_checksum_composite\x18\r \x01(\bR\x13isChecksumComposite\"X\n" +
 	"\n" +
 	"ListResult\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.rangestore.ListEntryR\aentries\x12\x19\n" +
@@ -4290,25 +4308,26 @@ var file_object_proto_depIdxs = []int32{
 	5,  // 69: rangestore.Upload.checksum:type_name -> rangestore.Checksum
 	3,  // 70: rangestore.List.kind:type_name -> rangestore.ListKind
 	10, // 71: rangestore.List.after_version:type_name -> rangestore.VersionID
-	44, // 72: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	46, // 73: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	47, // 74: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	26, // 75: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	56, // 76: rangestore.QueryResult.error:type_name -> rangestore.Error
-	11, // 77: rangestore.QueryResult.version:type_name -> rangestore.Version
-	58, // 78: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	9,  // 79: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	42, // 80: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	45, // 81: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,  // 82: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	35, // 83: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	60, // 84: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	31, // 85: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	0,  // 72: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	44, // 73: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	46, // 74: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	47, // 75: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	26, // 76: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	56, // 77: rangestore.QueryResult.error:type_name -> rangestore.Error
+	11, // 78: rangestore.QueryResult.version:type_name -> rangestore.Version
+	58, // 79: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	9,  // 80: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	42, // 81: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	45, // 82: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,  // 83: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	35, // 84: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	60, // 85: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	31, // 86: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }

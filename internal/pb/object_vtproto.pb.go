@@ -1232,6 +1232,8 @@ func (m *ListEntry) CloneVT() *ListEntry {
 	r.IsNull = m.IsNull
 	r.IsLatest = m.IsLatest
 	r.IsDeleteMarker = m.IsDeleteMarker
+	r.ChecksumAlgorithm = m.ChecksumAlgorithm
+	r.IsChecksumComposite = m.IsChecksumComposite
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3326,6 +3328,12 @@ func (this *ListEntry) EqualVT(that *ListEntry) bool {
 		return false
 	}
 	if string(this.UploadId) != string(that.UploadId) {
+		return false
+	}
+	if this.ChecksumAlgorithm != that.ChecksumAlgorithm {
+		return false
+	}
+	if this.IsChecksumComposite != that.IsChecksumComposite {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6469,6 +6477,21 @@ func (m *ListEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsChecksumComposite {
+		i--
+		if m.IsChecksumComposite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.ChecksumAlgorithm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChecksumAlgorithm))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.UploadId) > 0 {
 		i -= len(m.UploadId)
 		copy(dAtA[i:], m.UploadId)
@@ -8254,6 +8277,12 @@ func (m *ListEntry) SizeVT() (n int) {
 	l = len(m.UploadId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChecksumAlgorithm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChecksumAlgorithm))
+	}
+	if m.IsChecksumComposite {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15443,6 +15472,45 @@ func (m *ListEntry) UnmarshalVT(dAtA []byte) error {
 				m.UploadId = []byte{}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksumAlgorithm", wireType)
+			}
+			m.ChecksumAlgorithm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChecksumAlgorithm |= ChecksumAlgorithm(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsChecksumComposite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsChecksumComposite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,6 +40,7 @@ func (c *call) parseBody() (gateway.Body, error) {
 			return body, object.NewError(object.NotImplemented, "The trailer %q is not implemented.", trailerName)
 		}
 		body.Trailer = (*checksumTrailer)(&c.identity.Payload)
+	case kind != nil && c.isPlaceholderChecksum(kind, value):
 	case kind != nil:
 		if body.ExpectedChecksum, err = kind.decodeValue(value); err != nil {
 			return body, err

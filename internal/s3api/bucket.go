@@ -5,10 +5,12 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -42,15 +44,16 @@ func (c *call) createBucket() error {
 	if err != nil {
 		return object.NewError(object.InvalidArgument, "x-amz-bucket-object-lock-enabled must be true or false.")
 	}
-	if err := checkHeaderValue("x-amz-object-ownership", c.Header.Get("x-amz-object-ownership"), "BucketOwnerEnforced", "BucketOwnerPreferred"); err != nil {
+	if err := ownershipModes.checkValue("x-amz-object-ownership", c.Header.Get("x-amz-object-ownership")); err != nil {
 		return err
 	}
-	if err := c.checkLocationConstraint(); err != nil {
+	create := &pb.CreateBucket{IsLockEnabled: isLockEnabled}
+	if create.Tags, err = c.readCreationTags(); err != nil {
 		return err
 	}
-	err = c.server.gateway.CreateBucket(c.Context, c.getCaller(), c.bucket, isLockEnabled)
+	err = c.server.gateway.CreateBucket(c.Context, c.getCaller(), c.bucket, create)
 	if errors.Is(err, object.BucketAlreadyOwnedByYou) {
-		err = c.checkExistingBucket(isLockEnabled)
+		err = c.checkExistingBucket(create)
 	}
 	if err == nil {
 		c.response.AddHeader("Location", "/"+c.bucket)
@@ -58,8 +61,8 @@ func (c *call) createBucket() error {
 	return c.sendStatus(http.StatusOK, err)
 }
 
-// checkExistingBucket lets CreateBucket succeed again for the creator of the bucket, unless it would then wrongly assume object lock.
-func (c *call) checkExistingBucket(requiresLock bool) error {
+// checkExistingBucket lets CreateBucket succeed again for the creator of the bucket, unless it would then wrongly assume a lock or tags.
+func (c *call) checkExistingBucket(create *pb.CreateBucket) error {
 	accessKey := c.identity.AccessKey
 	bucket, err := c.getBucket()
 	switch {
@@ -71,26 +74,39 @@ func (c *call) checkExistingBucket(requiresLock bool) error {
 		return err
 	case bucket.CreatorKeyId != accessKey.Id && (bucket.CreatorKeyId != "" || !accessKey.IsRoot):
 		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists, and this access key is not its recorded creator.", c.bucket)
-	case requiresLock && !bucket.Config.GetIsLockEnabled():
+	case create.IsLockEnabled && !bucket.Config.GetIsLockEnabled():
 		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists without object lock.", c.bucket)
-	default:
+	case create.Tags == nil:
 		return nil
 	}
+	tags, err := c.server.gateway.GetBucketTags(c.Context, c.bucket)
+	if err == nil && !slices.EqualFunc(tags, create.Tags, (*pb.Attribute).EqualVT) {
+		return object.NewError(object.BucketAlreadyOwnedByYou, "The bucket %q exists with other tags.", c.bucket)
+	}
+	return err
 }
 
-func (c *call) checkLocationConstraint() error {
+// readCreationTags also checks the location constraint.
+func (c *call) readCreationTags() ([]*pb.Attribute, error) {
 	if c.identity.Payload.Size == 0 {
-		return nil
+		return nil, nil
 	}
 	root, err := c.readDocument("CreateBucketConfiguration")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	location := root.allowChildren("LocationConstraint").getChild("LocationConstraint").getTrimmedText()
+	location := root.allowChildren("LocationConstraint", "Tags").getChild("LocationConstraint").getTrimmedText()
 	if location != "" && !strings.EqualFold(location, c.getRegion()) {
 		root.recordError(invalidLocationConstraint, "LocationConstraint is %.64q, but the region of this cluster is %q.", location, c.getRegion())
 	}
-	return root.getError()
+	tags := parseTags(root.getChild("Tags").allowChildren("Tag"))
+	if err := root.getError(); err != nil || tags == nil {
+		return nil, err
+	}
+	if c.server.cluster.GetClusterVersion() < clusterversion.Third {
+		return nil, object.NewError(object.NotImplemented, "Tags in CreateBucket need cluster version %d.", clusterversion.Third)
+	}
+	return tags, cmp.Or(c.authorizeAction(auth.WriteBucketConfig, c.bucket, ""), normalizeTags(tags, maxBucketTagCount))
 }
 
 func (c *call) deleteBucket() error {
@@ -102,7 +118,6 @@ func (c *call) deleteBucket() error {
 
 func (c *call) headBucket() error {
 	_, err := c.getBucket()
-	c.response.AddHeader("x-amz-bucket-region", c.getRegion())
 	return c.sendStatus(http.StatusOK, err)
 }
 

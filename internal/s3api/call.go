@@ -29,6 +29,8 @@ type call struct {
 	// bucket is empty for the service, and key is empty for a bucket.
 	bucket, key        string
 	bypassesGovernance bool
+	// The fields of Header from sentHeaderCount come from the query.
+	sentHeaderCount int
 	// mayConfigureLock is set only for an operation that sets a retention.
 	mayConfigureLock bool
 	// Context hides that of the request, which its connection reuses. Authorization adds values to it.

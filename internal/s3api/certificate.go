@@ -3,8 +3,10 @@ package s3api
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 )
@@ -23,7 +25,7 @@ type certificateSource struct {
 }
 
 func loadCertificate(certificateFile, keyFile string, logger *slog.Logger) (*certificateSource, error) {
-	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	certificate, err := readKeyPair(certificateFile, keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("load TLS certificate %q with key %q: %w", certificateFile, keyFile, err)
 	}
@@ -37,7 +39,7 @@ func (s *certificateSource) getCurrent(*tls.ClientHelloInfo) (*tls.Certificate, 
 	if time.Since(s.loadedAt) < certificateReloadInterval {
 		return s.current, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(s.certificateFile, s.keyFile)
+	certificate, err := readKeyPair(s.certificateFile, s.keyFile)
 	if err == nil {
 		if !bytes.Equal(certificate.Certificate[0], s.current.Certificate[0]) {
 			s.logger.Info("loaded a new TLS certificate", "file", s.certificateFile)
@@ -48,4 +50,26 @@ func (s *certificateSource) getCurrent(*tls.ClientHelloInfo) (*tls.Certificate, 
 	}
 	s.loadedAt, s.hasFailure = time.Now(), err != nil
 	return s.current, nil
+}
+
+func readKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	chain, chainErr := readPEMFile(certificateFile)
+	key, keyErr := readPEMFile(keyFile)
+	if err := errors.Join(chainErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	certificate, err := tls.X509KeyPair(chain, key)
+	if err != nil && (bytes.Contains(key, []byte("BEGIN ENCRYPTED PRIVATE KEY")) || bytes.Contains(key, []byte("Proc-Type: 4,ENCRYPTED"))) {
+		err = errors.New("the private key is encrypted; decrypt it with `openssl pkey -in KEY -out NEW_KEY`")
+	}
+	return certificate, err
+}
+
+// readPEMFile removes every byte-order mark, because a chain is often a concatenation of files.
+func readPEMFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if bytes.HasPrefix(content, []byte("\xff\xfe")) || bytes.HasPrefix(content, []byte("\xfe\xff")) {
+		return nil, fmt.Errorf("%s is in UTF-16, expected ASCII or UTF-8", path)
+	}
+	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), err
 }

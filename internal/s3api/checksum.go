@@ -75,6 +75,11 @@ func (c *call) findChecksumHeader() (kind *checksumKind, value string, err error
 	return kind, value, nil
 }
 
+// isPlaceholderChecksum reports whether value is the checksum of zero bytes, which a presigner without the body puts in the query.
+func (c *call) isPlaceholderChecksum(kind *checksumKind, value string) bool {
+	return c.Header[c.sentHeaderCount:].Has(kind.header) && value == base64.StdEncoding.EncodeToString(checksum.New(kind.algorithm).Sum(nil))
+}
+
 // parseChecksumAlgorithm returns the algorithm that the client asks the server to compute, if any.
 func (c *call) parseChecksumAlgorithm() (pb.ChecksumAlgorithm, error) {
 	name := cmp.Or(c.Header.Get("x-amz-checksum-algorithm"), c.Header.Get("x-amz-sdk-checksum-algorithm"))
@@ -83,7 +88,7 @@ func (c *call) parseChecksumAlgorithm() (pb.ChecksumAlgorithm, error) {
 	}
 	kind := findChecksumKind(func(kind *checksumKind) bool { return strings.EqualFold(kind.name, name) })
 	if kind == nil {
-		return 0, object.NewError(object.NotImplemented, "The checksum algorithm %.32q is not implemented; use CRC32, CRC32C, CRC64NVME, SHA1 or SHA256.", name)
+		return 0, checksumAlgorithms.checkValue("x-amz-checksum-algorithm", name)
 	}
 	return kind.algorithm, nil
 }

@@ -28,7 +28,8 @@ func parseCompletedParts(content []byte) ([]gateway.CompletedPart, error) {
 }
 
 func decodeCompletedParts(content []byte) ([]gateway.CompletedPart, error) {
-	root, err := parseXML(content, completeRoot)
+	// Like S3, this accepts any name of the root element.
+	root, err := parseXML(content)
 	if err != nil {
 		return nil, err
 	}

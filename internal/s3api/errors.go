@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/httpserver"
@@ -17,6 +18,7 @@ const (
 	invalidDigest             object.Code = "InvalidDigest"
 	invalidLocationConstraint object.Code = "InvalidLocationConstraint"
 	invalidRetentionPeriod    object.Code = "InvalidRetentionPeriod"
+	invalidStorageClass       object.Code = "InvalidStorageClass"
 	invalidTag                object.Code = "InvalidTag"
 	invalidURI                object.Code = "InvalidURI"
 	keyTooLong                object.Code = "KeyTooLongError"
@@ -24,6 +26,7 @@ const (
 	malformedXML              object.Code = "MalformedXML"
 	maxMessageLengthExceeded  object.Code = "MaxMessageLengthExceeded"
 	metadataTooLarge          object.Code = "MetadataTooLarge"
+	noSuchConfiguration       object.Code = "NoSuchConfiguration"
 	noSuchLifecycle           object.Code = "NoSuchLifecycleConfiguration"
 	noSuchObjectLock          object.Code = "NoSuchObjectLockConfiguration"
 	noSuchTagSet              object.Code = "NoSuchTagSet"
@@ -36,7 +39,7 @@ func getStatus(code object.Code) int {
 		object.IncompleteBody, object.InvalidArgument, object.InvalidPart, object.InvalidPartOrder, object.InvalidRequest,
 		auth.AuthorizationHeaderMalformed, auth.AuthorizationQueryParametersError, auth.ContentSHA256Mismatch,
 		auth.MalformedTrailer, auth.RequestTimeout, badRequest, headerTooLarge, object.InvalidBucketName,
-		invalidDigest, invalidLocationConstraint,
+		invalidDigest, invalidLocationConstraint, invalidStorageClass,
 		invalidRetentionPeriod, invalidTag, invalidURI, keyTooLong, malformedXML, maxMessageLengthExceeded, metadataTooLarge:
 		return http.StatusBadRequest
 	case object.AccessDenied, auth.InvalidAccessKeyID, auth.RequestTimeTooSkewed, auth.SignatureDoesNotMatch:
@@ -60,6 +63,9 @@ func getStatus(code object.Code) int {
 		return http.StatusServiceUnavailable
 	case object.StorageFull:
 		return http.StatusInsufficientStorage
+	}
+	if code != "" && slices.ContainsFunc(fixedFeatures[:], func(feature fixedFeature) bool { return feature.absentCode == code }) {
+		return http.StatusNotFound
 	}
 	return http.StatusInternalServerError
 }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strings"
 	"time"
 	"unicode/utf8"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -28,24 +30,40 @@ func (c *call) putLifecycle() error {
 	if err != nil {
 		return err
 	}
+	transitionSize := c.Header.Get(transitionSizeHeader)
+	if err := transitionSizes.checkValue(transitionSizeHeader, transitionSize); err != nil {
+		return err
+	}
+	lifecycle := &pb.Lifecycle{Rules: rules, HasTransitionSizeByClass: strings.EqualFold(transitionSize, transitionSizeByClass) &&
+		c.server.cluster.GetClusterVersion() >= clusterversion.Third}
+	c.addTransitionSizeHeader(lifecycle)
 	c.auditDetails = []any{"rule_count", len(rules)}
-	return c.sendStatus(http.StatusOK, c.server.gateway.PutBucketLifecycle(c.Context, c.getCaller(), c.bucket, rules))
+	return c.sendStatus(http.StatusOK, c.server.gateway.PutBucketLifecycle(c.Context, c.getCaller(), c.bucket, lifecycle))
+}
+
+func (c *call) addTransitionSizeHeader(lifecycle *pb.Lifecycle) {
+	value := defaultTransitionSize
+	if lifecycle.HasTransitionSizeByClass {
+		value = transitionSizeByClass
+	}
+	c.response.AddHeader(transitionSizeHeader, value)
 }
 
 func (c *call) deleteLifecycle() error {
-	return c.sendStatus(http.StatusNoContent, c.server.gateway.PutBucketLifecycle(c.Context, c.getCaller(), c.bucket, nil))
+	return c.sendStatus(http.StatusNoContent, c.server.gateway.PutBucketLifecycle(c.Context, c.getCaller(), c.bucket, &pb.Lifecycle{}))
 }
 
 func (c *call) getLifecycle() error {
-	rules, err := c.server.gateway.GetBucketLifecycle(c.Context, c.bucket)
+	lifecycle, err := c.server.gateway.GetBucketLifecycle(c.Context, c.bucket)
 	if err != nil {
 		return err
 	}
-	if len(rules) == 0 {
+	if len(lifecycle.GetRules()) == 0 {
 		return object.NewError(noSuchLifecycle, "The bucket has no lifecycle configuration.")
 	}
+	c.addTransitionSizeHeader(lifecycle)
 	c.document.startDocument("LifecycleConfiguration")
-	for _, rule := range rules {
+	for _, rule := range lifecycle.Rules {
 		c.document.writeLifecycleRule(rule)
 	}
 	return c.sendDocument()

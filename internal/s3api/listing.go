@@ -3,6 +3,7 @@ package s3api
 import (
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/gateway"
@@ -46,8 +47,7 @@ func (c *call) listObjectsV1() error {
 	}
 	w.startDocument("ListBucketResult")
 	w.writeText("Name", c.bucket)
-	// Clients do not decode this one element.
-	w.writeText("Prefix", replaceControlCharacters(request.Prefix))
+	w.writeText("Prefix", w.encodeV1Prefix(request.Prefix))
 	w.writeKey("Marker", []byte(request.KeyMarker))
 	w.writeOptionalKey("NextMarker", page.NextKeyMarker)
 	w.writePagination("MaxKeys", request, page)
@@ -129,6 +129,7 @@ func (c *call) listUploads() error {
 		w.bytes = gateway.AppendUploadID(w.bytes, entry.UploadId)
 		w.closeElement("UploadId")
 		w.writeUploadOwner()
+		w.writeChecksumKind(entry.ChecksumAlgorithm, entry.IsChecksumComposite)
 		w.writeTime("Initiated", entry.LastModifiedUs)
 		w.closeElement("Upload")
 	}
@@ -144,6 +145,24 @@ func (w listWriter) writeKey(name string, key []byte) {
 		w.bytes = appendEscaped(w.bytes, key)
 	}
 	w.closeElement(name)
+}
+
+// encodeV1Prefix encodes only what decoding would change or XML cannot hold, because only some clients decode this one element.
+func (w listWriter) encodeV1Prefix(prefix string) string {
+	if !w.isURLEncoded {
+		return replaceControlCharacters(prefix)
+	}
+	var encoded []byte
+	for prefix != "" {
+		_, size := utf8.DecodeRuneInString(prefix)
+		if character := prefix[:size]; character == "%" || character == "+" || replaceControlCharacters(character) != character {
+			encoded = auth.AppendEncodedPath(encoded, character)
+		} else {
+			encoded = append(encoded, character...)
+		}
+		prefix = prefix[size:]
+	}
+	return string(encoded)
 }
 
 func (w listWriter) writeOptionalKey(name, key string) {
@@ -211,6 +230,7 @@ func (w listWriter) writeVersion(entry *pb.ListEntry) {
 
 func (w listWriter) writeContentFields(entry *pb.ListEntry) {
 	w.writeETag(entry.EtagDigest, entry.EtagPartCount)
+	w.writeChecksumKind(entry.ChecksumAlgorithm, entry.IsChecksumComposite)
 	w.writeRaw("<Size>")
 	w.bytes = strconv.AppendInt(w.bytes, entry.Size, 10)
 	w.writeRaw("</Size><StorageClass>" + standardClass + "</StorageClass>")

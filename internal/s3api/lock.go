@@ -34,7 +34,7 @@ func parseLockHeaders(header httpserver.Fields) (*pb.Retention, pb.LegalHold, er
 	retainUntil, isDateValid := parseISOTime(dateText)
 	if mode <= 0 || !isDateValid {
 		return nil, 0, object.NewError(object.InvalidArgument,
-			"A retention requires x-amz-object-lock-mode (GOVERNANCE or COMPLIANCE) and x-amz-object-lock-retain-until-date (ISO 8601 with a time zone); got %.32q and %.64q.",
+			"A retention requires x-amz-object-lock-mode (GOVERNANCE or COMPLIANCE) and x-amz-object-lock-retain-until-date (ISO 8601); got %.32q and %.64q.",
 			modeText, dateText)
 	}
 	return &pb.Retention{Mode: pb.RetentionMode(mode), RetainUntilUs: retainUntil}, pb.LegalHold(legalHold), nil

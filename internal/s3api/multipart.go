@@ -150,7 +150,7 @@ func (c *call) listParts() error {
 	w.writeEncodingType()
 	w.writeText("UploadId", name.UploadID)
 	w.writeUploadOwner()
-	w.writeUploadChecksum(page.Upload.GetChecksum())
+	w.writeChecksumKind(page.Upload.GetChecksum().GetAlgorithm(), page.Upload.GetChecksum().GetIsComposite())
 	w.writePartPagination(page, marker, maxParts)
 	for _, part := range page.Parts {
 		w.openElement("Part")
@@ -170,10 +170,10 @@ func (w *xmlWriter) writeUploadOwner() {
 	w.writeText("StorageClass", standardClass)
 }
 
-func (w *xmlWriter) writeUploadChecksum(value *pb.Checksum) {
-	if kind := getChecksumKind(value.GetAlgorithm()); kind != nil {
+func (w *xmlWriter) writeChecksumKind(algorithm pb.ChecksumAlgorithm, isComposite bool) {
+	if kind := getChecksumKind(algorithm); kind != nil {
 		w.writeText("ChecksumAlgorithm", kind.name)
-		w.writeText("ChecksumType", getChecksumType(value))
+		w.writeText("ChecksumType", getChecksumType(&pb.Checksum{IsComposite: isComposite}))
 	}
 }
 

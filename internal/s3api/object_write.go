@@ -35,6 +35,7 @@ func (c *call) putObject() error {
 
 func (c *call) copyObject() error {
 	request := gateway.CopyObjectRequest{Caller: c.getCaller(), ObjectName: c.getObjectName()}
+	request.NamesStorageClass = c.Header.Get("x-amz-storage-class") != ""
 	var err error
 	if request.Source, err = c.parseCopySource(); err != nil {
 		return err
@@ -101,7 +102,7 @@ func (c *call) parseCopySource() (gateway.CopySource, error) {
 func parseSourceName(text string) (gateway.VersionName, error) {
 	var name gateway.VersionName
 	rawPath, rawQuery, _ := strings.Cut(text, "?")
-	path, pathErr := url.PathUnescape(rawPath)
+	path, pathErr := url.QueryUnescape(rawPath)
 	query, queryErr := httpserver.AppendQuery(nil, rawQuery)
 	name.Bucket, name.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	name.VersionID = query.Get("versionId")

@@ -28,7 +28,7 @@ type operation struct {
 
 // listOperations returns the supported operations. The first that matches a request is selected.
 func listOperations() []*operation {
-	return slices.Concat(listObjectOperations(), listBucketOperations())
+	return slices.Concat(listObjectOperations(), listFixedFeatureOperations(), listBucketOperations())
 }
 
 func listObjectOperations() []*operation {
@@ -37,6 +37,8 @@ func listObjectOperations() []*operation {
 	for _, header := range storedHeaders {
 		read = append(read, header.overrideParameter)
 	}
+	// `mc --preserve` sends this header with a read, for which S3 ignores it.
+	ignored := []string{"x-amz-tagging-directive"}
 	bypass := []string{"x-amz-bypass-governance-retention"}
 	attributes := []string{
 		"x-amz-tagging", "x-amz-object-lock-mode", "x-amz-object-lock-retain-until-date", "x-amz-object-lock-legal-hold",
@@ -71,8 +73,8 @@ func listObjectOperations() []*operation {
 			name: "GetObjectAttributes", route: "GET /bucket/key?attributes", action: auth.Read, handle: (*call).getObjectAttributes,
 			parameters: version, headers: []string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"},
 		},
-		{name: "GetObject", route: "GET /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read},
-		{name: "HeadObject", route: "HEAD /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read},
+		{name: "GetObject", route: "GET /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read, headers: ignored},
+		{name: "HeadObject", route: "HEAD /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read, headers: ignored},
 
 		{name: "AbortMultipartUpload", route: "DELETE /bucket/key?uploadId", action: auth.Write, handle: (*call).abortUpload},
 		{name: "DeleteObjectTagging", route: "DELETE /bucket/key?tagging", action: auth.Tag, handle: (*call).deleteObjectTags, parameters: version},
@@ -100,7 +102,7 @@ func listBucketOperations() []*operation {
 
 		{name: "PutBucketVersioning", route: "PUT /bucket?versioning", action: auth.WriteBucketConfig, handle: (*call).putVersioning, isAudited: true},
 		{name: "PutObjectLockConfiguration", route: "PUT /bucket?object-lock", action: auth.WriteBucketConfig, handle: (*call).putLockConfiguration, headers: []string{"x-amz-bucket-object-lock-token"}, isAudited: true},
-		{name: "PutBucketLifecycleConfiguration", route: "PUT /bucket?lifecycle", action: auth.WriteBucketConfig, handle: (*call).putLifecycle, headers: []string{"x-amz-transition-default-minimum-object-size"}, isAudited: true},
+		{name: "PutBucketLifecycleConfiguration", route: "PUT /bucket?lifecycle", action: auth.WriteBucketConfig, handle: (*call).putLifecycle, headers: []string{transitionSizeHeader}, isAudited: true},
 		{name: "PutBucketTagging", route: "PUT /bucket?tagging", action: auth.WriteBucketConfig, handle: (*call).putBucketTags},
 		{name: "PutBucketAcl", route: "PUT /bucket?acl", action: auth.WriteBucketConfig, handle: (*call).putBucketACL},
 		{name: "CreateBucket", route: "PUT /bucket", action: anyGrant, handle: (*call).createBucket, headers: []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}},

@@ -60,7 +60,7 @@ func TestInvalidDocumentsAreRefused(t *testing.T) {
 		plain + "text":                           malformedXML,
 		"<Delete/>":                              malformedXML,
 		`<!DOCTYPE a [<!ENTITY b "c">]>` + plain: malformedXML,
-		`<?xml version="1.0" encoding="ISO-8859-1"?>` + plain:          malformedXML,
+		`<?xml version="1.0" encoding="ISO-8859-1"?><!--é-->` + plain:  malformedXML,
 		wrap(strings.Repeat("<a>", 16) + strings.Repeat("</a>", 16)):   malformedXML,
 		wrap(strings.Repeat("<a/>", maxXMLElementCount)):               malformedXML,
 		wrap("<Part><PartNumber>1</PartNumber></Part>"):                malformedXML,
@@ -169,7 +169,7 @@ func TestRetentionTimeIsNeverShortened(t *testing.T) {
 		"2034-01-02T03:04:05.123456Z":    "2034-01-02T03:04:05.123456Z",
 		"2034-01-02T03:04:05.1234561Z":   "2034-01-02T03:04:05.123457Z",
 		"9999-12-31T23:59:59.9999999Z":   "",
-		"2034-01-02T03:04:05":            "",
+		"2034-01-02T03:04:05":            "2034-01-02T03:04:05.000Z",
 		"Mon, 02 Jan 2034 03:04:05 CEST": "",
 	} {
 		microseconds, ok := parseISOTime(text)
@@ -213,7 +213,7 @@ func FuzzParseRange(f *testing.F) {
 }
 
 func TestParseSourceName(t *testing.T) {
-	name, err := parseSourceName("/bucket/a%20b+c=&%3F//../d?versionId=null")
+	name, err := parseSourceName("/bucket/a+b%2Bc=&%3F//../d?versionId=null")
 	require.NoError(t, err)
 	require.Equal(t, []string{"bucket", "a b+c=&?//../d", "null"}, []string{name.Bucket, name.Key, name.VersionID})
 	for _, text := range []string{"", "bucket", "bucket/", "bucket/%zz", "bucket/key?versionId=", "bucket/key?acl"} {

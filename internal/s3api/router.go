@@ -75,7 +75,10 @@ func checkParameters(c *call, selected *operation) error {
 		case strings.HasPrefix(name, "x-"):
 			// S3 reserves these for the client's own use, as in the SDKs' x-id.
 		case name != selected.selector && !slices.Contains(selected.parameters, name):
-			return object.NewError(object.NotImplemented, "The query parameter %q is not implemented for this request.", name)
+			// A name without a value has the form of a subresource, which may be newer than this build.
+			if isDefinedParameter(name) || parameter.Value == "" && selected.selector == "" {
+				return object.NewError(object.NotImplemented, "The query parameter %q is not implemented for this request.", name)
+			}
 		case c.Query[:index].Has(name):
 			return object.NewError(object.InvalidArgument, "The query parameter %q is repeated.", name)
 		case name == "versionId" && parameter.Value == "":
@@ -99,20 +102,23 @@ func checkHeader(name, value string, selected *operation) error {
 		}
 		return nil
 	case "x-amz-acl":
-		return checkHeaderValue(name, value, "private", "bucket-owner-full-control", "bucket-owner-read")
+		return cannedACLs.checkValue(name, value)
 	case "x-amz-storage-class":
-		return checkHeaderValue(name, value, standardClass)
+		return storageClasses.checkValue(name, value)
+	case "x-amz-server-side-encryption":
+		return encryptionModes.checkValue(name, value)
+	case "x-amz-security-token":
+		if value == "" {
+			return nil
+		}
+	case "x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner":
+		if value != "" && value != ownerID {
+			return object.NewError(object.AccessDenied, "%s is %.64q, but the owner of every bucket is %q.", name, value, ownerID)
+		}
+		return nil
 	}
 	if strings.HasPrefix(name, metadataPrefix) || slices.Contains(selected.headers, name) || findChecksumByHeader(name) != nil {
 		return nil
 	}
 	return object.NewError(object.NotImplemented, "The header %s is not implemented for %s.", name, selected.name)
-}
-
-// checkHeaderValue accepts an empty value and the supported ones.
-func checkHeaderValue(name, value string, supported ...string) error {
-	if value == "" || slices.ContainsFunc(supported, func(candidate string) bool { return strings.EqualFold(candidate, value) }) {
-		return nil
-	}
-	return object.NewError(object.NotImplemented, "%s: %q is not implemented; supported: %s.", name, value, strings.Join(supported, ", "))
 }

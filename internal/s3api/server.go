@@ -4,7 +4,8 @@
 //
 //  1. A handler runs only for an authenticated request whose key has the operation's grant. A
 //     request that is denied learns nothing about the bucket or object, not even that it exists.
-//  2. A query parameter, x-amz-* header or XML element that is not implemented is answered with 501.
+//  2. A subresource, S3 query parameter, x-amz-* header or XML element that is not implemented is answered with 501.
+//     Other query parameters are ignored.
 //  3. A request changes nothing unless its whole body has been received and verified.
 //  4. An error is sent with status 200 only by a long copy, as in S3. A failed download ends its connection.
 package s3api
@@ -15,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +26,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
@@ -35,6 +38,7 @@ type Cluster interface {
 	auth.KeyStore
 	GetWall() (microseconds int64, isKnown bool)
 	GetSettings() *pb.Settings
+	GetClusterVersion() clusterversion.Version
 }
 
 // Options configures a Server.
@@ -143,6 +147,11 @@ func (c *call) executeOperation() error {
 	if err := c.parseTarget(); err != nil {
 		return err
 	}
+	if c.key == "" && c.Method == http.MethodHead {
+		// Clients discover the region with a request that is unsigned, or signed for another one.
+		c.response.AddHeader("x-amz-bucket-region", c.getRegion())
+	}
+	c.sentHeaderCount = len(c.Header)
 	if err := c.server.authenticator.Authenticate(&c.Request, c.now, &c.identity); err != nil {
 		return err
 	}

@@ -49,6 +49,7 @@ func (testCluster) GetAccessKey(_ context.Context, id string) (*pb.AccessKey, er
 
 func (c testCluster) GetTime() *pb.CommandTime { return &pb.CommandTime{WallUs: c.now.UnixMicro()} }
 func (c testCluster) GetWall() (int64, bool)   { return c.now.UnixMicro(), true }
+func (testCluster) GetClusterVersion() uint32  { return 2 }
 func (testCluster) GetSettings() *pb.Settings  { return &pb.Settings{} }
 
 type testServer struct {
@@ -163,6 +164,21 @@ func TestUnsupportedAndInvalidRequestsAreRefused(t *testing.T) {
 		{501, "NotImplemented", "DELETE /bucket/key", "x-amz-if-match-size: 1", ""},
 		{501, "NotImplemented", "PUT /bucket/key?retention", "", "<Retention><EventHold>ON</EventHold></Retention>"},
 		{501, "NotImplemented", "PUT /bucket/key?acl", "", "<AccessControlPolicy><AccessControlList/></AccessControlPolicy>"},
+		{501, "NotImplemented", "PUT /bucket/key?futureSubresource", "", ""},
+		{501, "NotImplemented", "DELETE /bucket?futureSubresource=&job=1", "", ""},
+		{501, "NotImplemented", "DELETE /bucket?policy=true", "", ""},
+		{501, "NotImplemented", "DELETE /bucket/key?versionid=1", "", ""},
+		{501, "NotImplemented", "GET /bucket/key?torrent", "", ""},
+		{501, "NotImplemented", "PUT /bucket/key", "x-amz-security-token: token", ""},
+		{501, "NotImplemented", "PUT /bucket/key", "x-amz-checksum-algorithm: SHA512", ""},
+		{501, "NotImplemented", "PUT /bucket", "", "<CreateBucketConfiguration><Tags><Tag><Key>a</Key></Tag></Tags></CreateBucketConfiguration>"},
+		{400, "InvalidStorageClass", "PUT /bucket/key", "x-amz-storage-class: STANDART", ""},
+		{400, "InvalidArgument", "PUT /bucket/key", "x-amz-acl: privat", ""},
+		{400, "InvalidArgument", "PUT /bucket/key", "x-amz-server-side-encryption: AES", ""},
+		{400, "InvalidArgument", "PUT /bucket", "x-amz-object-ownership: nobody", ""},
+		{400, "InvalidRequest", "PUT /bucket/key", "x-amz-checksum-algorithm: CRC", ""},
+		{403, "AccessDenied", "DELETE /bucket/key", "x-amz-expected-bucket-owner: 111122223333", ""},
+		{403, "AccessDenied", "PUT /bucket/key", "x-amz-source-expected-bucket-owner: 111122223333", ""},
 		{405, "MethodNotAllowed", "PATCH /bucket/key", "", ""},
 		{400, "InvalidBucketName", "PUT /Bucket", "", ""},
 		{400, "InvalidBucketName", "PUT /10.0.0.1", "", ""},
@@ -245,7 +261,7 @@ func TestCertificateIsReloaded(t *testing.T) {
 		key, err := x509.MarshalPKCS8PrivateKey(privateKey)
 		require.NoError(t, err)
 		content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-		require.NoError(t, os.WriteFile(file, content, 0o600))
+		require.NoError(t, os.WriteFile(file, append([]byte(byteOrderMark), content...), 0o600))
 	}
 	writeCertificate(1)
 	server := startServer(t, Options{CertificateFile: file, KeyFile: file})
@@ -261,4 +277,17 @@ func TestCertificateIsReloaded(t *testing.T) {
 	writeCertificate(2)
 	require.EqualValues(t, 2, getSerialNumber())
 	require.Contains(t, server.sendRequest("root", "GET /", nil).Message, "requires HTTPS")
+}
+
+func TestUnreadableKeyFileNamesTheCause(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "key.pem")
+	for content, expected := range map[string]string{
+		string(pem.EncodeToMemory(&pem.Block{Type: "ENCRYPTED PRIVATE KEY"})):                                                   "is encrypted",
+		string(pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Headers: map[string]string{"Proc-Type": "4,ENCRYPTED"}})): "is encrypted",
+		"\xff\xfe-\x00": "UTF-16",
+	} {
+		require.NoError(t, os.WriteFile(file, []byte(content), 0o600))
+		_, err := readKeyPair(file, file)
+		require.ErrorContains(t, err, expected)
+	}
 }

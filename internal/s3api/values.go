@@ -16,8 +16,11 @@ import (
 )
 
 // parseISOTime returns microseconds since the epoch. It rounds up, so a retention is never shorter than requested.
+// A time without a zone is in UTC.
 func parseISOTime(text string) (int64, bool) {
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "20060102T150405Z0700", time.DateOnly} {
+	for _, layout := range []string{
+		time.RFC3339, "2006-01-02T15:04:05Z0700", "20060102T150405Z0700", "2006-01-02T15:04:05", "20060102T150405", time.DateOnly,
+	} {
 		if parsed, err := time.Parse(layout, strings.ToUpper(text)); err == nil {
 			parsed = parsed.Add(time.Microsecond - 1).UTC()
 			return parsed.UnixMicro(), parsed.Year() <= 9999

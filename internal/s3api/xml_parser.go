@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"unicode/utf8"
 
 	"github.com/rangestore/rangestore/internal/object"
 )
@@ -29,14 +31,18 @@ type xmlElement struct {
 	err      *error
 }
 
-// parseXML parses a document whose root element has one of rootNames.
+// parseXML parses a document whose root element has one of rootNames, or without them any name.
 func parseXML(body []byte, rootNames ...string) (*xmlElement, error) {
-	decoder := xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte(byteOrderMark))))
+	body = bytes.TrimPrefix(body, []byte(byteOrderMark))
+	decoder := xml.NewDecoder(bytes.NewReader(body))
+	isASCII := sync.OnceValue(func() bool {
+		return !slices.ContainsFunc(body, func(value byte) bool { return value >= utf8.RuneSelf })
+	})
 	decoder.CharsetReader = func(charset string, input io.Reader) (io.Reader, error) {
-		if strings.EqualFold(charset, "us-ascii") || strings.EqualFold(charset, "utf8") {
+		if strings.EqualFold(charset, "us-ascii") || strings.EqualFold(charset, "utf8") || isASCII() {
 			return input, nil
 		}
-		return nil, errors.New("the document must be in UTF-8")
+		return nil, errors.New("the document must be in UTF-8 or ASCII")
 	}
 	document := &xmlElement{err: new(error)}
 	stack := []*xmlElement{document}
@@ -64,7 +70,10 @@ func parseXML(body []byte, rootNames ...string) (*xmlElement, error) {
 			return nil, object.NewError(malformedXML, "Document type declarations are not accepted.")
 		}
 	}
-	if len(document.children) != 1 || !slices.Contains(rootNames, document.children[0].name) || document.hasText() {
+	if len(document.children) != 1 || document.hasText() {
+		return nil, object.NewError(malformedXML, "The body must be one XML element.")
+	}
+	if len(rootNames) > 0 && !slices.Contains(rootNames, document.children[0].name) {
 		return nil, object.NewError(malformedXML, "The body must be one %s element.", rootNames[0])
 	}
 	return document.children[0], nil
@@ -174,7 +183,7 @@ func (e *xmlElement) getTime() int64 {
 	}
 	microseconds, ok := parseISOTime(e.getTrimmedText())
 	if !ok {
-		e.recordError(malformedXML, "%s must be an ISO 8601 time with a time zone, not %.64q.", e.name, e.text)
+		e.recordError(malformedXML, "%s must be an ISO 8601 time, not %.64q.", e.name, e.text)
 	}
 	return microseconds
 }

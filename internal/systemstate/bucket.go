@@ -133,7 +133,7 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 			config.Versioning = pb.Versioning_VERSIONING_ENABLED
 		}
 		createdAt := request.Time.GetWallUs() + request.Time.GetElapsedUs()
-		bucket := &pb.Bucket{Name: name, Id: request.NewBucketId, CreatedAtUs: createdAt, Config: config}
+		bucket := &pb.Bucket{Name: name, Id: request.NewBucketId, CreatedAtUs: createdAt, Config: config, Tags: create.Tags}
 		if request.Requester != nil {
 			bucket.CreatorKeyId = cmp.Or(request.Requester.AccessKeyId, t.state.RootKeyId)
 		}

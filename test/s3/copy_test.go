@@ -14,7 +14,7 @@ import (
 )
 
 func (f *fixture) makeCopy(key, sourceKey string) *s3.CopyObjectInput {
-	return &s3.CopyObjectInput{Bucket: f.bucket, Key: &key, CopySource: new(*f.bucket + "/" + url.PathEscape(sourceKey))}
+	return &s3.CopyObjectInput{Bucket: f.bucket, Key: &key, CopySource: new(*f.bucket + "/" + url.QueryEscape(sourceKey))}
 }
 
 func TestCopyIsIndependentOfItsSource(t *testing.T) {
