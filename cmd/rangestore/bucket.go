@@ -25,9 +25,8 @@ type bucketCommands struct {
 	Set   bucketSetCommand   `cmd:"" help:"Change the maximum retention or the tenant of a bucket."`
 }
 
-type bucketFlags struct {
-	Bucket     string `arg:"" help:"Bucket name."`
-	adminFlags `embed:""`
+type bucketArgument struct {
+	Bucket string `arg:"" help:"Bucket name."`
 }
 
 type bucketOutput struct {
@@ -42,7 +41,7 @@ type bucketOutput struct {
 	Tenant  string `json:"tenant"`
 }
 
-func (f *bucketFlags) printBucket(bucket *pb.Bucket) error {
+func (f *outputFlags) printBucket(bucket *pb.Bucket) error {
 	config := bucket.Config
 	output := bucketOutput{
 		Name: bucket.Name, Versioning: strings.ToLower(strings.TrimPrefix(config.Versioning.String(), "VERSIONING_")),
@@ -62,11 +61,12 @@ func (f *bucketFlags) printBucket(bucket *pb.Bucket) error {
 }
 
 type bucketShowCommand struct {
-	bucketFlags `embed:""`
+	bucketArgument `embed:""`
+	inspectFlags   `embed:""`
 }
 
 func (c *bucketShowCommand) Run(ctx context.Context) error {
-	client, err := c.connectCluster(ctx)
+	client, err := c.connectInspector(ctx)
 	if err != nil {
 		return err
 	}
@@ -78,9 +78,10 @@ func (c *bucketShowCommand) Run(ctx context.Context) error {
 }
 
 type bucketSetCommand struct {
-	bucketFlags  `embed:""`
-	MaxRetention string `placeholder:"PERIOD" help:"Limit for keys without write-bucket-config: 15y, 400d or default."`
-	Tenant       string `placeholder:"NAME" help:"Buckets with the same tenant have one share of the cluster: a name, or default."`
+	bucketArgument `embed:""`
+	adminFlags     `embed:""`
+	MaxRetention   string `placeholder:"PERIOD" help:"Limit for keys without write-bucket-config: 15y, 400d or default."`
+	Tenant         string `placeholder:"NAME" help:"Buckets with the same tenant have one share of the cluster: a name, or default."`
 }
 
 func (c *bucketSetCommand) Run(ctx context.Context) (err error) {

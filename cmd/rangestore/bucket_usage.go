@@ -13,15 +13,15 @@ import (
 )
 
 type bucketListCommand struct {
-	adminFlags `embed:""`
+	inspectFlags `embed:""`
 }
 
 func (c *bucketListCommand) Run(ctx context.Context) error {
-	client, err := c.connectCluster(ctx)
+	client, err := c.connectInspector(ctx)
 	if err != nil {
 		return err
 	}
-	usages, err := admin.ListBucketUsage(ctx, client.Metadata)
+	usages, err := admin.ListBucketUsage(ctx, client)
 	if err != nil {
 		return err
 	}
@@ -29,11 +29,12 @@ func (c *bucketListCommand) Run(ctx context.Context) error {
 }
 
 type bucketUsageCommand struct {
-	bucketFlags `embed:""`
+	bucketArgument `embed:""`
+	inspectFlags   `embed:""`
 }
 
 func (c *bucketUsageCommand) Run(ctx context.Context) error {
-	client, err := c.connectCluster(ctx)
+	client, err := c.connectInspector(ctx)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
@@ -77,16 +79,27 @@ func (c *adminTokenCommand) Run() error {
 }
 
 type settingsCommand struct {
-	adminFlags    `embed:""`
+	inspectFlags  `embed:""`
 	settingsFlags `embed:""`
 }
 
-func (c *settingsCommand) Run(ctx context.Context) error {
+func (c *settingsCommand) updateSettings(ctx context.Context) (*pb.Settings, error) {
+	if c.settingsFlags == (settingsFlags{}) {
+		inspector, err := c.connectInspector(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return inspector.GetSettings(ctx)
+	}
 	client, err := c.connectCluster(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	settings, err := client.UpdateSettings(ctx, c.applyFlags)
+	return client.UpdateSettings(ctx, c.applyFlags)
+}
+
+func (c *settingsCommand) Run(ctx context.Context) error {
+	settings, err := c.updateSettings(ctx)
 	if err != nil {
 		return err
 	}

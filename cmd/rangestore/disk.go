@@ -19,7 +19,7 @@ type diskCommands struct {
 }
 
 type diskListCommand struct {
-	adminFlags `embed:""`
+	inspectFlags `embed:""`
 }
 
 func (c *diskListCommand) Run(ctx context.Context) error {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -12,17 +14,25 @@ import (
 )
 
 type keyCommands struct {
-	Create keyCreateCommand `cmd:"" help:"Create a key without grants, and print its secret."`
-	List   keyListCommand   `cmd:"" help:"List keys and their grants."`
-	Grant  keyGrantCommand  `cmd:"" help:"Allow a key actions on a bucket or prefix."`
-	Revoke keyRevokeCommand `cmd:"" help:"Remove actions, or a whole grant, from a key."`
-	Delete keyDeleteCommand `cmd:"" help:"Delete a key."`
+	Create  keyCreateCommand  `cmd:"" help:"Create a key without grants, and print its secret."`
+	List    keyListCommand    `cmd:"" help:"List keys and their grants."`
+	Grant   keyGrantCommand   `cmd:"" help:"Allow a key actions on a bucket or prefix."`
+	Revoke  keyRevokeCommand  `cmd:"" help:"Remove actions, or a whole grant, from a key."`
+	Disable keyDisableCommand `cmd:"" help:"Refuse the requests of a key, and keep its grants."`
+	Enable  keyEnableCommand  `cmd:"" help:"Accept a disabled key again."`
+	Set     keySetCommand     `cmd:"" help:"Change the expiry of a key."`
+	Delete  keyDeleteCommand  `cmd:"" help:"Delete a key."`
 }
 
 type keyOutput struct {
 	AccessKey string        `json:"access_key"`
 	Name      string        `json:"name"`
 	Grants    []grantOutput `json:"grants"`
+	// State is active, disabled or expired.
+	State      string    `json:"state"`
+	CreatedAt  time.Time `json:"created_at,omitzero"`
+	ExpiresAt  time.Time `json:"expires_at,omitzero"`
+	LastUsedAt time.Time `json:"last_used_at,omitzero"`
 }
 
 type grantOutput struct {
@@ -33,8 +43,29 @@ type grantOutput struct {
 	IsInactive bool `json:"inactive,omitempty"`
 }
 
-func describeKey(key *pb.AccessKey) keyOutput {
-	output := keyOutput{AccessKey: key.GetId(), Name: key.GetName(), Grants: []grantOutput{}}
+func convertTime(microseconds int64) time.Time {
+	if microseconds == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(microseconds).UTC()
+}
+
+func formatTime(value time.Time) string {
+	if value.IsZero() {
+		return "-"
+	}
+	return value.Format("2006-01-02T15:04Z")
+}
+
+// describeKey takes the cluster time.
+func describeKey(key *pb.AccessKey, now time.Time) keyOutput {
+	output := keyOutput{AccessKey: key.Id, Name: key.Name, Grants: []grantOutput{}, State: "active",
+		CreatedAt: convertTime(key.CreatedAtUs), ExpiresAt: convertTime(key.ExpiresAtUs), LastUsedAt: convertTime(key.LastUsedAtUs)}
+	if key.IsDisabled {
+		output.State = "disabled"
+	} else if auth.HasExpired(key, now) {
+		output.State = "expired"
+	}
 	for _, grant := range key.GetGrants() {
 		output.Grants = append(output.Grants, grantOutput{grant.Bucket, grant.Prefix, grant.Actions, grant.IsInactive})
 	}
@@ -42,37 +73,95 @@ func describeKey(key *pb.AccessKey) keyOutput {
 }
 
 func printKeys(keys ...keyOutput) {
-	table := newTable("ACCESS KEY\tNAME\tBUCKET\tPREFIX\tACTIONS")
+	table := newTable("ACCESS KEY\tNAME\tBUCKET\tPREFIX\tACTIONS\tSTATE\tCREATED\tEXPIRES\tLAST USED")
 	defer table.Flush()
 	for _, key := range keys {
+		validity := strings.Join([]string{key.State, formatTime(key.CreatedAt), formatTime(key.ExpiresAt), formatTime(key.LastUsedAt)}, "\t")
 		if len(key.Grants) == 0 {
-			fmt.Fprintf(table, "%s\t%s\t-\t-\t-\n", key.AccessKey, key.Name)
+			fmt.Fprintf(table, "%s\t%s\t-\t-\t-\t%s\n", key.AccessKey, key.Name, validity)
 		}
 		for _, grant := range key.Grants {
 			actions := strings.Join(grant.Actions, ",")
 			if grant.IsInactive {
 				actions += " (inactive)"
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%q\t%s\n", key.AccessKey, key.Name, grant.Bucket, grant.Prefix, actions)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%q\t%s\t%s\n", key.AccessKey, key.Name, grant.Bucket, grant.Prefix, actions, validity)
 		}
 	}
 }
 
-func (f *adminFlags) changeKey(ctx context.Context, change *pb.AccessKeyChange) (*pb.AccessKey, error) {
+func (f *adminFlags) changeKey(ctx context.Context, change *pb.AccessKeyChange) (*pb.AccessKey, time.Time, error) {
+	return f.updateKey(ctx, func(time.Time) (*pb.AccessKeyChange, error) { return change, nil })
+}
+
+// getClusterTime returns the time by which keys expire.
+func getClusterTime(ctx context.Context, reader admin.Reader) (time.Time, error) {
+	status, err := admin.GetStatus(ctx, reader)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return status.ClusterTime, nil
+}
+
+// updateKey applies the change that makeChange returns for the cluster time.
+func (f *adminFlags) updateKey(ctx context.Context, makeChange func(now time.Time) (*pb.AccessKeyChange, error)) (*pb.AccessKey, time.Time, error) {
 	client, err := f.connectCluster(ctx)
 	if err != nil {
-		return nil, err
+		return nil, time.Time{}, err
 	}
-	return client.ChangeAccessKey(ctx, change)
+	now, err := getClusterTime(ctx, client.Metadata)
+	if err != nil {
+		return nil, now, err
+	}
+	change, err := makeChange(now)
+	if err != nil {
+		return nil, now, err
+	}
+	key, err := client.ChangeAccessKey(ctx, change)
+	return key, now, err
+}
+
+func (f *adminFlags) printChangedKey(key *pb.AccessKey, now time.Time, err error) error {
+	if err != nil {
+		return err
+	}
+	output := describeKey(key, now)
+	return f.printResult(output, func() { printKeys(output) })
+}
+
+// parseExpiry returns microseconds since the epoch, or 0 for "never".
+func parseExpiry(text string, now time.Time) (int64, error) {
+	if strings.EqualFold(text, "never") {
+		return 0, nil
+	}
+	var expiry time.Time
+	if duration, err := parseDuration(text); err == nil {
+		expiry = now.Add(duration)
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", time.DateOnly} {
+		if parsed, err := time.Parse(layout, strings.ToUpper(text)); err == nil {
+			expiry = parsed
+		}
+	}
+	if !expiry.After(now) {
+		return 0, fmt.Errorf("--expires is %q, expected never, a duration such as 90d, or a date or RFC 3339 time after the cluster time %s",
+			text, now.Format(time.RFC3339))
+	}
+	return expiry.UnixMicro(), nil
 }
 
 type keyCreateCommand struct {
 	Name       string `arg:"" help:"Label of the key, such as the customer's name."`
+	Expires    string `default:"never" help:"A duration such as 90d, a date (00:00 UTC) or an RFC 3339 time."`
 	adminFlags `embed:""`
 }
 
 func (c *keyCreateCommand) Run(ctx context.Context) error {
-	key, err := c.changeKey(ctx, &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: systemstate.NewAccessKey(c.Name)}})
+	key, _, err := c.updateKey(ctx, func(now time.Time) (_ *pb.AccessKeyChange, err error) {
+		created := systemstate.NewAccessKey(c.Name)
+		created.ExpiresAtUs, err = parseExpiry(c.Expires, now)
+		return &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: created}}, err
+	})
 	if err != nil {
 		return err
 	}
@@ -81,11 +170,15 @@ func (c *keyCreateCommand) Run(ctx context.Context) error {
 }
 
 type keyListCommand struct {
-	adminFlags `embed:""`
+	inspectFlags `embed:""`
 }
 
 func (c *keyListCommand) Run(ctx context.Context) error {
-	client, err := c.connectCluster(ctx)
+	client, err := c.connectInspector(ctx)
+	if err != nil {
+		return err
+	}
+	now, err := getClusterTime(ctx, client)
 	if err != nil {
 		return err
 	}
@@ -95,7 +188,7 @@ func (c *keyListCommand) Run(ctx context.Context) error {
 	}
 	output := []keyOutput{}
 	for _, key := range keys {
-		output = append(output, describeKey(key))
+		output = append(output, describeKey(key, now))
 	}
 	return c.printResult(output, func() { printKeys(output...) })
 }
@@ -136,11 +229,7 @@ func (f *grantFlags) changeGrant(ctx context.Context, actionNames []string, isRe
 	if isRevocation {
 		change.Change = &pb.AccessKeyChange_Revoke{Revoke: grant}
 	}
-	key, err := f.changeKey(ctx, change)
-	if err != nil {
-		return err
-	}
-	return f.printResult(describeKey(key), func() { printKeys(describeKey(key)) })
+	return f.printChangedKey(f.changeKey(ctx, change))
 }
 
 type keyGrantCommand struct {
@@ -157,13 +246,45 @@ type keyRevokeCommand struct {
 
 func (c *keyRevokeCommand) Run(ctx context.Context) error { return c.changeGrant(ctx, c.Actions, true) }
 
-type keyDeleteCommand struct {
+type keyArgument struct {
 	ID         string `arg:"" help:"Access key."`
 	adminFlags `embed:""`
 }
 
+func (a *keyArgument) setDisabled(ctx context.Context, isDisabled bool) error {
+	return a.printChangedKey(a.changeKey(ctx, &pb.AccessKeyChange{Id: a.ID, Change: &pb.AccessKeyChange_SetDisabled{SetDisabled: isDisabled}}))
+}
+
+type keyDisableCommand struct {
+	keyArgument `embed:""`
+}
+
+func (c *keyDisableCommand) Run(ctx context.Context) error { return c.setDisabled(ctx, true) }
+
+type keyEnableCommand struct {
+	keyArgument `embed:""`
+}
+
+func (c *keyEnableCommand) Run(ctx context.Context) error { return c.setDisabled(ctx, false) }
+
+type keySetCommand struct {
+	keyArgument `embed:""`
+	Expires     string `required:"" help:"A duration such as 90d, a date (00:00 UTC), an RFC 3339 time, or never."`
+}
+
+func (c *keySetCommand) Run(ctx context.Context) error {
+	return c.printChangedKey(c.updateKey(ctx, func(now time.Time) (*pb.AccessKeyChange, error) {
+		expiry, err := parseExpiry(c.Expires, now)
+		return &pb.AccessKeyChange{Id: c.ID, Change: &pb.AccessKeyChange_SetExpiresAtUs{SetExpiresAtUs: expiry}}, err
+	}))
+}
+
+type keyDeleteCommand struct {
+	keyArgument `embed:""`
+}
+
 func (c *keyDeleteCommand) Run(ctx context.Context) error {
-	if _, err := c.changeKey(ctx, &pb.AccessKeyChange{Id: c.ID, Change: &pb.AccessKeyChange_Delete{Delete: true}}); err != nil {
+	if _, _, err := c.changeKey(ctx, &pb.AccessKeyChange{Id: c.ID, Change: &pb.AccessKeyChange_Delete{Delete: true}}); err != nil {
 		return err
 	}
 	return c.printResult(map[string]string{"deleted": c.ID}, func() { fmt.Printf("Deleted key %s.\n", c.ID) })

@@ -3,6 +3,7 @@ package main
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,4 +22,17 @@ func TestLogLevelSpellings(t *testing.T) {
 	}
 	_, err := parseLogLevel("verbose")
 	require.ErrorContains(t, err, `"verbose"`)
+}
+
+func TestParseExpiry(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for _, text := range []string{"2d", "48 H", "2030-01-03", "2030-01-03T00:00Z", "2030-01-03t02:00:00+02:00"} {
+		expiry, err := parseExpiry(text, now)
+		require.NoError(t, err)
+		require.Equal(t, now.AddDate(0, 0, 2).UnixMicro(), expiry, text)
+	}
+	for _, text := range []string{"", "0", "90", "2029-12-31", "tomorrow"} {
+		_, err := parseExpiry(text, now)
+		require.ErrorContains(t, err, "--expires", text)
+	}
 }

@@ -27,7 +27,7 @@ type nodeCommands struct {
 }
 
 type nodeListCommand struct {
-	adminFlags `embed:""`
+	inspectFlags `embed:""`
 }
 
 func (c *nodeListCommand) Run(ctx context.Context) error {

@@ -18,16 +18,16 @@ type rangeCommands struct {
 }
 
 type rangeListCommand struct {
-	Bucket     string `help:"List only the ranges of this bucket."`
-	Key        string `type:"verbatim" help:"List only the range of this object key."`
-	adminFlags `embed:""`
+	Bucket       string `help:"List only the ranges of this bucket."`
+	Key          string `type:"verbatim" help:"List only the range of this object key."`
+	inspectFlags `embed:""`
 }
 
 func (c *rangeListCommand) Run(ctx context.Context) error {
 	if c.Key != "" && c.Bucket == "" {
 		return errors.New("--key requires --bucket")
 	}
-	client, err := c.connectCluster(ctx)
+	client, err := c.connectInspector(ctx)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (c *rangeListCommand) Run(ctx context.Context) error {
 			span = keys.Span{Start: keys.MakeObjectKey(bucket.Id, c.Key), End: keys.MakeObjectKey(bucket.Id, c.Key+"\x00")}
 		}
 	}
-	ranges, err := admin.ListRanges(ctx, client.Metadata, span)
+	ranges, err := admin.ListRanges(ctx, client, span)
 	if err != nil {
 		return err
 	}

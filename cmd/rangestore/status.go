@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"text/tabwriter"
@@ -13,27 +12,7 @@ import (
 )
 
 type statusCommand struct {
-	adminFlags `embed:""`
-}
-
-// reportStatus prints the controller's status. Without a controller it prints what the metadata
-// nodes know, and fails.
-func (f *adminFlags) reportStatus(ctx context.Context, printStatus func(*admin.Status) error) error {
-	client, err := f.newClient()
-	if err != nil {
-		return err
-	}
-	var status *admin.Status
-	if err = client.CheckController(ctx); err == nil {
-		status, err = admin.GetStatus(ctx, client.Metadata)
-	}
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	if err != nil {
-		status = client.GetPartialStatus(ctx)
-	}
-	return errors.Join(printStatus(status), err)
+	inspectFlags `embed:""`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {

@@ -23,9 +23,10 @@ const (
 
 // Client administers a cluster over the internal protocol.
 type Client struct {
-	Credentials   *rpc.Credentials
-	Transport     *rpc.Client
-	Metadata      *metadataclient.Client
+	Credentials *rpc.Credentials
+	Transport   *rpc.Client
+	Metadata    *metadataclient.Client
+	Inspector
 	joinAddresses []string
 }
 
@@ -36,7 +37,8 @@ func NewClient(secret []byte, joinAddresses []string, addressMap map[string]stri
 		return nil, err
 	}
 	transport := rpc.NewClient(rpc.ClientOptions{Credentials: credentials, AddressMap: addressMap})
-	return &Client{Credentials: credentials, Transport: transport, Metadata: metadataclient.New(transport, joinAddresses), joinAddresses: joinAddresses}, nil
+	metadata := metadataclient.New(transport, joinAddresses)
+	return &Client{Credentials: credentials, Transport: transport, Metadata: metadata, Inspector: Inspector{metadata}, joinAddresses: joinAddresses}, nil
 }
 
 // Close closes the client's connections.
@@ -69,12 +71,6 @@ func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (
 func (c *Client) FinalizeUpgrade(ctx context.Context) (uint32, error) {
 	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}})
 	return response.GetClusterVersion(), err
-}
-
-// GetSettings returns the cluster's settings.
-func (c *Client) GetSettings(ctx context.Context) (*pb.Settings, error) {
-	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetSettings{GetSettings: &pb.Empty{}}})
-	return response.GetSettings(), err
 }
 
 // UpdateSettings applies change to the cluster's settings, stores them if they differ, and returns them.
@@ -116,12 +112,6 @@ func (c *Client) ChangeAccessKey(ctx context.Context, change *pb.AccessKeyChange
 	return response.AccessKeys[0], nil
 }
 
-// ListAccessKeys returns all keys without their secrets.
-func (c *Client) ListAccessKeys(ctx context.Context) ([]*pb.AccessKey, error) {
-	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: &pb.Empty{}}})
-	return response.GetAccessKeys(), err
-}
-
 // SetNodeState drains, decommissions or reactivates a node.
 func (c *Client) SetNodeState(ctx context.Context, name string, state pb.NodeState) error {
 	_, err := c.sendChange(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_SetNodeState{SetNodeState: &pb.SetNodeState{Name: name, State: state}}})
@@ -134,15 +124,6 @@ func (c *Client) ConfirmClock(ctx context.Context, now time.Time) (*pb.ClockConf
 	request := &pb.ControlRequest_ConfirmClock{ConfirmClock: &pb.ConfirmClock{WallUs: now.UnixMicro()}}
 	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: request})
 	return response.GetClockConfirmation(), err
-}
-
-// GetBucket returns the record of a bucket, without its tags and lifecycle.
-func (c *Client) GetBucket(ctx context.Context, name string) (*pb.Bucket, error) {
-	result, err := c.Metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}})
-	if err != nil {
-		return nil, err
-	}
-	return result.Buckets[0], nil
 }
 
 // SplitRange makes key the start of a range. It retries, because the controller's directory lags

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -34,7 +33,7 @@ type Range struct {
 }
 
 // ListRanges describes the ranges that overlap span.
-func ListRanges(ctx context.Context, metadata *metadataclient.Client, span keys.Span) ([]Range, error) {
+func ListRanges(ctx context.Context, metadata Reader, span keys.Span) ([]Range, error) {
 	status, err := GetStatus(ctx, metadata)
 	if err != nil {
 		return nil, err
@@ -67,7 +66,7 @@ func ListRanges(ctx context.Context, metadata *metadataclient.Client, span keys.
 	return ranges, err
 }
 
-func listRangeReports(ctx context.Context, metadata *metadataclient.Client, span keys.Span) (reports []*pb.RangeReport, err error) {
+func listRangeReports(ctx context.Context, metadata Reader, span keys.Span) (reports []*pb.RangeReport, err error) {
 	for key := span.Start; len(key) > 0 && bytes.Compare(key, span.End) < 0; {
 		response, err := metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListRanges{ListRanges: &pb.ListRanges{Key: key}}})
 		if err != nil {
@@ -84,7 +83,7 @@ func listRangeReports(ctx context.Context, metadata *metadataclient.Client, span
 }
 
 // listBuckets returns all buckets in key order.
-func listBuckets(ctx context.Context, metadata *metadataclient.Client) (buckets []*pb.Bucket, err error) {
+func listBuckets(ctx context.Context, metadata Reader) (buckets []*pb.Bucket, err error) {
 	for page := (&pb.ListBuckets{Limit: bucketPageSize}); ; page.AfterName = buckets[len(buckets)-1].Name {
 		result, err := metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_ListBuckets{ListBuckets: page}})
 		if err != nil || len(result.Buckets) == 0 {

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -102,7 +101,7 @@ func formatEnum(value interface{ String() string }) string {
 }
 
 // GetStatus asks the controller for the state of the cluster.
-func GetStatus(ctx context.Context, metadata *metadataclient.Client) (*Status, error) {
+func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
 	response, err := metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetStatus{GetStatus: &pb.Empty{}}})
 	if err != nil {
 		return nil, err

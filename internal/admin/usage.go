@@ -40,7 +40,7 @@ type BucketUsage struct {
 }
 
 // ListBucketUsage returns the usage of every bucket in name order. It sends one query to each object range.
-func ListBucketUsage(ctx context.Context, metadata *metadataclient.Client) ([]BucketUsage, error) {
+func ListBucketUsage(ctx context.Context, metadata Reader) ([]BucketUsage, error) {
 	buckets, err := listBuckets(ctx, metadata)
 	if err != nil || len(buckets) == 0 {
 		return []BucketUsage{}, err
@@ -51,12 +51,12 @@ func ListBucketUsage(ctx context.Context, metadata *metadataclient.Client) ([]Bu
 }
 
 // GetBucketUsage returns the usage of one bucket.
-func (c *Client) GetBucketUsage(ctx context.Context, name string) (BucketUsage, error) {
-	bucket, err := c.GetBucket(ctx, name)
+func (i Inspector) GetBucketUsage(ctx context.Context, name string) (BucketUsage, error) {
+	bucket, err := i.GetBucket(ctx, name)
 	if err != nil {
 		return BucketUsage{}, err
 	}
-	usages, err := readUsage(ctx, c.Metadata, []*pb.Bucket{bucket})
+	usages, err := readUsage(ctx, i, []*pb.Bucket{bucket})
 	if err != nil {
 		return BucketUsage{}, err
 	}
@@ -64,7 +64,7 @@ func (c *Client) GetBucketUsage(ctx context.Context, name string) (BucketUsage, 
 }
 
 // divideSpan cuts span at the range boundaries that the controller knows.
-func divideSpan(ctx context.Context, metadata *metadataclient.Client, span keys.Span) (spans []keys.Span, err error) {
+func divideSpan(ctx context.Context, metadata Reader, span keys.Span) (spans []keys.Span, err error) {
 	reports, err := listRangeReports(ctx, metadata, span)
 	for _, report := range reports {
 		if boundary := report.Location.Range.StartKey; bytes.Compare(boundary, span.Start) > 0 {
@@ -75,7 +75,7 @@ func divideSpan(ctx context.Context, metadata *metadataclient.Client, span keys.
 }
 
 // readUsage requires at least one bucket, in key order.
-func readUsage(ctx context.Context, metadata *metadataclient.Client, buckets []*pb.Bucket) ([]BucketUsage, error) {
+func readUsage(ctx context.Context, metadata Reader, buckets []*pb.Bucket) ([]BucketUsage, error) {
 	status, err := GetStatus(ctx, metadata)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,7 @@
 //
 // Invariants:
 //
-//  1. No request is anonymous, and an action that no grant allows is denied.
+//  1. No request is anonymous or has a disabled or expired key, and an action that no grant allows is denied.
 //  2. The signature covers the method, path, query, host and every x-amz-* header.
 //  3. A Payload yields its last byte only after its length, hash and chunk signatures are verified.
 //  4. The access key is looked up for every request. Only derived signing keys are cached.
@@ -51,6 +51,8 @@ type Authenticator struct {
 	keys KeyStore
 	// signingKeys maps an access key ID to the *signingKey of its last valid request.
 	signingKeys sync.Map
+	// keyUses maps an access key ID to its *keyUse.
+	keyUses sync.Map
 }
 
 // NewAuthenticator returns an Authenticator for the access keys in keys.
@@ -69,6 +71,8 @@ type Request struct {
 // Identity is the result of Authenticate.
 type Identity struct {
 	AccessKey *pb.AccessKey
+	// ClaimedKeyID is the existing key that the signature names. It is set even if the signature is wrong.
+	ClaimedKeyID string
 	// SignedAt is the date in the signature, or the cluster's time if the signature has none.
 	SignedAt time.Time
 	// Payload is the verified and decoded request body.
@@ -98,13 +102,14 @@ func (a *Authenticator) Authenticate(request *Request, now time.Time, identity *
 	if err != nil {
 		return err
 	}
-	return a.verifyV4(request, &signature, identity)
+	return a.verifyV4(request, &signature, now, identity)
 }
 
 func (a *Authenticator) getAccessKey(ctx context.Context, id string) (*pb.AccessKey, error) {
 	accessKey, err := a.keys.GetAccessKey(ctx, id)
 	if errors.Is(err, object.NotFound) {
 		a.signingKeys.Delete(id)
+		a.keyUses.Delete(id)
 		return nil, object.NewError(InvalidAccessKeyID, "The access key ID does not exist.")
 	}
 	return accessKey, err

@@ -32,6 +32,7 @@ func (a *Authenticator) verifyV2(request *Request, now time.Time, identity *Iden
 	if err != nil {
 		return err
 	}
+	identity.ClaimedKeyID = accessKey.Id
 	// Version 2 signs decoded text, in which these characters would let two parameters pass as one.
 	for _, parameter := range request.Query {
 		if strings.ContainsAny(parameter.Name, "&=:\n") || strings.ContainsAny(parameter.Value, "&\n") {
@@ -47,6 +48,9 @@ func (a *Authenticator) verifyV2(request *Request, now time.Time, identity *Iden
 	mac.Write(buildStringToSignV2(request, expires))
 	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
 		return newSignatureError()
+	}
+	if err := a.getKeyUse(accessKey.Id).admitKey(accessKey, now); err != nil {
+		return err
 	}
 	identity.AccessKey, identity.SignedAt = accessKey, now
 	return identity.Payload.openBody(request.Request, unsignedPayload, chunkVerifier{})

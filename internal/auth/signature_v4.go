@@ -146,7 +146,7 @@ func (s *signatureV4) parseCredential(credential string, code object.Code) error
 	return nil
 }
 
-func (a *Authenticator) verifyV4(request *Request, signature *signatureV4, identity *Identity) error {
+func (a *Authenticator) verifyV4(request *Request, signature *signatureV4, now time.Time, identity *Identity) error {
 	if err := checkSignedHeaders(request.Header, signature.signedHeaders); err != nil {
 		return err
 	}
@@ -154,6 +154,7 @@ func (a *Authenticator) verifyV4(request *Request, signature *signatureV4, ident
 	if err != nil {
 		return err
 	}
+	identity.ClaimedKeyID = accessKey.Id
 	cached, _ := a.signingKeys.Load(accessKey.Id)
 	key, _ := cached.(*signingKey)
 	isCached := key != nil && key.scope == signature.scope && key.secret == accessKey.Secret
@@ -167,7 +168,11 @@ func (a *Authenticator) verifyV4(request *Request, signature *signatureV4, ident
 		return newSignatureError()
 	}
 	if !isCached {
+		key.use = a.getKeyUse(accessKey.Id)
 		a.signingKeys.Store(accessKey.Id, key)
+	}
+	if err := key.use.admitKey(accessKey, now); err != nil {
+		return err
 	}
 	moveQueryHeaders(request)
 	identity.AccessKey, identity.SignedAt = accessKey, signature.signedAt
@@ -201,6 +206,7 @@ func containsName(signedHeaders, name string) bool {
 // signingKey is the key that one secret has in one scope.
 type signingKey struct {
 	secret, scope string
+	use           *keyUse
 	// signers holds *signer values, so that a request neither allocates nor hashes the key again.
 	signers sync.Pool
 }

@@ -123,12 +123,11 @@ func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRe
 	begin := &pb.BeginBucketChange{Change: change, NewBucketId: object.NewRandomID()}
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_BeginBucketChange{BeginBucketChange: begin}}
 	var err error
-	switch version := t.confirmed.Load().config.GetClusterVersion(); {
-	case version >= clusterversion.Third:
+	switch {
+	case t.confirmed.Load().config.GetClusterVersion() >= clusterversion.Third:
 		command.RequiredVersion, begin.Requester = clusterversion.Third, cmp.Or(requester, &pb.BucketRequester{})
 	case isTenantChange(change):
-		err = object.NewError(object.InvalidRequest,
-			"a tenant needs cluster version %d, but the cluster has version %d: run `rangestore upgrade finalize`", clusterversion.Third, version)
+		err = t.requireThirdVersion(command, "a tenant")
 	case change.GetCreate() != nil:
 		err = t.revokeForeignGrants(change, requester.GetAccessKeyId())
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/membership"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
@@ -86,13 +87,19 @@ func (t *term) changeAccessKey(ctx context.Context, change *pb.AccessKeyChange, 
 			return nil, err
 		}
 	}
+	if changesValidity(change) {
+		if err := t.requireThirdVersion(command, "disabling or expiring a key"); err != nil {
+			return nil, err
+		}
+	}
 	result, err := t.proposeCommand(command)
 	if err != nil {
 		return nil, err
 	}
 	key := result.AccessKey
 	t.logAudit("access key changed", "access_key", key.Id, "name", key.Name, "is_created", change.GetCreate() != nil,
-		"granted", change.GetGrant(), "revoked", change.GetRevoke(), "is_deleted", change.GetDelete())
+		"granted", change.GetGrant(), "revoked", change.GetRevoke(), "is_deleted", change.GetDelete(), "is_disabled", key.IsDisabled,
+		"expires_at_us", key.ExpiresAtUs)
 	if created := change.GetCreate(); created != nil {
 		// A node asks the controller about a key that it does not know, so there is nothing to wait for.
 		key.Secret = created.Secret
@@ -100,6 +107,34 @@ func (t *term) changeAccessKey(ctx context.Context, change *pb.AccessKeyChange, 
 		t.waitForDistribution(ctx, result.State.ConfigVersion)
 	}
 	return []*pb.AccessKey{key}, nil
+}
+
+func changesValidity(change *pb.AccessKeyChange) bool {
+	switch change.GetChange().(type) {
+	case *pb.AccessKeyChange_SetDisabled, *pb.AccessKeyChange_SetExpiresAtUs:
+		return true
+	default:
+		return change.GetCreate().GetExpiresAtUs() != 0 || change.GetCreate().GetIsDisabled()
+	}
+}
+
+func (t *term) recordKeyUses(uses *pb.KeyUses) error {
+	command := &pb.SystemCommand{Operation: &pb.SystemCommand_RecordKeyUses{RecordKeyUses: uses}}
+	err := t.requireThirdVersion(command, "the last use of a key")
+	if err == nil {
+		_, err = t.proposeCommand(command)
+	}
+	return err
+}
+
+// requireThirdVersion sets the required version of a command that uses feature, or refuses it.
+func (t *term) requireThirdVersion(command *pb.SystemCommand, feature string) error {
+	if version := t.confirmed.Load().config.GetClusterVersion(); version < clusterversion.Third {
+		return object.NewError(object.InvalidRequest,
+			"%s needs cluster version %d, but the cluster has version %d: run `rangestore upgrade finalize`", feature, clusterversion.Third, version)
+	}
+	command.RequiredVersion = clusterversion.Third
+	return nil
 }
 
 // waitForDistribution lets the operator rely on a change as soon as the command returns.

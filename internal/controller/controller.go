@@ -211,6 +211,8 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 		}
 	case *pb.ControlRequest_ChangeAccessKey:
 		response.AccessKeys, err = t.changeAccessKey(ctx, operation.ChangeAccessKey, request.RequestId)
+	case *pb.ControlRequest_RecordKeyUses:
+		err = t.recordKeyUses(operation.RecordKeyUses)
 	case *pb.ControlRequest_ListAccessKeys:
 		response.AccessKeys, err = t.listAccessKeys()
 	case *pb.ControlRequest_ListWitnesses:

@@ -270,7 +270,13 @@ type AccessKey struct {
 	// The version of the ClusterConfig that delivered this copy. Package membership sets it; it is not stored.
 	ConfigVersion uint64 `protobuf:"varint,12,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	// Package membership sets it; it is not stored.
-	IsRoot        bool `protobuf:"varint,13,opt,name=is_root,json=isRoot,proto3" json:"is_root,omitempty"`
+	IsRoot bool `protobuf:"varint,13,opt,name=is_root,json=isRoot,proto3" json:"is_root,omitempty"`
+	// The next three are from cluster version 3.
+	IsDisabled bool `protobuf:"varint,6,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	// The cluster time from which the key is refused; 0 for never.
+	ExpiresAtUs int64 `protobuf:"varint,7,opt,name=expires_at_us,json=expiresAtUs,proto3" json:"expires_at_us,omitempty"`
+	// 0 if no use is recorded. A change does not raise the version of the ClusterConfig.
+	LastUsedAtUs  int64 `protobuf:"varint,8,opt,name=last_used_at_us,json=lastUsedAtUs,proto3" json:"last_used_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +367,72 @@ func (x *AccessKey) GetIsRoot() bool {
 	return false
 }
 
+func (x *AccessKey) GetIsDisabled() bool {
+	if x != nil {
+		return x.IsDisabled
+	}
+	return false
+}
+
+func (x *AccessKey) GetExpiresAtUs() int64 {
+	if x != nil {
+		return x.ExpiresAtUs
+	}
+	return 0
+}
+
+func (x *AccessKey) GetLastUsedAtUs() int64 {
+	if x != nil {
+		return x.LastUsedAtUs
+	}
+	return 0
+}
+
+// KeyUses holds keys with only id and last_used_at_us.
+type KeyUses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*AccessKey           `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyUses) Reset() {
+	*x = KeyUses{}
+	mi := &file_system_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyUses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyUses) ProtoMessage() {}
+
+func (x *KeyUses) ProtoReflect() protoreflect.Message {
+	mi := &file_system_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyUses.ProtoReflect.Descriptor instead.
+func (*KeyUses) Descriptor() ([]byte, []int) {
+	return file_system_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeyUses) GetKeys() []*AccessKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // NodeReport is what a node says of itself in each heartbeat. Package membership sets wall_us,
 // replica_count, leader_count and recovering_count.
 type NodeReport struct {
@@ -399,7 +471,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_system_proto_msgTypes[2]
+	mi := &file_system_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +483,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[2]
+	mi := &file_system_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +496,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{2}
+	return file_system_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeReport) GetName() string {
@@ -600,7 +672,7 @@ type ForeignCluster struct {
 
 func (x *ForeignCluster) Reset() {
 	*x = ForeignCluster{}
-	mi := &file_system_proto_msgTypes[3]
+	mi := &file_system_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +684,7 @@ func (x *ForeignCluster) String() string {
 func (*ForeignCluster) ProtoMessage() {}
 
 func (x *ForeignCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[3]
+	mi := &file_system_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +697,7 @@ func (x *ForeignCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForeignCluster.ProtoReflect.Descriptor instead.
 func (*ForeignCluster) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{3}
+	return file_system_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ForeignCluster) GetClusterId() uint64 {
@@ -655,7 +727,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_system_proto_msgTypes[4]
+	mi := &file_system_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +739,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[4]
+	mi := &file_system_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +752,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{4}
+	return file_system_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TrafficReport) GetReceivedBytes() uint64 {
@@ -729,7 +801,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_system_proto_msgTypes[5]
+	mi := &file_system_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +813,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[5]
+	mi := &file_system_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +826,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{5}
+	return file_system_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetReport() *NodeReport {
@@ -857,7 +929,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_system_proto_msgTypes[6]
+	mi := &file_system_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +941,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[6]
+	mi := &file_system_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +954,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{6}
+	return file_system_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Heartbeat) GetNode() *NodeReport {
@@ -956,7 +1028,7 @@ type ClusterConfig struct {
 
 func (x *ClusterConfig) Reset() {
 	*x = ClusterConfig{}
-	mi := &file_system_proto_msgTypes[7]
+	mi := &file_system_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1040,7 @@ func (x *ClusterConfig) String() string {
 func (*ClusterConfig) ProtoMessage() {}
 
 func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[7]
+	mi := &file_system_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1053,7 @@ func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterConfig.ProtoReflect.Descriptor instead.
 func (*ClusterConfig) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{7}
+	return file_system_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterConfig) GetVersion() uint64 {
@@ -1053,7 +1125,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_system_proto_msgTypes[8]
+	mi := &file_system_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1137,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[8]
+	mi := &file_system_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1150,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{8}
+	return file_system_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -1168,7 +1240,7 @@ type LookupRanges struct {
 
 func (x *LookupRanges) Reset() {
 	*x = LookupRanges{}
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1252,7 @@ func (x *LookupRanges) String() string {
 func (*LookupRanges) ProtoMessage() {}
 
 func (x *LookupRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[9]
+	mi := &file_system_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1265,7 @@ func (x *LookupRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRanges.ProtoReflect.Descriptor instead.
 func (*LookupRanges) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{9}
+	return file_system_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LookupRanges) GetKey() []byte {
@@ -1230,6 +1302,7 @@ type ControlRequest struct {
 	//	*ControlRequest_CheckSafeToStop
 	//	*ControlRequest_ListWitnesses
 	//	*ControlRequest_ConfirmClock
+	//	*ControlRequest_RecordKeyUses
 	Operation isControlRequest_Operation `protobuf_oneof:"operation"`
 	// Random, and the same on every retry of update_settings, change_access_key or set_node_state,
 	// which then take effect once. Optional.
@@ -1244,7 +1317,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1329,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[10]
+	mi := &file_system_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1342,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{10}
+	return file_system_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControlRequest) GetOperation() isControlRequest_Operation {
@@ -1423,6 +1496,15 @@ func (x *ControlRequest) GetConfirmClock() *ConfirmClock {
 	return nil
 }
 
+func (x *ControlRequest) GetRecordKeyUses() *KeyUses {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_RecordKeyUses); ok {
+			return x.RecordKeyUses
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
@@ -1526,6 +1608,11 @@ type ControlRequest_ConfirmClock struct {
 	ConfirmClock *ConfirmClock `protobuf:"bytes,40,opt,name=confirm_clock,json=confirmClock,proto3,oneof"`
 }
 
+type ControlRequest_RecordKeyUses struct {
+	// From cluster version 3.
+	RecordKeyUses *KeyUses `protobuf:"bytes,170,opt,name=record_key_uses,json=recordKeyUses,proto3,oneof"`
+}
+
 func (*ControlRequest_Heartbeat) isControlRequest_Operation() {}
 
 func (*ControlRequest_LookupRanges) isControlRequest_Operation() {}
@@ -1558,6 +1645,8 @@ func (*ControlRequest_ListWitnesses) isControlRequest_Operation() {}
 
 func (*ControlRequest_ConfirmClock) isControlRequest_Operation() {}
 
+func (*ControlRequest_RecordKeyUses) isControlRequest_Operation() {}
+
 type Initialize struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Complete; see systemstate.GetDefaultSettings. Absent for the defaults.
@@ -1572,7 +1661,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1673,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[11]
+	mi := &file_system_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1686,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{11}
+	return file_system_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Initialize) GetSettings() *Settings {
@@ -1631,6 +1720,8 @@ type AccessKeyChange struct {
 	//	*AccessKeyChange_Grant
 	//	*AccessKeyChange_Revoke
 	//	*AccessKeyChange_Delete
+	//	*AccessKeyChange_SetDisabled
+	//	*AccessKeyChange_SetExpiresAtUs
 	Change        isAccessKeyChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1638,7 +1729,7 @@ type AccessKeyChange struct {
 
 func (x *AccessKeyChange) Reset() {
 	*x = AccessKeyChange{}
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1741,7 @@ func (x *AccessKeyChange) String() string {
 func (*AccessKeyChange) ProtoMessage() {}
 
 func (x *AccessKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[12]
+	mi := &file_system_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1754,7 @@ func (x *AccessKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyChange.ProtoReflect.Descriptor instead.
 func (*AccessKeyChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{12}
+	return file_system_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccessKeyChange) GetId() string {
@@ -1716,6 +1807,24 @@ func (x *AccessKeyChange) GetDelete() bool {
 	return false
 }
 
+func (x *AccessKeyChange) GetSetDisabled() bool {
+	if x != nil {
+		if x, ok := x.Change.(*AccessKeyChange_SetDisabled); ok {
+			return x.SetDisabled
+		}
+	}
+	return false
+}
+
+func (x *AccessKeyChange) GetSetExpiresAtUs() int64 {
+	if x != nil {
+		if x, ok := x.Change.(*AccessKeyChange_SetExpiresAtUs); ok {
+			return x.SetExpiresAtUs
+		}
+	}
+	return 0
+}
+
 type isAccessKeyChange_Change interface {
 	isAccessKeyChange_Change()
 }
@@ -1739,6 +1848,15 @@ type AccessKeyChange_Delete struct {
 	Delete bool `protobuf:"varint,5,opt,name=delete,proto3,oneof"`
 }
 
+type AccessKeyChange_SetDisabled struct {
+	// These two are from cluster version 3.
+	SetDisabled bool `protobuf:"varint,6,opt,name=set_disabled,json=setDisabled,proto3,oneof"`
+}
+
+type AccessKeyChange_SetExpiresAtUs struct {
+	SetExpiresAtUs int64 `protobuf:"varint,7,opt,name=set_expires_at_us,json=setExpiresAtUs,proto3,oneof"`
+}
+
 func (*AccessKeyChange_Create) isAccessKeyChange_Change() {}
 
 func (*AccessKeyChange_Grant) isAccessKeyChange_Change() {}
@@ -1746,6 +1864,10 @@ func (*AccessKeyChange_Grant) isAccessKeyChange_Change() {}
 func (*AccessKeyChange_Revoke) isAccessKeyChange_Change() {}
 
 func (*AccessKeyChange_Delete) isAccessKeyChange_Change() {}
+
+func (*AccessKeyChange_SetDisabled) isAccessKeyChange_Change() {}
+
+func (*AccessKeyChange_SetExpiresAtUs) isAccessKeyChange_Change() {}
 
 type ListRanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1759,7 +1881,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_system_proto_msgTypes[13]
+	mi := &file_system_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1893,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[13]
+	mi := &file_system_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1906,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{13}
+	return file_system_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRanges) GetKey() []byte {
@@ -1814,7 +1936,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_system_proto_msgTypes[14]
+	mi := &file_system_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1948,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[14]
+	mi := &file_system_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1961,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{14}
+	return file_system_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -1881,7 +2003,7 @@ type HealthCheck struct {
 
 func (x *HealthCheck) Reset() {
 	*x = HealthCheck{}
-	mi := &file_system_proto_msgTypes[15]
+	mi := &file_system_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2015,7 @@ func (x *HealthCheck) String() string {
 func (*HealthCheck) ProtoMessage() {}
 
 func (x *HealthCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[15]
+	mi := &file_system_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2028,7 @@ func (x *HealthCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
 func (*HealthCheck) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{15}
+	return file_system_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HealthCheck) GetCode() string {
@@ -1969,7 +2091,7 @@ type NodeProgress struct {
 
 func (x *NodeProgress) Reset() {
 	*x = NodeProgress{}
-	mi := &file_system_proto_msgTypes[16]
+	mi := &file_system_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2103,7 @@ func (x *NodeProgress) String() string {
 func (*NodeProgress) ProtoMessage() {}
 
 func (x *NodeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[16]
+	mi := &file_system_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2116,7 @@ func (x *NodeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgress.ProtoReflect.Descriptor instead.
 func (*NodeProgress) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{16}
+	return file_system_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeProgress) GetName() string {
@@ -2070,7 +2192,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_system_proto_msgTypes[17]
+	mi := &file_system_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2204,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[17]
+	mi := &file_system_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2217,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{17}
+	return file_system_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClusterStatus) GetIsHealthy() bool {
@@ -2193,7 +2315,7 @@ type StopSafety struct {
 
 func (x *StopSafety) Reset() {
 	*x = StopSafety{}
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2327,7 @@ func (x *StopSafety) String() string {
 func (*StopSafety) ProtoMessage() {}
 
 func (x *StopSafety) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[18]
+	mi := &file_system_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2340,7 @@ func (x *StopSafety) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSafety.ProtoReflect.Descriptor instead.
 func (*StopSafety) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{18}
+	return file_system_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StopSafety) GetIsSafe() bool {
@@ -2258,7 +2380,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2392,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[19]
+	mi := &file_system_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2405,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{19}
+	return file_system_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ControlResponse) GetError() *Error {
@@ -2405,7 +2527,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2539,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[20]
+	mi := &file_system_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2552,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{20}
+	return file_system_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SystemState) GetSample() *TimeSample {
@@ -2501,7 +2623,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2635,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[21]
+	mi := &file_system_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2648,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{21}
+	return file_system_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeRecord) GetReport() *NodeReport {
@@ -2565,7 +2687,7 @@ type PendingBucketChange struct {
 
 func (x *PendingBucketChange) Reset() {
 	*x = PendingBucketChange{}
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2699,7 @@ func (x *PendingBucketChange) String() string {
 func (*PendingBucketChange) ProtoMessage() {}
 
 func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[22]
+	mi := &file_system_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2712,7 @@ func (x *PendingBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingBucketChange.ProtoReflect.Descriptor instead.
 func (*PendingBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{22}
+	return file_system_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PendingBucketChange) GetRequestId() []byte {
@@ -2635,7 +2757,7 @@ type BeginBucketChange struct {
 
 func (x *BeginBucketChange) Reset() {
 	*x = BeginBucketChange{}
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2769,7 @@ func (x *BeginBucketChange) String() string {
 func (*BeginBucketChange) ProtoMessage() {}
 
 func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[23]
+	mi := &file_system_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2782,7 @@ func (x *BeginBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBucketChange.ProtoReflect.Descriptor instead.
 func (*BeginBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{23}
+	return file_system_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BeginBucketChange) GetChange() *BucketChange {
@@ -2705,7 +2827,7 @@ type AdvanceBucketChange struct {
 
 func (x *AdvanceBucketChange) Reset() {
 	*x = AdvanceBucketChange{}
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2839,7 @@ func (x *AdvanceBucketChange) String() string {
 func (*AdvanceBucketChange) ProtoMessage() {}
 
 func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[24]
+	mi := &file_system_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2852,7 @@ func (x *AdvanceBucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketChange.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketChange) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{24}
+	return file_system_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdvanceBucketChange) GetName() string {
@@ -2771,7 +2893,7 @@ type SealAccessSecrets struct {
 
 func (x *SealAccessSecrets) Reset() {
 	*x = SealAccessSecrets{}
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2905,7 @@ func (x *SealAccessSecrets) String() string {
 func (*SealAccessSecrets) ProtoMessage() {}
 
 func (x *SealAccessSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[25]
+	mi := &file_system_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2918,7 @@ func (x *SealAccessSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealAccessSecrets.ProtoReflect.Descriptor instead.
 func (*SealAccessSecrets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{25}
+	return file_system_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SealAccessSecrets) GetKeys() []*AccessKey {
@@ -2824,6 +2946,7 @@ type SystemCommand struct {
 	//	*SystemCommand_SetNodeState
 	//	*SystemCommand_BeginBucketChange
 	//	*SystemCommand_AdvanceBucketChange
+	//	*SystemCommand_RecordKeyUses
 	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
 	// System range: every command but begin_term is refused unless this is the current controller.
 	ControllerId uint64 `protobuf:"fixed64,20,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
@@ -2837,7 +2960,7 @@ type SystemCommand struct {
 
 func (x *SystemCommand) Reset() {
 	*x = SystemCommand{}
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2972,7 @@ func (x *SystemCommand) String() string {
 func (*SystemCommand) ProtoMessage() {}
 
 func (x *SystemCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[26]
+	mi := &file_system_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2985,7 @@ func (x *SystemCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemCommand.ProtoReflect.Descriptor instead.
 func (*SystemCommand) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{26}
+	return file_system_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SystemCommand) GetOperation() isSystemCommand_Operation {
@@ -2998,6 +3121,15 @@ func (x *SystemCommand) GetAdvanceBucketChange() *AdvanceBucketChange {
 	return nil
 }
 
+func (x *SystemCommand) GetRecordKeyUses() *KeyUses {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_RecordKeyUses); ok {
+			return x.RecordKeyUses
+		}
+	}
+	return nil
+}
+
 func (x *SystemCommand) GetControllerId() uint64 {
 	if x != nil {
 		return x.ControllerId
@@ -3087,6 +3219,10 @@ type SystemCommand_AdvanceBucketChange struct {
 	AdvanceBucketChange *AdvanceBucketChange `protobuf:"bytes,11,opt,name=advance_bucket_change,json=advanceBucketChange,proto3,oneof"`
 }
 
+type SystemCommand_RecordKeyUses struct {
+	RecordKeyUses *KeyUses `protobuf:"bytes,32,opt,name=record_key_uses,json=recordKeyUses,proto3,oneof"`
+}
+
 func (*SystemCommand_PutVolume) isSystemCommand_Operation() {}
 
 func (*SystemCommand_BeginTerm) isSystemCommand_Operation() {}
@@ -3115,6 +3251,8 @@ func (*SystemCommand_BeginBucketChange) isSystemCommand_Operation() {}
 
 func (*SystemCommand_AdvanceBucketChange) isSystemCommand_Operation() {}
 
+func (*SystemCommand_RecordKeyUses) isSystemCommand_Operation() {}
+
 type SystemQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -3134,7 +3272,7 @@ type SystemQuery struct {
 
 func (x *SystemQuery) Reset() {
 	*x = SystemQuery{}
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3284,7 @@ func (x *SystemQuery) String() string {
 func (*SystemQuery) ProtoMessage() {}
 
 func (x *SystemQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[27]
+	mi := &file_system_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3297,7 @@ func (x *SystemQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemQuery.ProtoReflect.Descriptor instead.
 func (*SystemQuery) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{27}
+	return file_system_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SystemQuery) GetOperation() isSystemQuery_Operation {
@@ -3281,7 +3419,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_system_proto_msgTypes[28]
+	mi := &file_system_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3431,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[28]
+	mi := &file_system_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3444,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{28}
+	return file_system_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListBuckets) GetAfterName() string {
@@ -3357,7 +3495,7 @@ type SystemResult struct {
 
 func (x *SystemResult) Reset() {
 	*x = SystemResult{}
-	mi := &file_system_proto_msgTypes[29]
+	mi := &file_system_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3507,7 @@ func (x *SystemResult) String() string {
 func (*SystemResult) ProtoMessage() {}
 
 func (x *SystemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_system_proto_msgTypes[29]
+	mi := &file_system_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3520,7 @@ func (x *SystemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemResult.ProtoReflect.Descriptor instead.
 func (*SystemResult) Descriptor() ([]byte, []int) {
-	return file_system_proto_rawDescGZIP(), []int{29}
+	return file_system_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SystemResult) GetError() *Error {
@@ -3467,7 +3605,7 @@ const file_system_proto_rawDesc = "" +
 	"\aactions\x18\x03 \x03(\tR\aactions\x12\x1b\n" +
 	"\tbucket_id\x18\x04 \x01(\x06R\bbucketId\x12\x1f\n" +
 	"\vis_inactive\x18\x05 \x01(\bR\n" +
-	"isInactive\"\xfb\x01\n" +
+	"isInactive\"\xe7\x02\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
@@ -3476,7 +3614,13 @@ const file_system_proto_rawDesc = "" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x12#\n" +
 	"\rsealed_secret\x18\x0f \x01(\fR\fsealedSecret\x12%\n" +
 	"\x0econfig_version\x18\f \x01(\x04R\rconfigVersion\x12\x17\n" +
-	"\ais_root\x18\r \x01(\bR\x06isRoot\"\xbb\a\n" +
+	"\ais_root\x18\r \x01(\bR\x06isRoot\x12\x1f\n" +
+	"\vis_disabled\x18\x06 \x01(\bR\n" +
+	"isDisabled\x12\"\n" +
+	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
+	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
+	"\aKeyUses\x12)\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xbb\a\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3565,7 +3709,7 @@ const file_system_proto_rawDesc = "" +
 	"handlingUs\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xed\b\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xad\t\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -3587,7 +3731,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0eset_node_state\x18\f \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12-\n" +
 	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12'\n" +
 	"\x0elist_witnesses\x182 \x01(\rH\x00R\rlistWitnesses\x12?\n" +
-	"\rconfirm_clock\x18( \x01(\v2\x18.rangestore.ConfirmClockH\x00R\fconfirmClock\x12\x1d\n" +
+	"\rconfirm_clock\x18( \x01(\v2\x18.rangestore.ConfirmClockH\x00R\fconfirmClock\x12>\n" +
+	"\x0frecord_key_uses\x18\xaa\x01 \x01(\v2\x13.rangestore.KeyUsesH\x00R\rrecordKeyUses\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
 	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoining\x12G\n" +
@@ -3597,13 +3742,15 @@ const file_system_proto_rawDesc = "" +
 	"Initialize\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.rangestore.SettingsR\bsettings\x120\n" +
 	"\broot_key\x18\x02 \x01(\v2\x15.rangestore.AccessKeyR\arootKey\x12$\n" +
-	"\x0ecaller_wall_us\x18( \x01(\x03R\fcallerWallUs\"\xce\x01\n" +
+	"\x0ecaller_wall_us\x18( \x01(\x03R\fcallerWallUs\"\xa0\x02\n" +
 	"\x0fAccessKeyChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06create\x18\x02 \x01(\v2\x15.rangestore.AccessKeyH\x00R\x06create\x12)\n" +
 	"\x05grant\x18\x03 \x01(\v2\x11.rangestore.GrantH\x00R\x05grant\x12+\n" +
 	"\x06revoke\x18\x04 \x01(\v2\x11.rangestore.GrantH\x00R\x06revoke\x12\x18\n" +
-	"\x06delete\x18\x05 \x01(\bH\x00R\x06deleteB\b\n" +
+	"\x06delete\x18\x05 \x01(\bH\x00R\x06delete\x12#\n" +
+	"\fset_disabled\x18\x06 \x01(\bH\x00R\vsetDisabled\x12+\n" +
+	"\x11set_expires_at_us\x18\a \x01(\x03H\x00R\x0esetExpiresAtUsB\b\n" +
 	"\x06change\"4\n" +
 	"\n" +
 	"ListRanges\x12\x10\n" +
@@ -3701,7 +3848,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xf0\a\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xaf\b\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -3723,7 +3870,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0eset_node_state\x18\t \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12O\n" +
 	"\x13begin_bucket_change\x18\n" +
 	" \x01(\v2\x1d.rangestore.BeginBucketChangeH\x00R\x11beginBucketChange\x12U\n" +
-	"\x15advance_bucket_change\x18\v \x01(\v2\x1f.rangestore.AdvanceBucketChangeH\x00R\x13advanceBucketChange\x12#\n" +
+	"\x15advance_bucket_change\x18\v \x01(\v2\x1f.rangestore.AdvanceBucketChangeH\x00R\x13advanceBucketChange\x12=\n" +
+	"\x0frecord_key_uses\x18  \x01(\v2\x13.rangestore.KeyUsesH\x00R\rrecordKeyUses\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
@@ -3785,168 +3933,172 @@ func file_system_proto_rawDescGZIP() []byte {
 }
 
 var file_system_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_system_proto_goTypes = []any{
 	(NodeRole)(0),                 // 0: rangestore.NodeRole
 	(NodeState)(0),                // 1: rangestore.NodeState
 	(Severity)(0),                 // 2: rangestore.Severity
 	(*Grant)(nil),                 // 3: rangestore.Grant
 	(*AccessKey)(nil),             // 4: rangestore.AccessKey
-	(*NodeReport)(nil),            // 5: rangestore.NodeReport
-	(*ForeignCluster)(nil),        // 6: rangestore.ForeignCluster
-	(*TrafficReport)(nil),         // 7: rangestore.TrafficReport
-	(*NodeStatus)(nil),            // 8: rangestore.NodeStatus
-	(*Heartbeat)(nil),             // 9: rangestore.Heartbeat
-	(*ClusterConfig)(nil),         // 10: rangestore.ClusterConfig
-	(*HeartbeatResponse)(nil),     // 11: rangestore.HeartbeatResponse
-	(*LookupRanges)(nil),          // 12: rangestore.LookupRanges
-	(*ControlRequest)(nil),        // 13: rangestore.ControlRequest
-	(*Initialize)(nil),            // 14: rangestore.Initialize
-	(*AccessKeyChange)(nil),       // 15: rangestore.AccessKeyChange
-	(*ListRanges)(nil),            // 16: rangestore.ListRanges
-	(*SetNodeState)(nil),          // 17: rangestore.SetNodeState
-	(*HealthCheck)(nil),           // 18: rangestore.HealthCheck
-	(*NodeProgress)(nil),          // 19: rangestore.NodeProgress
-	(*ClusterStatus)(nil),         // 20: rangestore.ClusterStatus
-	(*StopSafety)(nil),            // 21: rangestore.StopSafety
-	(*ControlResponse)(nil),       // 22: rangestore.ControlResponse
-	(*SystemState)(nil),           // 23: rangestore.SystemState
-	(*NodeRecord)(nil),            // 24: rangestore.NodeRecord
-	(*PendingBucketChange)(nil),   // 25: rangestore.PendingBucketChange
-	(*BeginBucketChange)(nil),     // 26: rangestore.BeginBucketChange
-	(*AdvanceBucketChange)(nil),   // 27: rangestore.AdvanceBucketChange
-	(*SealAccessSecrets)(nil),     // 28: rangestore.SealAccessSecrets
-	(*SystemCommand)(nil),         // 29: rangestore.SystemCommand
-	(*SystemQuery)(nil),           // 30: rangestore.SystemQuery
-	(*ListBuckets)(nil),           // 31: rangestore.ListBuckets
-	(*SystemResult)(nil),          // 32: rangestore.SystemResult
-	(*IntegrityStatus)(nil),       // 33: rangestore.IntegrityStatus
-	(*DiskReport)(nil),            // 34: rangestore.DiskReport
-	(*LatencyReport)(nil),         // 35: rangestore.LatencyReport
-	(BootObstacle)(0),             // 36: rangestore.BootObstacle
-	(*Exclusion)(nil),             // 37: rangestore.Exclusion
-	(*RangeReport)(nil),           // 38: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 39: rangestore.CarriedTime
-	(*Settings)(nil),              // 40: rangestore.Settings
-	(*TimeSample)(nil),            // 41: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 42: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 43: rangestore.Contacts
-	(*ExclusionList)(nil),         // 44: rangestore.ExclusionList
-	(*BucketChange)(nil),          // 45: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 46: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 47: rangestore.Empty
-	(*ConfirmClock)(nil),          // 48: rangestore.ConfirmClock
-	(*BucketRequester)(nil),       // 49: rangestore.BucketRequester
-	(*VolumeStatus)(nil),          // 50: rangestore.VolumeStatus
-	(*Error)(nil),                 // 51: rangestore.Error
-	(*RangeLocation)(nil),         // 52: rangestore.RangeLocation
-	(*Bucket)(nil),                // 53: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 54: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 55: rangestore.WitnessList
-	(*ClockConfirmation)(nil),     // 56: rangestore.ClockConfirmation
-	(*CommandTime)(nil),           // 57: rangestore.CommandTime
-	(*Volume)(nil),                // 58: rangestore.Volume
+	(*KeyUses)(nil),               // 5: rangestore.KeyUses
+	(*NodeReport)(nil),            // 6: rangestore.NodeReport
+	(*ForeignCluster)(nil),        // 7: rangestore.ForeignCluster
+	(*TrafficReport)(nil),         // 8: rangestore.TrafficReport
+	(*NodeStatus)(nil),            // 9: rangestore.NodeStatus
+	(*Heartbeat)(nil),             // 10: rangestore.Heartbeat
+	(*ClusterConfig)(nil),         // 11: rangestore.ClusterConfig
+	(*HeartbeatResponse)(nil),     // 12: rangestore.HeartbeatResponse
+	(*LookupRanges)(nil),          // 13: rangestore.LookupRanges
+	(*ControlRequest)(nil),        // 14: rangestore.ControlRequest
+	(*Initialize)(nil),            // 15: rangestore.Initialize
+	(*AccessKeyChange)(nil),       // 16: rangestore.AccessKeyChange
+	(*ListRanges)(nil),            // 17: rangestore.ListRanges
+	(*SetNodeState)(nil),          // 18: rangestore.SetNodeState
+	(*HealthCheck)(nil),           // 19: rangestore.HealthCheck
+	(*NodeProgress)(nil),          // 20: rangestore.NodeProgress
+	(*ClusterStatus)(nil),         // 21: rangestore.ClusterStatus
+	(*StopSafety)(nil),            // 22: rangestore.StopSafety
+	(*ControlResponse)(nil),       // 23: rangestore.ControlResponse
+	(*SystemState)(nil),           // 24: rangestore.SystemState
+	(*NodeRecord)(nil),            // 25: rangestore.NodeRecord
+	(*PendingBucketChange)(nil),   // 26: rangestore.PendingBucketChange
+	(*BeginBucketChange)(nil),     // 27: rangestore.BeginBucketChange
+	(*AdvanceBucketChange)(nil),   // 28: rangestore.AdvanceBucketChange
+	(*SealAccessSecrets)(nil),     // 29: rangestore.SealAccessSecrets
+	(*SystemCommand)(nil),         // 30: rangestore.SystemCommand
+	(*SystemQuery)(nil),           // 31: rangestore.SystemQuery
+	(*ListBuckets)(nil),           // 32: rangestore.ListBuckets
+	(*SystemResult)(nil),          // 33: rangestore.SystemResult
+	(*IntegrityStatus)(nil),       // 34: rangestore.IntegrityStatus
+	(*DiskReport)(nil),            // 35: rangestore.DiskReport
+	(*LatencyReport)(nil),         // 36: rangestore.LatencyReport
+	(BootObstacle)(0),             // 37: rangestore.BootObstacle
+	(*Exclusion)(nil),             // 38: rangestore.Exclusion
+	(*RangeReport)(nil),           // 39: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 40: rangestore.CarriedTime
+	(*Settings)(nil),              // 41: rangestore.Settings
+	(*TimeSample)(nil),            // 42: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 43: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 44: rangestore.Contacts
+	(*ExclusionList)(nil),         // 45: rangestore.ExclusionList
+	(*BucketChange)(nil),          // 46: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 47: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 48: rangestore.Empty
+	(*ConfirmClock)(nil),          // 49: rangestore.ConfirmClock
+	(*BucketRequester)(nil),       // 50: rangestore.BucketRequester
+	(*VolumeStatus)(nil),          // 51: rangestore.VolumeStatus
+	(*Error)(nil),                 // 52: rangestore.Error
+	(*RangeLocation)(nil),         // 53: rangestore.RangeLocation
+	(*Bucket)(nil),                // 54: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 55: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 56: rangestore.WitnessList
+	(*ClockConfirmation)(nil),     // 57: rangestore.ClockConfirmation
+	(*CommandTime)(nil),           // 58: rangestore.CommandTime
+	(*Volume)(nil),                // 59: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
-	0,  // 1: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	33, // 2: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
-	34, // 3: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
-	7,  // 4: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
-	6,  // 5: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
-	35, // 6: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
-	36, // 7: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
-	5,  // 8: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,  // 9: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	37, // 10: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
-	5,  // 11: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	38, // 12: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	39, // 13: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	40, // 14: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,  // 15: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	41, // 16: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	10, // 17: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,  // 18: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	42, // 19: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	43, // 20: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	44, // 21: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	9,  // 22: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	12, // 23: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	45, // 24: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	46, // 25: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	14, // 26: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	47, // 27: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	47, // 28: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	40, // 29: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	15, // 30: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	47, // 31: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	47, // 32: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	16, // 33: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	17, // 34: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	48, // 35: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	49, // 36: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	40, // 37: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 38: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 39: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 40: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 41: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 42: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 43: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 44: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 45: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	18, // 46: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	8,  // 47: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	50, // 48: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	19, // 49: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	41, // 50: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	18, // 51: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	51, // 52: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	11, // 53: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	52, // 54: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	53, // 55: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	54, // 56: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	40, // 57: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 58: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	20, // 59: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	38, // 60: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	21, // 61: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	55, // 62: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	56, // 63: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	41, // 64: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	40, // 65: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	5,  // 66: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 67: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	53, // 68: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	51, // 69: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	45, // 70: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	57, // 71: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	49, // 72: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,  // 73: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	58, // 74: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	47, // 75: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	41, // 76: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	14, // 77: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	40, // 78: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	15, // 79: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	28, // 80: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	5,  // 81: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	17, // 82: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	26, // 83: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	27, // 84: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	31, // 85: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	47, // 86: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	51, // 87: rangestore.SystemResult.error:type_name -> rangestore.Error
-	53, // 88: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	58, // 89: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	23, // 90: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 91: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	24, // 92: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	25, // 93: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	4,  // 1: rangestore.KeyUses.keys:type_name -> rangestore.AccessKey
+	0,  // 2: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
+	34, // 3: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
+	35, // 4: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	8,  // 5: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
+	7,  // 6: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
+	36, // 7: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
+	37, // 8: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
+	6,  // 9: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,  // 10: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	38, // 11: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
+	6,  // 12: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	39, // 13: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	40, // 14: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	41, // 15: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,  // 16: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	42, // 17: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	11, // 18: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,  // 19: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	43, // 20: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	44, // 21: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	45, // 22: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	10, // 23: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	13, // 24: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	46, // 25: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	47, // 26: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	15, // 27: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	48, // 28: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	48, // 29: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	41, // 30: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	16, // 31: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	48, // 32: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	48, // 33: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	17, // 34: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	18, // 35: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	49, // 36: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	5,  // 37: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	50, // 38: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	41, // 39: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 40: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 41: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 42: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 43: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 44: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 45: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 46: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 47: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19, // 48: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,  // 49: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	51, // 50: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20, // 51: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	42, // 52: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	19, // 53: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	52, // 54: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12, // 55: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	53, // 56: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	54, // 57: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	55, // 58: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	41, // 59: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 60: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21, // 61: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	39, // 62: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22, // 63: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	56, // 64: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	57, // 65: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	42, // 66: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	41, // 67: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	6,  // 68: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 69: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	54, // 70: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	52, // 71: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	46, // 72: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	58, // 73: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	50, // 74: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,  // 75: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	59, // 76: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	48, // 77: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	42, // 78: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15, // 79: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	41, // 80: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16, // 81: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29, // 82: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,  // 83: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18, // 84: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27, // 85: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28, // 86: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,  // 87: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	32, // 88: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	48, // 89: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	52, // 90: rangestore.SystemResult.error:type_name -> rangestore.Error
+	54, // 91: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	59, // 92: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24, // 93: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 94: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25, // 95: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26, // 96: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -3965,7 +4117,7 @@ func file_system_proto_init() {
 	file_storage_proto_init()
 	file_volume_control_proto_init()
 	file_witness_proto_init()
-	file_system_proto_msgTypes[10].OneofWrappers = []any{
+	file_system_proto_msgTypes[11].OneofWrappers = []any{
 		(*ControlRequest_Heartbeat)(nil),
 		(*ControlRequest_LookupRanges)(nil),
 		(*ControlRequest_ChangeBucket)(nil),
@@ -3982,14 +4134,17 @@ func file_system_proto_init() {
 		(*ControlRequest_CheckSafeToStop)(nil),
 		(*ControlRequest_ListWitnesses)(nil),
 		(*ControlRequest_ConfirmClock)(nil),
+		(*ControlRequest_RecordKeyUses)(nil),
 	}
-	file_system_proto_msgTypes[12].OneofWrappers = []any{
+	file_system_proto_msgTypes[13].OneofWrappers = []any{
 		(*AccessKeyChange_Create)(nil),
 		(*AccessKeyChange_Grant)(nil),
 		(*AccessKeyChange_Revoke)(nil),
 		(*AccessKeyChange_Delete)(nil),
+		(*AccessKeyChange_SetDisabled)(nil),
+		(*AccessKeyChange_SetExpiresAtUs)(nil),
 	}
-	file_system_proto_msgTypes[26].OneofWrappers = []any{
+	file_system_proto_msgTypes[27].OneofWrappers = []any{
 		(*SystemCommand_PutVolume)(nil),
 		(*SystemCommand_BeginTerm)(nil),
 		(*SystemCommand_PutSample)(nil),
@@ -4004,8 +4159,9 @@ func file_system_proto_init() {
 		(*SystemCommand_SetNodeState)(nil),
 		(*SystemCommand_BeginBucketChange)(nil),
 		(*SystemCommand_AdvanceBucketChange)(nil),
+		(*SystemCommand_RecordKeyUses)(nil),
 	}
-	file_system_proto_msgTypes[27].OneofWrappers = []any{
+	file_system_proto_msgTypes[28].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),
 		(*SystemQuery_ListBuckets)(nil),
 		(*SystemQuery_ScanVolumes)(nil),
@@ -4018,7 +4174,7 @@ func file_system_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_system_proto_rawDesc), len(file_system_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,6 +57,9 @@ func (m *AccessKey) CloneVT() *AccessKey {
 	r.CreatedAtUs = m.CreatedAtUs
 	r.ConfigVersion = m.ConfigVersion
 	r.IsRoot = m.IsRoot
+	r.IsDisabled = m.IsDisabled
+	r.ExpiresAtUs = m.ExpiresAtUs
+	r.LastUsedAtUs = m.LastUsedAtUs
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
 		for k, v := range rhs {
@@ -77,6 +80,29 @@ func (m *AccessKey) CloneVT() *AccessKey {
 }
 
 func (m *AccessKey) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *KeyUses) CloneVT() *KeyUses {
+	if m == nil {
+		return (*KeyUses)(nil)
+	}
+	r := new(KeyUses)
+	if rhs := m.Keys; rhs != nil {
+		tmpContainer := make([]*AccessKey, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Keys = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *KeyUses) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -506,6 +532,15 @@ func (m *ControlRequest_ConfirmClock) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_RecordKeyUses) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_RecordKeyUses)(nil)
+	}
+	r := new(ControlRequest_RecordKeyUses)
+	r.RecordKeyUses = m.RecordKeyUses.CloneVT()
+	return r
+}
+
 func (m *Initialize) CloneVT() *Initialize {
 	if m == nil {
 		return (*Initialize)(nil)
@@ -580,6 +615,24 @@ func (m *AccessKeyChange_Delete) CloneVT() isAccessKeyChange_Change {
 	}
 	r := new(AccessKeyChange_Delete)
 	r.Delete = m.Delete
+	return r
+}
+
+func (m *AccessKeyChange_SetDisabled) CloneVT() isAccessKeyChange_Change {
+	if m == nil {
+		return (*AccessKeyChange_SetDisabled)(nil)
+	}
+	r := new(AccessKeyChange_SetDisabled)
+	r.SetDisabled = m.SetDisabled
+	return r
+}
+
+func (m *AccessKeyChange_SetExpiresAtUs) CloneVT() isAccessKeyChange_Change {
+	if m == nil {
+		return (*AccessKeyChange_SetExpiresAtUs)(nil)
+	}
+	r := new(AccessKeyChange_SetExpiresAtUs)
+	r.SetExpiresAtUs = m.SetExpiresAtUs
 	return r
 }
 
@@ -1091,6 +1144,15 @@ func (m *SystemCommand_AdvanceBucketChange) CloneVT() isSystemCommand_Operation 
 	return r
 }
 
+func (m *SystemCommand_RecordKeyUses) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_RecordKeyUses)(nil)
+	}
+	r := new(SystemCommand_RecordKeyUses)
+	r.RecordKeyUses = m.RecordKeyUses.CloneVT()
+	return r
+}
+
 func (m *SystemQuery) CloneVT() *SystemQuery {
 	if m == nil {
 		return (*SystemQuery)(nil)
@@ -1305,6 +1367,15 @@ func (this *AccessKey) EqualVT(that *AccessKey) bool {
 	if this.CreatedAtUs != that.CreatedAtUs {
 		return false
 	}
+	if this.IsDisabled != that.IsDisabled {
+		return false
+	}
+	if this.ExpiresAtUs != that.ExpiresAtUs {
+		return false
+	}
+	if this.LastUsedAtUs != that.LastUsedAtUs {
+		return false
+	}
 	if this.ConfigVersion != that.ConfigVersion {
 		return false
 	}
@@ -1319,6 +1390,39 @@ func (this *AccessKey) EqualVT(that *AccessKey) bool {
 
 func (this *AccessKey) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*AccessKey)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *KeyUses) EqualVT(that *KeyUses) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Keys) != len(that.Keys) {
+		return false
+	}
+	for i, vx := range this.Keys {
+		vy := that.Keys[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &AccessKey{}
+			}
+			if q == nil {
+				q = &AccessKey{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *KeyUses) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*KeyUses)
 	if !ok {
 		return false
 	}
@@ -2179,6 +2283,31 @@ func (this *ControlRequest_FinalizeUpgrade) EqualVT(thatIface isControlRequest_O
 	return true
 }
 
+func (this *ControlRequest_RecordKeyUses) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_RecordKeyUses)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RecordKeyUses, that.RecordKeyUses; p != q {
+		if p == nil {
+			p = &KeyUses{}
+		}
+		if q == nil {
+			q = &KeyUses{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Initialize) EqualVT(that *Initialize) bool {
 	if this == that {
 		return true
@@ -2322,6 +2451,40 @@ func (this *AccessKeyChange_Delete) EqualVT(thatIface isAccessKeyChange_Change) 
 		return false
 	}
 	if this.Delete != that.Delete {
+		return false
+	}
+	return true
+}
+
+func (this *AccessKeyChange_SetDisabled) EqualVT(thatIface isAccessKeyChange_Change) bool {
+	that, ok := thatIface.(*AccessKeyChange_SetDisabled)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.SetDisabled != that.SetDisabled {
+		return false
+	}
+	return true
+}
+
+func (this *AccessKeyChange_SetExpiresAtUs) EqualVT(thatIface isAccessKeyChange_Change) bool {
+	that, ok := thatIface.(*AccessKeyChange_SetExpiresAtUs)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.SetExpiresAtUs != that.SetExpiresAtUs {
 		return false
 	}
 	return true
@@ -3232,6 +3395,31 @@ func (this *SystemCommand_SealAccessSecrets) EqualVT(thatIface isSystemCommand_O
 	return true
 }
 
+func (this *SystemCommand_RecordKeyUses) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_RecordKeyUses)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RecordKeyUses, that.RecordKeyUses; p != q {
+		if p == nil {
+			p = &KeyUses{}
+		}
+		if q == nil {
+			q = &KeyUses{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SystemQuery) EqualVT(that *SystemQuery) bool {
 	if this == that {
 		return true
@@ -3599,6 +3787,26 @@ func (m *AccessKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
+	if m.LastUsedAtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUsedAtUs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.ExpiresAtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtUs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.IsDisabled {
+		i--
+		if m.IsDisabled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.CreatedAtUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedAtUs))
 		i--
@@ -3636,6 +3844,51 @@ func (m *AccessKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Id)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *KeyUses) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *KeyUses) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *KeyUses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Keys) > 0 {
+		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Keys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -4805,6 +5058,27 @@ func (m *ControlRequest_FinalizeUpgrade) MarshalToSizedBufferVT(dAtA []byte) (in
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ControlRequest_RecordKeyUses) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_RecordKeyUses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RecordKeyUses != nil {
+		size, err := m.RecordKeyUses.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Initialize) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4986,6 +5260,35 @@ func (m *AccessKeyChange_Delete) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	i--
 	dAtA[i] = 0x28
+	return len(dAtA) - i, nil
+}
+func (m *AccessKeyChange_SetDisabled) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AccessKeyChange_SetDisabled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.SetDisabled {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x30
+	return len(dAtA) - i, nil
+}
+func (m *AccessKeyChange_SetExpiresAtUs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AccessKeyChange_SetExpiresAtUs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetExpiresAtUs))
+	i--
+	dAtA[i] = 0x38
 	return len(dAtA) - i, nil
 }
 func (m *ListRanges) MarshalVT() (dAtA []byte, err error) {
@@ -6314,6 +6617,27 @@ func (m *SystemCommand_SealAccessSecrets) MarshalToSizedBufferVT(dAtA []byte) (i
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_RecordKeyUses) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_RecordKeyUses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RecordKeyUses != nil {
+		size, err := m.RecordKeyUses.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SystemQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6711,6 +7035,15 @@ func (m *AccessKey) SizeVT() (n int) {
 	if m.CreatedAtUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedAtUs))
 	}
+	if m.IsDisabled {
+		n += 2
+	}
+	if m.ExpiresAtUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtUs))
+	}
+	if m.LastUsedAtUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastUsedAtUs))
+	}
 	if m.ConfigVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigVersion))
 	}
@@ -6720,6 +7053,22 @@ func (m *AccessKey) SizeVT() (n int) {
 	l = len(m.SealedSecret)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *KeyUses) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Keys) > 0 {
+		for _, e := range m.Keys {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7261,6 +7610,18 @@ func (m *ControlRequest_FinalizeUpgrade) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ControlRequest_RecordKeyUses) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RecordKeyUses != nil {
+		l = m.RecordKeyUses.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Initialize) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7342,6 +7703,24 @@ func (m *AccessKeyChange_Delete) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2
+	return n
+}
+func (m *AccessKeyChange_SetDisabled) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
+	return n
+}
+func (m *AccessKeyChange_SetExpiresAtUs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.SetExpiresAtUs))
 	return n
 }
 func (m *ListRanges) SizeVT() (n int) {
@@ -7927,6 +8306,18 @@ func (m *SystemCommand_SealAccessSecrets) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *SystemCommand_RecordKeyUses) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RecordKeyUses != nil {
+		l = m.RecordKeyUses.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *SystemQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8434,6 +8825,64 @@ func (m *AccessKey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDisabled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDisabled = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresAtUs", wireType)
+			}
+			m.ExpiresAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiresAtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUsedAtUs", wireType)
+			}
+			m.LastUsedAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUsedAtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfigVersion", wireType)
@@ -8505,6 +8954,91 @@ func (m *AccessKey) UnmarshalVT(dAtA []byte) error {
 			m.SealedSecret = append(m.SealedSecret[:0], dAtA[iNdEx:postIndex]...)
 			if m.SealedSecret == nil {
 				m.SealedSecret = []byte{}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *KeyUses) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: KeyUses: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: KeyUses: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Keys = append(m.Keys, &AccessKey{})
+			if err := m.Keys[len(m.Keys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -11367,6 +11901,47 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordKeyUses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_RecordKeyUses); ok {
+				if err := oneof.RecordKeyUses.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &KeyUses{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_RecordKeyUses{RecordKeyUses: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11736,6 +12311,47 @@ func (m *AccessKeyChange) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Change = &AccessKeyChange_Delete{Delete: b}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetDisabled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &AccessKeyChange_SetDisabled{SetDisabled: b}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetExpiresAtUs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &AccessKeyChange_SetExpiresAtUs{SetExpiresAtUs: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14987,6 +15603,47 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordKeyUses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_RecordKeyUses); ok {
+				if err := oneof.RecordKeyUses.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &KeyUses{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_RecordKeyUses{RecordKeyUses: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

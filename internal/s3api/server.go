@@ -116,6 +116,9 @@ func NewServer(options Options) (*Server, error) {
 	return s, nil
 }
 
+// GetAuthenticator returns the source of the last uses of access keys.
+func (s *Server) GetAuthenticator() *auth.Authenticator { return s.authenticator }
+
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
 

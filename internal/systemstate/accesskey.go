@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
@@ -16,6 +17,7 @@ const (
 	minSecretSize    = 8
 	maxSecretSize    = 128
 	maxAccessKeySize = 256 << 10
+	keyUseMargin     = time.Minute
 )
 
 // accessKeyIDPattern excludes the separators of a SigV4 credential.
@@ -89,6 +91,10 @@ func (t *transaction) updateAccessKey(request *pb.AccessKeyChange) (*pb.AccessKe
 		err = t.storeGrant(key, change.Grant)
 	case *pb.AccessKeyChange_Revoke:
 		err = removeGrant(key, change.Revoke)
+	case *pb.AccessKeyChange_SetDisabled:
+		key.IsDisabled = change.SetDisabled
+	case *pb.AccessKeyChange_SetExpiresAtUs:
+		key.ExpiresAtUs = change.SetExpiresAtUs
 	case *pb.AccessKeyChange_Delete:
 		t.deleteRecord(recordKey)
 		t.putRecord(makeRecordKey(kindDeletedAccessKey, key.Id), &pb.Empty{})
@@ -100,6 +106,20 @@ func (t *transaction) updateAccessKey(request *pb.AccessKeyChange) (*pb.AccessKe
 		return nil, err
 	}
 	return key, t.putAccessKey(key)
+}
+
+// recordKeyUses skips deleted keys, and the uses that another gateway's report has made redundant. It replaces a date that a
+// wrong cluster time has left in the future.
+func (t *transaction) recordKeyUses(uses *pb.KeyUses) {
+	margin := keyUseMargin.Microseconds()
+	for _, use := range uses.GetKeys() {
+		recordKey, key := makeRecordKey(kindAccessKey, use.Id), &pb.AccessKey{}
+		if t.getRecord(recordKey, key) &&
+			(use.LastUsedAtUs > key.LastUsedAtUs+margin || key.LastUsedAtUs > t.state.GetSample().GetWallUs()+margin) {
+			key.LastUsedAtUs = use.LastUsedAtUs
+			t.putRecord(recordKey, key)
+		}
+	}
 }
 
 func (t *transaction) putAccessKey(key *pb.AccessKey) error {

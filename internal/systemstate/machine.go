@@ -120,6 +120,9 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 		return t.putSettings(operation.PutSettings)
 	case *pb.SystemCommand_ChangeAccessKey:
 		return t.changeAccessKey(operation.ChangeAccessKey)
+	case *pb.SystemCommand_RecordKeyUses:
+		t.recordKeyUses(operation.RecordKeyUses)
+		return nil, nil
 	case *pb.SystemCommand_RaiseClusterVersion:
 		return t.raiseClusterVersion(operation.RaiseClusterVersion), nil
 	case *pb.SystemCommand_CreateClusterKey:
