@@ -9,6 +9,8 @@ const (
 	boundLifetime = 30 * time.Second
 	// maxRefusalCredit is the largest burst of immediate refusals.
 	maxRefusalCredit = 1024
+	// A flow's clients time out if, of its waits over LongWait, minAbandonedCount more are abandoned than not.
+	minAbandonedCount = 8
 )
 
 // BacklogBound limits the new requests of one flow in a queue to those that it can serve in time. The flow is unbounded
@@ -16,9 +18,10 @@ const (
 type BacklogBound struct {
 	queuedCost, grantedCost int64
 	// maxCost applies until expiresAt, and moves to where half of the waits exceed targetWait.
-	maxCost    int64
-	targetWait time.Duration
-	expiresAt  time.Time
+	maxCost        int64
+	targetWait     time.Duration
+	expiresAt      time.Time
+	abandonedCount int
 }
 
 // BacklogEntry is a request in a BacklogBound.
@@ -52,10 +55,35 @@ func (b *BacklogBound) RecordGrant(entry BacklogEntry, wait time.Duration) {
 	}
 }
 
-// RecordTimeout bounds the flow by the rate at which it was served while entry waited too long.
-func (b *BacklogBound) RecordTimeout(entry BacklogEntry, wait time.Duration, now time.Time) {
-	b.maxCost, b.targetWait = (b.grantedCost-entry.earlierGrantedCost)/targetWaitDivisor, wait/targetWaitDivisor
-	b.expiresAt = now.Add(boundLifetime)
+// WaitSample is the cost that a flow was granted during the wait of one request.
+type WaitSample struct {
+	Duration    time.Duration
+	grantedCost int64
+}
+
+// TakeSample describes the wait of entry, which ends now.
+func (b *BacklogBound) TakeSample(entry BacklogEntry, wait time.Duration) WaitSample {
+	return WaitSample{Duration: wait, grantedCost: b.grantedCost - entry.earlierGrantedCost}
+}
+
+// RecordTimeout bounds the flow by the rate of a wait that was too long.
+func (b *BacklogBound) RecordTimeout(sample WaitSample, now time.Time) {
+	b.maxCost, b.targetWait = sample.grantedCost/targetWaitDivisor, sample.Duration/targetWaitDivisor
+	b.expiresAt, b.abandonedCount = now.Add(boundLifetime), 0
+}
+
+// RecordOutcome follows a request that waited over LongWait, and reports whether it has bounded the flow. The outcome may
+// be known only after the wait, because a client's FIN arrives behind its body.
+func (b *BacklogBound) RecordOutcome(sample WaitSample, isAbandoned bool, now time.Time) bool {
+	if !isAbandoned {
+		b.abandonedCount = max(b.abandonedCount-1, 0)
+		return false
+	}
+	if b.abandonedCount++; b.abandonedCount < minAbandonedCount {
+		return false
+	}
+	b.RecordTimeout(sample, now)
+	return true
 }
 
 // RefusalBudget allows one immediate refusal for each unit of served cost. The others are delayed by RefusalDelay, so

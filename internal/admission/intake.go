@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/rangestore/rangestore/internal/starvation"
+)
 
 const (
 	// During a backlog, a gateway accepts one connection for each costPerConnection that it admits, and
@@ -9,6 +13,8 @@ const (
 	minConnectionRatePerCore = 100
 	maxConnectionBurst       = 64
 	intakeRetryDelay         = 10 * time.Millisecond
+	// maxSpareDelay is the median scheduling delay below which a gateway has CPU time for refusals.
+	maxSpareDelay = 10 * time.Millisecond
 )
 
 // intakeBudget is a token bucket for new connections. Accepting and refusing one costs a third as
@@ -41,9 +47,17 @@ func (b *intakeBudget) takeToken(now time.Time) bool {
 	return true
 }
 
+// SetMeter exempts new connections from pacing while meter shows spare CPU time, so that they get their refusals at once.
+// It must precede the Limiter's use.
+func (l *Limiter) SetMeter(meter *starvation.Meter) { l.meter = meter }
+
+func (l *Limiter) hasSpareCPU() bool {
+	return l.meter != nil && l.meter.GetMedianDelay() < maxSpareDelay
+}
+
 // HasBacklog reports whether new requests wait so long that new connections must call WaitForIntake.
 func (l *Limiter) HasBacklog() bool {
-	if l == nil {
+	if l == nil || l.hasSpareCPU() {
 		return false
 	}
 	l.queue.mutex.Lock()
@@ -54,7 +68,7 @@ func (l *Limiter) HasBacklog() bool {
 
 // WaitForIntake delays a new connection as far as the work that already waits requires.
 func (l *Limiter) WaitForIntake() {
-	for l != nil && !l.tryIntake() {
+	for l != nil && !l.hasSpareCPU() && !l.tryIntake() {
 		time.Sleep(intakeRetryDelay)
 	}
 }

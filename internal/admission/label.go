@@ -96,6 +96,7 @@ type request struct {
 	class Class
 	// isStarted is set once refusing the request would waste work, and hasWritten once it has stored a chunk.
 	isStarted, hasWritten atomic.Bool
+	longWait              atomic.Pointer[longWait]
 }
 
 type requestKey struct{}
@@ -112,10 +113,33 @@ func WithRequest(ctx context.Context, owner Owner, class Class) context.Context 
 	return &request{Context: ctx, owner: owner, class: class}
 }
 
+// FinishRequest tells the queue in which the request of ctx has waited long whether its client is still there.
+func FinishRequest(ctx context.Context) {
+	if r := findRequest(ctx); r != nil {
+		if wait := r.longWait.Load(); wait != nil {
+			wait.queue.recordOutcome(wait, IsAbandoned(ctx))
+		}
+	}
+}
+
 // findRequest returns nil for system work.
 func findRequest(ctx context.Context) *request {
 	found, _ := ctx.Value(requestKey{}).(*request)
 	return found
+}
+
+type inputEndedKey struct{}
+
+// WithInputEndedFlag returns the context of a connection, which sets hasInputEnded when it receives a FIN or a reset.
+func WithInputEndedFlag(ctx context.Context, hasInputEnded *atomic.Bool) context.Context {
+	return context.WithValue(ctx, inputEndedKey{}, hasInputEnded)
+}
+
+// IsAbandoned reports whether the client of ctx has probably given up. It precedes the end of ctx by DisconnectDelay, but
+// is also true after a half-close.
+func IsAbandoned(ctx context.Context) bool {
+	hasInputEnded, _ := ctx.Value(inputEndedKey{}).(*atomic.Bool)
+	return ctx.Err() != nil || hasInputEnded != nil && hasInputEnded.Load()
 }
 
 // GetLabel returns the label of the work that runs under ctx.

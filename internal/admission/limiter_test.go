@@ -5,14 +5,17 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 // simulation is a gateway in front of a cluster that serves one unit of cost per costDuration, in order of arrival.
@@ -76,6 +79,19 @@ func runSimulation(t *testing.T, costDuration, baseDelay time.Duration, loads ..
 	return s
 }
 
+func (s *simulation) makeCall(ctx context.Context, operation Operation, size int) error {
+	permit, err := s.limiter.AdmitCall(ctx, operation, size)
+	if err == nil {
+		s.mutex.Lock()
+		s.idleAt = time.Now().Add(max(time.Until(s.idleAt), 0) + s.costDuration*time.Duration(operation.getCost(size)))
+		delay := time.Until(s.idleAt) + s.baseDelay
+		s.mutex.Unlock()
+		time.Sleep(delay)
+		permit.FinishCall(true)
+	}
+	return err
+}
+
 func (s *simulation) sendRequest(l *load, bucketIndex int) {
 	ctx, start := s.ctx, time.Now()
 	if l.timeout > 0 {
@@ -83,15 +99,7 @@ func (s *simulation) sendRequest(l *load, bucketIndex int) {
 		ctx, cancel = context.WithTimeout(ctx, l.timeout)
 		defer cancel()
 	}
-	permit, err := s.limiter.AdmitCall(WithRequest(ctx, Owner{l.tenant, uint32(bucketIndex)}, l.class), l.operation, l.size)
-	if err == nil {
-		s.mutex.Lock()
-		s.idleAt = time.Now().Add(max(time.Until(s.idleAt), 0) + s.costDuration*time.Duration(l.operation.getCost(l.size)))
-		delay := time.Until(s.idleAt) + s.baseDelay
-		s.mutex.Unlock()
-		time.Sleep(delay)
-		permit.FinishCall(true)
-	}
+	err := s.makeCall(WithRequest(ctx, Owner{l.tenant, uint32(bucketIndex)}, l.class), l.operation, l.size)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -158,6 +166,34 @@ func TestOverloadRefusesAtOnceAndServesTheRestSoon(t *testing.T) {
 	require.Greater(t, s.getShare(flood), 0.95)
 	require.Zero(t, slices.Max(flood.refusalLatencies))
 	require.Less(t, slices.Max(flood.latencies), OverloadQueueTimeout/2)
+}
+
+// Uploads arrive at 5 times the capacity. Each is admitted as a transfer, receives its body, and stores it. No timeout
+// cancels a request, because the client's FIN is behind the body.
+func TestUploadsKeepTheirGoodputAlthoughTimeoutsAreHidden(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, chunkDuration, clientTimeout = 256 << 10, 5 * time.Millisecond, 2 * time.Second
+		s := &simulation{limiter: NewLimiter(1, nil), costDuration: chunkDuration / time.Duration(OperationChunkCommit.getCost(size))}
+		var servedCount atomic.Int64
+		for start := time.Now(); time.Since(start) < clientTimeout+measuredDuration; time.Sleep(chunkDuration / 5) {
+			s.clients.Go(func() {
+				var hasInputEnded atomic.Bool
+				ctx, sentAt := WithRequest(WithInputEndedFlag(t.Context(), &hasInputEnded), Owner{}, ClassBulk), time.Now()
+				defer FinishRequest(ctx)
+				if _, err := s.limiter.AdmitCall(ctx, OperationTransfer, size); err != nil {
+					return
+				}
+				time.Sleep(100 * time.Microsecond)
+				assert.NoError(t, s.makeCall(ctx, OperationChunkCommit, size))
+				hasInputEnded.Store(time.Since(sentAt) > clientTimeout)
+				if !hasInputEnded.Load() && time.Since(start) > clientTimeout && time.Since(start) < clientTimeout+measuredDuration {
+					servedCount.Add(1)
+				}
+			})
+		}
+		s.clients.Wait()
+		require.Greater(t, float64(servedCount.Load())/float64(measuredDuration/chunkDuration), 0.8)
+	})
 }
 
 func TestClientsWithoutBackoffGetDelayedRefusals(t *testing.T) {
@@ -290,6 +326,14 @@ func TestConnectionsArePacedOnlyDuringABacklog(t *testing.T) {
 		scheduler := &limiter.queue.scheduler
 		scheduler.activateFlow(scheduler.getFlow(flowKey{}))
 		require.Equal(t, time.Second, measureIntake())
+
+		meter := starvation.NewMeter()
+		limiter.SetMeter(meter)
+		require.Zero(t, measureIntake(), "the gateway has spare CPU time")
+		for range 100 {
+			meter.RecordDelay(maxSpareDelay)
+		}
+		require.GreaterOrEqual(t, measureIntake(), time.Second)
 	})
 }
 

@@ -17,6 +17,8 @@ const (
 	largePermitEpoch = time.Second
 	// overdueDelay is the wait after which a request may exceed its tenant's share, unless the queue is overloaded.
 	overdueDelay = 500 * time.Millisecond
+	// LongWait is the wait from which a client's disconnect counts as a timeout.
+	LongWait = 500 * time.Millisecond
 	// startedPrecedence is how much earlier than its arrival the work of a started request is queued.
 	startedPrecedence = 1400 * time.Millisecond
 	// RefusalDelay postpones a refusal that exceeds its queue's RefusalBudget.

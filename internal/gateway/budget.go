@@ -64,6 +64,8 @@ type reservation struct {
 	pool  *memoryPool
 	share *memoryShare
 	size  int64
+	// longWait, unless it is nil, preceded the reservation.
+	longWait *memoryWaiter
 }
 
 // shrinkReservation lowers the reservation to at most size.
@@ -73,6 +75,9 @@ func (r *reservation) shrinkReservation(size int64) {
 	}
 	r.pool.mutex.Lock()
 	defer r.pool.mutex.Unlock()
+	if size == 0 && r.longWait != nil {
+		r.pool.recordLongWait(r.share, r.longWait)
+	}
 	r.pool.changeUsage(r.share, size-r.size)
 	r.pool.grantMemory()
 	r.size = size

@@ -81,7 +81,12 @@ func TestIdleSharesAreRemoved(t *testing.T) {
 
 // The pool serves 70 requests per second, and 350 arrive. Only the second half of each run counts.
 func TestMemoryBacklogIsRefusedAtOnce(t *testing.T) {
-	for _, clientTimeout := range []time.Duration{2 * time.Second, 30 * time.Second} {
+	for _, testCase := range []struct {
+		clientTimeout time.Duration
+		// isHidden means that the timeout cancels nothing, as if the FIN were behind the body.
+		isHidden bool
+	}{{2 * time.Second, false}, {2 * time.Second, true}, {30 * time.Second, false}} {
+		clientTimeout := testCase.clientTimeout
 		synctest.Test(t, func(t *testing.T) {
 			pool, halfDuration := newMemoryPool("test", 8*testUnitSize), min(2*clientTimeout, 25*time.Second)
 			var servedCount, promptCount, lateCount atomic.Int64
@@ -90,10 +95,15 @@ func TestMemoryBacklogIsRefusedAtOnce(t *testing.T) {
 				clients.Go(func() {
 					ctx, cancel := context.WithTimeout(t.Context(), clientTimeout)
 					defer cancel()
+					var hasInputEnded atomic.Bool
+					if testCase.isHidden {
+						ctx = admission.WithInputEndedFlag(t.Context(), &hasInputEnded)
+					}
 					sentAt, outcome := time.Now(), &lateCount
 					memory, err := pool.reserveMemory(ctx, memoryRequest{size: testUnitSize})
 					if err == nil {
 						time.Sleep(100 * time.Millisecond)
+						hasInputEnded.Store(time.Since(sentAt) > clientTimeout)
 						memory.releaseMemory()
 					}
 					if err == nil && time.Since(sentAt) < clientTimeout/2 {

@@ -17,8 +17,6 @@ import (
 const (
 	// minSweptShareCount keeps the shares of a usual number of buckets allocated.
 	minSweptShareCount = 1024
-	// minAbandonedCount is the excess of abandoned over granted waits that shows a bucket's clients to time out.
-	minAbandonedCount = 8
 	// workUnitSize is the granted memory that counts as one unit of work in a RefusalBudget.
 	workUnitSize = 32 << 10
 )
@@ -54,19 +52,22 @@ type memoryShare struct {
 	// Only a bucket has the remaining fields. Both lists hold *memoryWaiter.
 	preferredWaiters, waiters list.List
 	bound                     admission.BacklogBound
-	abandonedCount            int
 }
 
 type memoryWaiter struct {
+	ctx        context.Context
 	request    memoryRequest
 	enqueuedAt time.Time
-	// entry is set unless the request is a continuation.
+	// Unless the request is a continuation, entry is set on arrival and sample with the result.
+	sample  admission.WaitSample
 	entry   admission.BacklogEntry
 	queue   *list.List
 	element *list.Element
 	// result receives one value, under the pool's mutex.
 	result chan error
 }
+
+func (w *memoryWaiter) isLong() bool { return w.sample.Duration > admission.LongWait }
 
 // memoryRequest asks for bufferCount buffers of size bytes.
 type memoryRequest struct {
@@ -89,19 +90,26 @@ func (p *memoryPool) reserveMemory(ctx context.Context, request memoryRequest) (
 	size, owner := request.getSize(), admission.GetOwner(ctx)
 	p.mutex.Lock()
 	share := p.getShare(owner)
+	memory := reservation{pool: p, share: share, size: size}
 	if p.waiterCount == 0 && p.canGrant(share, size) {
 		p.changeUsage(share, size)
 		p.mutex.Unlock()
-	} else if err := p.waitForMemory(ctx, share, request); err != nil {
+		return memory, nil
+	}
+	w := &memoryWaiter{ctx: ctx, request: request, enqueuedAt: time.Now(), queue: &share.waiters, result: make(chan error, 1)}
+	if err := p.waitForMemory(share, w); err != nil {
 		return reservation{}, err
 	}
-	return reservation{pool: p, share: share, size: size}, nil
+	if w.isLong() {
+		memory.longWait = w
+	}
+	return memory, nil
 }
 
 // waitForMemory is called with the mutex, and releases it.
-func (p *memoryPool) waitForMemory(ctx context.Context, share *memoryShare, request memoryRequest) error {
-	now, timeout := time.Now(), admission.QueueTimeout
-	if !request.isContinuation && share.bound.IsExceeded(request.getSize(), now) {
+func (p *memoryPool) waitForMemory(share *memoryShare, w *memoryWaiter) error {
+	ctx, request, timeout := w.ctx, w.request, admission.QueueTimeout
+	if !request.isContinuation && share.bound.IsExceeded(request.getSize(), w.enqueuedAt) {
 		isImmediate := p.refusalBudget.TakeToken()
 		p.mutex.Unlock()
 		if !isImmediate {
@@ -109,7 +117,6 @@ func (p *memoryPool) waitForMemory(ctx context.Context, share *memoryShare, requ
 		}
 		return p.refuseRequest()
 	}
-	w := &memoryWaiter{request: request, enqueuedAt: now, queue: &share.waiters, result: make(chan error, 1)}
 	if !request.isContinuation {
 		w.entry = share.bound.AddEntry(request.getSize())
 	} else if timeout = admission.SlowChunkWriteTimeout; p.prefersContinuations {
@@ -127,7 +134,7 @@ func (p *memoryPool) waitForMemory(ctx context.Context, share *memoryShare, requ
 	case <-ctx.Done():
 	case <-time.After(timeout):
 	}
-	p.withdrawWaiter(ctx, share, w)
+	p.withdrawWaiter(share, w)
 	return <-w.result
 }
 
@@ -136,34 +143,36 @@ func (p *memoryPool) refuseRequest() error {
 	return object.NewError(object.SlowDown, "no memory of the pool %q becomes free in time", p.name)
 }
 
-// withdrawWaiter fails w after its timeout or the end of ctx, unless it has its result already.
-func (p *memoryPool) withdrawWaiter(ctx context.Context, share *memoryShare, w *memoryWaiter) {
+// withdrawWaiter fails w after its timeout or the end of its context, unless it has its result already.
+func (p *memoryPool) withdrawWaiter(share *memoryShare, w *memoryWaiter) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(w.result) > 0 {
-		return
-	}
-	now := time.Now()
-	wait, isLate := now.Sub(w.enqueuedAt), true
-	if ctx.Err() == nil {
-		p.finishWaiter(share, w, p.refuseRequest())
-	} else {
-		p.finishWaiter(share, w, object.NewError(object.ServiceUnavailable, "wait for a buffer: %v", context.Cause(ctx)))
-		if isLate = wait > admission.OverloadQueueTimeout; isLate {
-			share.abandonedCount++
-			isLate = share.abandonedCount >= minAbandonedCount
+	switch {
+	case len(w.result) > 0:
+	case w.ctx.Err() == nil:
+		if p.finishWaiter(share, w, p.refuseRequest()); w.isLong() {
+			share.bound.RecordTimeout(w.sample, time.Now())
+			p.refuseExcess(share)
 		}
-	}
-	if isLate && !w.request.isContinuation {
-		share.abandonedCount = 0
-		share.bound.RecordTimeout(w.entry, wait, now)
-		p.refuseExcess(share, now)
+	default:
+		p.finishWaiter(share, w, object.NewError(object.ServiceUnavailable, "wait for a buffer: %v", context.Cause(w.ctx)))
+		if w.isLong() {
+			p.recordLongWait(share, w)
+		}
 	}
 	p.grantMemory()
 }
 
+// recordLongWait runs when w is withdrawn or its memory is released.
+func (p *memoryPool) recordLongWait(share *memoryShare, w *memoryWaiter) {
+	if share.bound.RecordOutcome(w.sample, admission.IsAbandoned(w.ctx), time.Now()) {
+		p.refuseExcess(share)
+	}
+}
+
 // refuseExcess refuses the oldest new requests of share as far as they exceed its bound, but never the newest.
-func (p *memoryPool) refuseExcess(share *memoryShare, now time.Time) {
+func (p *memoryPool) refuseExcess(share *memoryShare) {
+	now := time.Now()
 	for next := share.waiters.Front(); next != share.waiters.Back() && share.bound.IsExceeded(0, now); {
 		w := next.Value.(*memoryWaiter)
 		if next = next.Next(); !w.request.isContinuation {
@@ -175,7 +184,10 @@ func (p *memoryPool) refuseExcess(share *memoryShare, now time.Time) {
 // finishWaiter grants the memory if err is nil.
 func (p *memoryPool) finishWaiter(share *memoryShare, w *memoryWaiter, err error) {
 	w.queue.Remove(w.element)
-	share.bound.RemoveEntry(w.entry)
+	if !w.request.isContinuation {
+		w.sample = share.bound.TakeSample(w.entry, time.Since(w.enqueuedAt))
+		share.bound.RemoveEntry(w.entry)
+	}
 	if p.waiterCount--; err == nil {
 		p.changeUsage(share, w.request.getSize())
 	} else {
@@ -251,7 +263,6 @@ func (p *memoryPool) grantMemory() {
 		}
 		if !w.request.isContinuation {
 			share.bound.RecordGrant(w.entry, time.Since(w.enqueuedAt))
-			share.abandonedCount = max(share.abandonedCount-1, 0)
 		}
 		p.refusalBudget.AddWork(1 + w.request.getSize()/workUnitSize)
 		p.turnCount++

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 )
 
@@ -32,7 +33,8 @@ type connection struct {
 	hasServed  atomic.Bool
 	unfinished *unfinishedHeader
 
-	probe probeState
+	hasInputEnded atomic.Bool
+	probe         probeState
 
 	request  Request
 	body     requestBody
@@ -46,7 +48,7 @@ func newConnection(server *Server, accepted net.Conn) *connection {
 		stream := tls.Server(socket, server.options.TLS)
 		c.stream, c.input.source = stream, tlsSource{stream}
 	}
-	c.request.Context, c.cancel = context.WithCancel(context.Background())
+	c.request.Context, c.cancel = context.WithCancel(admission.WithInputEndedFlag(context.Background(), &c.hasInputEnded))
 	c.request.RemoteAddress, c.request.Body = socket.RemoteAddr().String(), &c.body
 	c.response.connection, c.input.startHeaderWait = c, c.startUnfinishedHeader
 	return c

@@ -39,7 +39,10 @@ func (p *probeState) forbidProbe() (wasSent bool) {
 	return wasSent
 }
 
-func (c *connection) scheduleProbe() { time.AfterFunc(probeInterval, c.probeClient) }
+func (c *connection) scheduleProbe() {
+	c.hasInputEnded.Store(true)
+	time.AfterFunc(probeInterval, c.probeClient)
+}
 
 // probeClient repeats until the connection ends, and cancels the request after a reset.
 func (c *connection) probeClient() {

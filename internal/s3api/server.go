@@ -167,5 +167,6 @@ func (c *call) executeOperation() error {
 	if err := c.admitRequest(); err != nil {
 		return err
 	}
+	defer admission.FinishRequest(c.Context)
 	return c.operation.handle(c)
 }
