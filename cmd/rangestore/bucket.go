@@ -22,7 +22,7 @@ type bucketCommands struct {
 	List  bucketListCommand  `cmd:"" help:"List the buckets with their usage."`
 	Usage bucketUsageCommand `cmd:"" help:"Show the objects, versions, bytes and last write of a bucket."`
 	Show  bucketShowCommand  `cmd:"" help:"Show the versioning, retention settings, creator and tenant of a bucket."`
-	Set   bucketSetCommand   `cmd:"" help:"Change the maximum retention or the tenant of a bucket."`
+	Set   bucketSetCommand   `cmd:"" help:"Change the maximum retention, the tenant or the quota of a bucket."`
 }
 
 type bucketArgument struct {
@@ -37,8 +37,9 @@ type bucketOutput struct {
 	DefaultRetention string `json:"default_retention"`
 	MaxRetention     string `json:"max_retention"`
 	// Creator is an access key, or empty if none is recorded.
-	Creator string `json:"creator"`
-	Tenant  string `json:"tenant"`
+	Creator    string `json:"creator"`
+	Tenant     string `json:"tenant"`
+	QuotaBytes int64  `json:"quota_bytes"`
 }
 
 func (f *outputFlags) printBucket(bucket *pb.Bucket) error {
@@ -46,17 +47,18 @@ func (f *outputFlags) printBucket(bucket *pb.Bucket) error {
 	output := bucketOutput{
 		Name: bucket.Name, Versioning: strings.ToLower(strings.TrimPrefix(config.Versioning.String(), "VERSIONING_")),
 		IsLockEnabled: config.IsLockEnabled, MaxRetention: object.FormatPeriod(object.GetMaxRetention(config)),
-		Creator: bucket.CreatorKeyId, Tenant: object.GetTenantName(bucket),
+		Creator: bucket.CreatorKeyId, Tenant: object.GetTenantName(bucket), QuotaBytes: config.Quota.GetMaxBytes(),
 	}
 	if rule := config.DefaultRetention; rule != nil {
 		mode := strings.TrimPrefix(rule.Mode.String(), "RETENTION_MODE_")
 		output.DefaultRetention = mode + " " + object.FormatPeriod(object.GetDefaultPeriod(config))
 	}
 	return f.printResult(output, func() {
-		table := newTable("BUCKET\tVERSIONING\tOBJECT LOCK\tDEFAULT RETENTION\tMAX RETENTION\tCREATOR\tTENANT")
+		table := newTable("BUCKET\tVERSIONING\tOBJECT LOCK\tDEFAULT RETENTION\tMAX RETENTION\tCREATOR\tTENANT\tQUOTA")
 		defer table.Flush()
-		fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%s\t%s\t%s\n", output.Name, output.Versioning, output.IsLockEnabled,
-			cmp.Or(output.DefaultRetention, "-"), output.MaxRetention, cmp.Or(output.Creator, "-"), output.Tenant)
+		fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%s\t%s\t%s\t%s\n", output.Name, output.Versioning, output.IsLockEnabled,
+			cmp.Or(output.DefaultRetention, "-"), output.MaxRetention, cmp.Or(output.Creator, "-"), output.Tenant,
+			formatQuota(output.QuotaBytes, config.Quota.GetIsExceeded()))
 	})
 }
 
@@ -82,11 +84,16 @@ type bucketSetCommand struct {
 	adminFlags     `embed:""`
 	MaxRetention   string `placeholder:"PERIOD" help:"Limit for keys without write-bucket-config: 15y, 400d or default."`
 	Tenant         string `placeholder:"NAME" help:"Buckets with the same tenant have one share of the cluster: a name, or default."`
+	Quota          string `placeholder:"SIZE" help:"Limit on the bytes of versions and open uploads: 500GB, 2TiB or none."`
 }
 
 func (c *bucketSetCommand) Run(ctx context.Context) (err error) {
-	if c.MaxRetention == "" && c.Tenant == "" {
-		return errors.New("expected --max-retention, --tenant or both")
+	if c.MaxRetention == "" && c.Tenant == "" && c.Quota == "" {
+		return errors.New("expected --max-retention, --tenant or --quota")
+	}
+	quotaBytes, err := parseQuota(c.Quota)
+	if err != nil {
+		return err
 	}
 	var maximum *pb.RetentionPeriod
 	if c.MaxRetention != "" {
@@ -104,6 +111,11 @@ func (c *bucketSetCommand) Run(ctx context.Context) (err error) {
 			tenant = ""
 		}
 		if bucket, err = client.SetTenant(ctx, c.Bucket, tenant); err != nil {
+			return err
+		}
+	}
+	if c.Quota != "" {
+		if bucket, err = client.SetQuota(ctx, c.Bucket, quotaBytes); err != nil {
 			return err
 		}
 	}

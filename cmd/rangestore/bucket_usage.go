@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -51,14 +52,37 @@ func printUsage(usages ...admin.BucketUsage) {
 	if slices.ContainsFunc(usages, func(usage admin.BucketUsage) bool { return !usage.IsComplete }) {
 		fmt.Fprintln(os.Stderr, "Usage is incomplete: the data of earlier releases is counted in the background after `rangestore upgrade finalize`.")
 	}
-	table := newTable("BUCKET\tOBJECTS\tVERSIONS\tSIZE\tDELETE MARKERS\tUPLOADS\tUPLOAD SIZE\tLAST WRITE")
+	table := newTable("BUCKET\tOBJECTS\tVERSIONS\tSIZE\tDELETE MARKERS\tUPLOADS\tUPLOAD SIZE\tLAST WRITE\tQUOTA")
 	defer table.Flush()
 	for _, usage := range usages {
 		lastWrite := "-"
 		if !usage.LastWrite.IsZero() {
 			lastWrite = usage.LastWrite.Format(time.RFC3339)
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d\t%d\t%s\t%s\n", usage.Name, usage.ObjectCount, usage.VersionCount, formatSize(usage.VersionBytes),
-			usage.DeleteMarkerCount, usage.UploadCount, formatSize(usage.UploadBytes), lastWrite)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d\t%d\t%s\t%s\t%s\n", usage.Name, usage.ObjectCount, usage.VersionCount,
+			formatSize(usage.VersionBytes), usage.DeleteMarkerCount, usage.UploadCount, formatSize(usage.UploadBytes), lastWrite,
+			formatQuota(usage.QuotaBytes, usage.IsQuotaExceeded))
 	}
+}
+
+func formatQuota(maxBytes int64, isExceeded bool) string {
+	switch {
+	case maxBytes == 0:
+		return "-"
+	case isExceeded:
+		return formatSize(maxBytes) + " (exceeded)"
+	}
+	return formatSize(maxBytes)
+}
+
+// parseQuota returns 0 for "none" and for an empty text. It refuses a size of 0, which could mean no limit or no writes.
+func parseQuota(text string) (int64, error) {
+	if text == "" || strings.EqualFold(text, "none") {
+		return 0, nil
+	}
+	var size byteSize
+	if err := size.UnmarshalText([]byte(text)); err != nil || size <= 0 {
+		return 0, fmt.Errorf("--quota is %q, expected a positive size such as 500GB or 2TiB, or none", text)
+	}
+	return int64(size), nil
 }

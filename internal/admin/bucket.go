@@ -17,6 +17,11 @@ func (c *Client) SetTenant(ctx context.Context, name, tenant string) (*pb.Bucket
 	return c.changeBucket(ctx, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetTenant{SetTenant: tenant}})
 }
 
+// SetQuota sets the quota of a bucket, or for a maxBytes of 0 removes it, and returns the bucket.
+func (c *Client) SetQuota(ctx context.Context, name string, maxBytes int64) (*pb.Bucket, error) {
+	return c.changeBucket(ctx, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetQuotaBytes{SetQuotaBytes: maxBytes}})
+}
+
 func (c *Client) changeBucket(ctx context.Context, change *pb.BucketChange) (*pb.Bucket, error) {
 	change.RequestId = []byte(rand.Text())
 	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})

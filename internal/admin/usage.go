@@ -35,6 +35,9 @@ type BucketUsage struct {
 	UploadBytes int64 `json:"upload_bytes"`
 	// LastWrite is when the newest object was committed, even if it has been deleted.
 	LastWrite time.Time `json:"last_write,omitzero"`
+	// QuotaBytes is 0 without a quota. It limits the sum of VersionBytes and UploadBytes.
+	QuotaBytes      int64 `json:"quota_bytes"`
+	IsQuotaExceeded bool  `json:"quota_exceeded"`
 	// IsComplete is false until the cluster has version 3 and has counted the data of earlier releases.
 	IsComplete bool `json:"complete"`
 }
@@ -98,6 +101,7 @@ func readUsage(ctx context.Context, metadata Reader, buckets []*pb.Bucket) ([]Bu
 			Name: bucket.Name, Tenant: object.GetTenantName(bucket), CreatedAt: time.UnixMicro(bucket.CreatedAtUs).UTC(),
 			ObjectCount: sum.ObjectCount, VersionCount: sum.VersionCount, VersionBytes: sum.VersionBytes,
 			DeleteMarkerCount: sum.DeleteMarkerCount, UploadCount: sum.UploadCount, UploadBytes: sum.UploadBytes,
+			QuotaBytes: bucket.Config.Quota.GetMaxBytes(), IsQuotaExceeded: bucket.Config.Quota.GetIsExceeded(),
 			IsComplete: !slices.ContainsFunc(sums.IncompleteSpans, keys.GetBucketSpan(bucket.Id).Overlaps),
 		}
 		if sum.LastWriteUs != 0 {
@@ -112,6 +116,11 @@ func addBucketGauges(usages []BucketUsage, addGauge func(name, help string, valu
 	addGauge("cluster_buckets", "Buckets.", float64(len(usages)), nil)
 	isIncomplete := slices.ContainsFunc(usages, func(usage BucketUsage) bool { return !usage.IsComplete })
 	addGauge("cluster_usage_complete", "1 if the bucket metrics include the data of earlier releases.", convertBool(!isIncomplete), nil)
+	exceededCount := 0.0
+	for _, usage := range usages {
+		exceededCount += convertBool(usage.IsQuotaExceeded)
+	}
+	addGauge("cluster_buckets_over_quota", "Buckets that refuse new bytes.", exceededCount, nil)
 	slices.SortStableFunc(usages, func(left, right BucketUsage) int { return cmp.Compare(right.VersionBytes, left.VersionBytes) })
 	addBucketGauge := func(name, help string, getValue func(*BucketUsage) int64) {
 		var otherSum int64

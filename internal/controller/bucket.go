@@ -107,6 +107,9 @@ func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange, reques
 		t.logAudit("maximum retention changed", "bucket", change.Name, "is_default", maximum.SizeVT() == 0,
 			"max_retention", object.FormatPeriod(object.GetMaxRetention(result.Buckets[0].Config)))
 	}
+	if quota := result.Buckets[0].Config.GetQuota(); isQuotaChange(change) {
+		t.logAudit("quota changed", "bucket", change.Name, "quota_bytes", quota.GetMaxBytes(), "is_exceeded", quota.GetIsExceeded())
+	}
 	if isTenantChange(change) {
 		t.logAudit("tenant changed", "bucket", change.Name, "tenant", object.GetTenantName(result.Buckets[0]))
 	}
@@ -128,6 +131,8 @@ func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRe
 		command.RequiredVersion, begin.Requester = clusterversion.Third, cmp.Or(requester, &pb.BucketRequester{})
 	case isTenantChange(change):
 		err = t.requireThirdVersion(command, "a tenant")
+	case isQuotaChange(change):
+		err = t.requireThirdVersion(command, "a quota")
 	case change.GetCreate() != nil:
 		err = t.revokeForeignGrants(change, requester.GetAccessKeyId())
 	}
@@ -141,6 +146,7 @@ func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRe
 
 // finishPendingChange returns when the change is published or the term has ended.
 func (t *term) finishPendingChange(pending *pb.PendingBucketChange) {
+	defer t.haveQuotasChanged.Store(true)
 	for pending != nil && t.ctx.Err() == nil {
 		target := pending.Target
 		err := t.configureRanges(target)
@@ -181,10 +187,14 @@ func (t *term) configureSpan(ctx context.Context, bucket *pb.Bucket, span keys.S
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		outcome, err := t.proposeObject(ctx, key, &pb.Command{
+		command := &pb.Command{
 			Time:      t.getTime(t.confirmed.Load().sample),
 			Operation: &pb.Command_ConfigureBucket{ConfigureBucket: bucket.Config},
-		})
+		}
+		if bucket.Config.Quota != nil {
+			command.RequiredVersion = clusterversion.Third
+		}
+		outcome, err := t.proposeObject(ctx, key, command)
 		switch {
 		case err == nil && bytes.Compare(outcome.RangeEndKey, key) > 0:
 			key = outcome.RangeEndKey

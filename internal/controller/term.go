@@ -40,7 +40,9 @@ type term struct {
 	ranges     *rangeplanner.Planner
 	volumes    volumePlanner
 	buckets    bucketQueues
-	reads      readRounds
+	// haveQuotasChanged makes the quota monitor read the buckets again.
+	haveQuotasChanged atomic.Bool
+	reads             readRounds
 	// confirmed is the result of the last linearizable read. It is set before loaded is closed.
 	confirmed atomic.Pointer[confirmedState]
 	// contacts is set before loaded is closed.
@@ -84,13 +86,16 @@ func (t *term) loadState() error {
 		return err
 	}
 
+	var quotaBuckets []*pb.Bucket
 	var pendingChanges []*pb.PendingBucketChange
 	err = t.readView(func(view statemachine.View) error {
 		records, nodesErr := systemstate.ReadNodes(view)
 		t.nodes = newRegistry(t.clock, t.meter, records)
 		var changesErr error
 		pendingChanges, changesErr = systemstate.ReadPendingChanges(view)
-		return errors.Join(nodesErr, changesErr, t.loadConfirmedState(view))
+		var quotasErr error
+		quotaBuckets, quotasErr = readQuotaBuckets(view)
+		return errors.Join(nodesErr, changesErr, quotasErr, t.loadConfirmedState(view))
 	})
 	if err != nil {
 		return err
@@ -104,6 +109,7 @@ func (t *term) loadState() error {
 	t.startTask(t.runSampler)
 	t.startTask(t.runContactPublisher)
 	t.startTask(t.runPlanners)
+	t.startTask(func() { t.runQuotaMonitor(quotaBuckets) })
 	return nil
 }
 

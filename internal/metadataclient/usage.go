@@ -19,26 +19,31 @@ type UsageSums struct {
 	Buckets map[uint64]*pb.Usage
 	// IncompleteSpans are those whose counters await their backfill.
 	IncompleteSpans []keys.Span
+	// FailedSpans are those whose query has failed. The sums of the buckets that overlap them are wrong.
+	FailedSpans []keys.Span
 }
 
 // QueryFunction is Client.Query.
 type QueryFunction func(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error)
 
 // SumUsage reads disjoint spans in parallel. Each starts at the first key of a bucket or of a range.
+// It also returns the sums with an error.
 func SumUsage(ctx context.Context, runQuery QueryFunction, spans []keys.Span) (*UsageSums, error) {
 	sums := &UsageSums{Buckets: map[uint64]*pb.Usage{}}
 	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.SetLimit(usageConcurrency)
 	for _, span := range spans {
 		group.Go(func() error {
 			query := &pb.Query{Operation: &pb.Query_GetUsage{GetUsage: &pb.GetUsage{EndKey: span.End}}}
 			for key := span.Start; bytes.Compare(key, span.End) < 0; {
 				result, err := runQuery(ctx, key, query)
+				mutex.Lock()
 				if err != nil {
+					sums.FailedSpans = append(sums.FailedSpans, keys.Span{Start: key, End: span.End})
+					mutex.Unlock()
 					return err
 				}
-				mutex.Lock()
 				sums.addPage(key, result.UsagePage)
 				mutex.Unlock()
 				key = result.UsagePage.NextKey

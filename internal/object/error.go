@@ -45,6 +45,7 @@ const (
 	NoSuchVersion               Code = "NoSuchVersion"
 	NotImplemented              Code = "NotImplemented"
 	PreconditionFailed          Code = "PreconditionFailed"
+	QuotaExceeded               Code = "QuotaExceeded"
 	// ServiceUnavailable means that the outcome of a write is unknown.
 	ServiceUnavailable Code = "ServiceUnavailable"
 	SlowDown           Code = "SlowDown"

@@ -150,6 +150,7 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 		t.deleteRecords(span.GetBounds(keys.ColumnETag))
 		t.deleteUsage(span.Start)
 	}
+	t.state.HasExceededQuotas = t.state.HasExceededQuotas || config.Quota.GetIsExceeded()
 	if len(rules) > 0 {
 		t.state.LifecycleWriteCount++
 	}

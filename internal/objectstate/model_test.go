@@ -189,6 +189,10 @@ func (b *modelBucket) lockBoundedVersion(v *modelVersion, command *pb.Command, n
 // applyCommand executes the first arrival of a command that was issued at wall time issuedAt.
 func (b *modelBucket) applyCommand(name string, command *pb.Command, now int64) modelOutcome {
 	k, issuedAt := b.getKey(name), command.Time.WallUs
+	addsBytes := command.GetPutObject() != nil || command.GetCreateUpload() != nil || k.findUpload(command.GetCommitPart().GetUploadId()) != nil
+	if addsBytes && b.config.Quota.GetIsExceeded() {
+		return modelOutcome{code: object.QuotaExceeded}
+	}
 	switch operation := command.CloneVT().Operation.(type) {
 	case *pb.Command_PutObject:
 		request := operation.PutObject

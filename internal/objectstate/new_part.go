@@ -107,7 +107,8 @@ func (t *transaction) tryCommitNewPart(command []byte) (isApplied bool) {
 		return false
 	}
 	upload := t.getOpenUpload(identifier(uploadID))
-	if checkPartAccepted(upload, &part) != nil || upload.mayHavePart(part.Number) {
+	if checkPartAccepted(upload, &part) != nil || upload.mayHavePart(part.Number) ||
+		t.checkPartQuota() != nil || t.mayHaveQuotaFence(object.WriteID(part.WriteId)) {
 		return false
 	}
 	t.beginCommand(version, &sample)

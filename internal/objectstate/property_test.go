@@ -219,6 +219,7 @@ func (s *simulation) changeConfig(bucket *modelBucket) {
 	} else if bucket != s.buckets[0] {
 		config.Versioning = pickOne(random, pb.Versioning_VERSIONING_ENABLED, pb.Versioning_VERSIONING_SUSPENDED)
 	}
+	config.Quota = &pb.Quota{MaxBytes: 1, IsExceeded: len(s.attempts)%7 == 6}
 	config.Lifecycle = &pb.Lifecycle{Rules: []*pb.LifecycleRule{{
 		IsEnabled: true, Prefix: new(pickOne(random, "", "a", "a/")), ExpirationDays: random.Uint32N(3), NoncurrentDays: random.Uint32N(2),
 		NewerNoncurrentVersions: random.Uint32N(3), AbortUploadDays: random.Uint32N(3), ExpiredObjectDeleteMarker: new(random.IntN(2) == 0),

@@ -56,6 +56,9 @@ func (t *transaction) findPutOutcome(writeID object.WriteID) (outcome *pb.Outcom
 }
 
 func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObject) (*version, error) {
+	if err := checkQuota(bucket); err != nil {
+		return nil, err
+	}
 	part := request.Part
 	details, err := makeDetails(bucket, request.Attributes, part.Checksum, t.now)
 	if err != nil {

@@ -596,7 +596,9 @@ type BucketConfig struct {
 	DefaultRetention *DefaultRetention      `protobuf:"bytes,5,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
 	Lifecycle        *Lifecycle             `protobuf:"bytes,6,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
 	// Absent for the default; see object.GetMaxRetention.
-	MaxRetention  *RetentionPeriod `protobuf:"bytes,7,opt,name=max_retention,json=maxRetention,proto3" json:"max_retention,omitempty"`
+	MaxRetention *RetentionPeriod `protobuf:"bytes,7,opt,name=max_retention,json=maxRetention,proto3" json:"max_retention,omitempty"`
+	// Absent for none. From cluster version 3.
+	Quota         *Quota `protobuf:"bytes,20,opt,name=quota,proto3" json:"quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +682,120 @@ func (x *BucketConfig) GetMaxRetention() *RetentionPeriod {
 	return nil
 }
 
+func (x *BucketConfig) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+// Quota limits the size of a bucket's versions and open uploads.
+type Quota struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MaxBytes int64                  `protobuf:"varint,1,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// The controller has found the usage at or above max_bytes, so new bytes are refused.
+	IsExceeded    bool `protobuf:"varint,2,opt,name=is_exceeded,json=isExceeded,proto3" json:"is_exceeded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_bucket_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_bucket_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Quota) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetIsExceeded() bool {
+	if x != nil {
+		return x.IsExceeded
+	}
+	return false
+}
+
+// QuotaState is the controller's finding about one quota.
+type QuotaState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Quota         *Quota                 `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaState) Reset() {
+	*x = QuotaState{}
+	mi := &file_bucket_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaState) ProtoMessage() {}
+
+func (x *QuotaState) ProtoReflect() protoreflect.Message {
+	mi := &file_bucket_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaState.ProtoReflect.Descriptor instead.
+func (*QuotaState) Descriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *QuotaState) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *QuotaState) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
 type Bucket struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -700,7 +816,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_bucket_proto_msgTypes[7]
+	mi := &file_bucket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +828,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[7]
+	mi := &file_bucket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +841,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{7}
+	return file_bucket_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Bucket) GetName() string {
@@ -800,6 +916,8 @@ type BucketChange struct {
 	//	*BucketChange_SetTags
 	//	*BucketChange_SetMaxRetention
 	//	*BucketChange_SetTenant
+	//	*BucketChange_SetQuotaBytes
+	//	*BucketChange_SetQuotaState
 	Change     isBucketChange_Change `protobuf_oneof:"change"`
 	SignedAtUs int64                 `protobuf:"varint,9,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
 	// Digest of the client's request token, if any, and its scope. A token ID admits one request_id.
@@ -812,7 +930,7 @@ type BucketChange struct {
 
 func (x *BucketChange) Reset() {
 	*x = BucketChange{}
-	mi := &file_bucket_proto_msgTypes[8]
+	mi := &file_bucket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +942,7 @@ func (x *BucketChange) String() string {
 func (*BucketChange) ProtoMessage() {}
 
 func (x *BucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[8]
+	mi := &file_bucket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +955,7 @@ func (x *BucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketChange.ProtoReflect.Descriptor instead.
 func (*BucketChange) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{8}
+	return file_bucket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BucketChange) GetName() string {
@@ -933,6 +1051,24 @@ func (x *BucketChange) GetSetTenant() string {
 	return ""
 }
 
+func (x *BucketChange) GetSetQuotaBytes() int64 {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_SetQuotaBytes); ok {
+			return x.SetQuotaBytes
+		}
+	}
+	return 0
+}
+
+func (x *BucketChange) GetSetQuotaState() *QuotaState {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_SetQuotaState); ok {
+			return x.SetQuotaState
+		}
+	}
+	return nil
+}
+
 func (x *BucketChange) GetSignedAtUs() int64 {
 	if x != nil {
 		return x.SignedAtUs
@@ -993,6 +1129,15 @@ type BucketChange_SetTenant struct {
 	SetTenant string `protobuf:"bytes,13,opt,name=set_tenant,json=setTenant,proto3,oneof"`
 }
 
+type BucketChange_SetQuotaBytes struct {
+	// Cluster version 3. 0 removes the quota.
+	SetQuotaBytes int64 `protobuf:"varint,30,opt,name=set_quota_bytes,json=setQuotaBytes,proto3,oneof"`
+}
+
+type BucketChange_SetQuotaState struct {
+	SetQuotaState *QuotaState `protobuf:"bytes,31,opt,name=set_quota_state,json=setQuotaState,proto3,oneof"`
+}
+
 func (*BucketChange_Create) isBucketChange_Change() {}
 
 func (*BucketChange_Delete) isBucketChange_Change() {}
@@ -1009,6 +1154,10 @@ func (*BucketChange_SetMaxRetention) isBucketChange_Change() {}
 
 func (*BucketChange_SetTenant) isBucketChange_Change() {}
 
+func (*BucketChange_SetQuotaBytes) isBucketChange_Change() {}
+
+func (*BucketChange_SetQuotaState) isBucketChange_Change() {}
+
 // BucketRequester identifies the access key that requests a BucketChange. It is empty for an operator.
 type BucketRequester struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1021,7 +1170,7 @@ type BucketRequester struct {
 
 func (x *BucketRequester) Reset() {
 	*x = BucketRequester{}
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1182,7 @@ func (x *BucketRequester) String() string {
 func (*BucketRequester) ProtoMessage() {}
 
 func (x *BucketRequester) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1195,7 @@ func (x *BucketRequester) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketRequester.ProtoReflect.Descriptor instead.
 func (*BucketRequester) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{9}
+	return file_bucket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BucketRequester) GetAccessKeyId() string {
@@ -1074,7 +1223,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_bucket_proto_msgTypes[10]
+	mi := &file_bucket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1235,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[10]
+	mi := &file_bucket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1248,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{10}
+	return file_bucket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateBucket) GetIsLockEnabled() bool {
@@ -1125,7 +1274,7 @@ type SetObjectLock struct {
 
 func (x *SetObjectLock) Reset() {
 	*x = SetObjectLock{}
-	mi := &file_bucket_proto_msgTypes[11]
+	mi := &file_bucket_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1286,7 @@ func (x *SetObjectLock) String() string {
 func (*SetObjectLock) ProtoMessage() {}
 
 func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[11]
+	mi := &file_bucket_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1299,7 @@ func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetObjectLock.ProtoReflect.Descriptor instead.
 func (*SetObjectLock) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{11}
+	return file_bucket_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetObjectLock) GetDefaultRetention() *DefaultRetention {
@@ -1203,7 +1352,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x1d_expired_object_delete_marker\"|\n" +
 	"\tLifecycle\x12/\n" +
 	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\x12>\n" +
-	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xff\x02\n" +
+	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xa8\x03\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1215,7 +1364,16 @@ const file_bucket_proto_rawDesc = "" +
 	"\x0fis_lock_enabled\x18\x04 \x01(\bR\risLockEnabled\x12I\n" +
 	"\x11default_retention\x18\x05 \x01(\v2\x1c.rangestore.DefaultRetentionR\x10defaultRetention\x123\n" +
 	"\tlifecycle\x18\x06 \x01(\v2\x15.rangestore.LifecycleR\tlifecycle\x12@\n" +
-	"\rmax_retention\x18\a \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\"\x99\x02\n" +
+	"\rmax_retention\x18\a \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\x12'\n" +
+	"\x05quota\x18\x14 \x01(\v2\x11.rangestore.QuotaR\x05quota\"E\n" +
+	"\x05Quota\x12\x1b\n" +
+	"\tmax_bytes\x18\x01 \x01(\x03R\bmaxBytes\x12\x1f\n" +
+	"\vis_exceeded\x18\x02 \x01(\bR\n" +
+	"isExceeded\"R\n" +
+	"\n" +
+	"QuotaState\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12'\n" +
+	"\x05quota\x18\x02 \x01(\v2\x11.rangestore.QuotaR\x05quota\"\x99\x02\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\"\n" +
@@ -1224,7 +1382,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x04tags\x18\x05 \x03(\v2\x15.rangestore.AttributeR\x04tags\x12,\n" +
 	"\x12min_config_version\x18\x06 \x01(\x04R\x10minConfigVersion\x12$\n" +
 	"\x0ecreator_key_id\x18\a \x01(\tR\fcreatorKeyId\x12\x16\n" +
-	"\x06tenant\x18\b \x01(\tR\x06tenant\"\xe5\x04\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenant\"\xd1\x05\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1238,7 +1396,9 @@ const file_bucket_proto_rawDesc = "" +
 	"\x11set_max_retention\x18\n" +
 	" \x01(\v2\x1b.rangestore.RetentionPeriodH\x00R\x0fsetMaxRetention\x12\x1f\n" +
 	"\n" +
-	"set_tenant\x18\r \x01(\tH\x00R\tsetTenant\x12 \n" +
+	"set_tenant\x18\r \x01(\tH\x00R\tsetTenant\x12(\n" +
+	"\x0fset_quota_bytes\x18\x1e \x01(\x03H\x00R\rsetQuotaBytes\x12@\n" +
+	"\x0fset_quota_state\x18\x1f \x01(\v2\x16.rangestore.QuotaStateH\x00R\rsetQuotaState\x12 \n" +
 	"\fsigned_at_us\x18\t \x01(\x03R\n" +
 	"signedAtUs\x12\x19\n" +
 	"\btoken_id\x18\v \x01(\fR\atokenId\x12%\n" +
@@ -1280,7 +1440,7 @@ func file_bucket_proto_rawDescGZIP() []byte {
 }
 
 var file_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_bucket_proto_goTypes = []any{
 	(Versioning)(0),          // 0: rangestore.Versioning
 	(RetentionMode)(0),       // 1: rangestore.RetentionMode
@@ -1292,11 +1452,13 @@ var file_bucket_proto_goTypes = []any{
 	(*LifecycleRule)(nil),    // 7: rangestore.LifecycleRule
 	(*Lifecycle)(nil),        // 8: rangestore.Lifecycle
 	(*BucketConfig)(nil),     // 9: rangestore.BucketConfig
-	(*Bucket)(nil),           // 10: rangestore.Bucket
-	(*BucketChange)(nil),     // 11: rangestore.BucketChange
-	(*BucketRequester)(nil),  // 12: rangestore.BucketRequester
-	(*CreateBucket)(nil),     // 13: rangestore.CreateBucket
-	(*SetObjectLock)(nil),    // 14: rangestore.SetObjectLock
+	(*Quota)(nil),            // 10: rangestore.Quota
+	(*QuotaState)(nil),       // 11: rangestore.QuotaState
+	(*Bucket)(nil),           // 12: rangestore.Bucket
+	(*BucketChange)(nil),     // 13: rangestore.BucketChange
+	(*BucketRequester)(nil),  // 14: rangestore.BucketRequester
+	(*CreateBucket)(nil),     // 15: rangestore.CreateBucket
+	(*SetObjectLock)(nil),    // 16: rangestore.SetObjectLock
 }
 var file_bucket_proto_depIdxs = []int32{
 	1,  // 0: rangestore.DefaultRetention.mode:type_name -> rangestore.RetentionMode
@@ -1308,21 +1470,24 @@ var file_bucket_proto_depIdxs = []int32{
 	3,  // 6: rangestore.BucketConfig.default_retention:type_name -> rangestore.DefaultRetention
 	8,  // 7: rangestore.BucketConfig.lifecycle:type_name -> rangestore.Lifecycle
 	4,  // 8: rangestore.BucketConfig.max_retention:type_name -> rangestore.RetentionPeriod
-	9,  // 9: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
-	5,  // 10: rangestore.Bucket.tags:type_name -> rangestore.Attribute
-	13, // 11: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
-	0,  // 12: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
-	14, // 13: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
-	8,  // 14: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
-	6,  // 15: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
-	4,  // 16: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
-	5,  // 17: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
-	3,  // 18: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 9: rangestore.BucketConfig.quota:type_name -> rangestore.Quota
+	10, // 10: rangestore.QuotaState.quota:type_name -> rangestore.Quota
+	9,  // 11: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
+	5,  // 12: rangestore.Bucket.tags:type_name -> rangestore.Attribute
+	15, // 13: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
+	0,  // 14: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
+	16, // 15: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
+	8,  // 16: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
+	6,  // 17: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
+	4,  // 18: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
+	11, // 19: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
+	5,  // 20: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
+	3,  // 21: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_bucket_proto_init() }
@@ -1331,7 +1496,7 @@ func file_bucket_proto_init() {
 		return
 	}
 	file_bucket_proto_msgTypes[4].OneofWrappers = []any{}
-	file_bucket_proto_msgTypes[8].OneofWrappers = []any{
+	file_bucket_proto_msgTypes[10].OneofWrappers = []any{
 		(*BucketChange_Create)(nil),
 		(*BucketChange_Delete)(nil),
 		(*BucketChange_SetVersioning)(nil),
@@ -1340,15 +1505,17 @@ func file_bucket_proto_init() {
 		(*BucketChange_SetTags)(nil),
 		(*BucketChange_SetMaxRetention)(nil),
 		(*BucketChange_SetTenant)(nil),
+		(*BucketChange_SetQuotaBytes)(nil),
+		(*BucketChange_SetQuotaState)(nil),
 	}
-	file_bucket_proto_msgTypes[9].OneofWrappers = []any{}
+	file_bucket_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bucket_proto_rawDesc), len(file_bucket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,6 +49,10 @@ type ObjectRangeState struct {
 	HasNonliveHeads bool `protobuf:"varint,10,opt,name=has_nonlive_heads,json=hasNonliveHeads,proto3" json:"has_nonlive_heads,omitempty"`
 	// The usage counters include the records whose keys are below this. From cluster version 3.
 	UsageCursor []byte `protobuf:"bytes,11,opt,name=usage_cursor,json=usageCursor,proto3" json:"usage_cursor,omitempty"`
+	// A bucket in the range has exceeded its quota at some time.
+	HasExceededQuotas bool `protobuf:"varint,12,opt,name=has_exceeded_quotas,json=hasExceededQuotas,proto3" json:"has_exceeded_quotas,omitempty"`
+	// Every part that a quota has refused began before this uptime.
+	QuotaFenceEndUptimeUs int64 `protobuf:"varint,13,opt,name=quota_fence_end_uptime_us,json=quotaFenceEndUptimeUs,proto3" json:"quota_fence_end_uptime_us,omitempty"`
 	// For write IDs that began in these intervals, a missing record proves nothing. Sorted and disjoint.
 	Quarantines   []*UptimeInterval `protobuf:"bytes,50,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -174,6 +178,20 @@ func (x *ObjectRangeState) GetUsageCursor() []byte {
 		return x.UsageCursor
 	}
 	return nil
+}
+
+func (x *ObjectRangeState) GetHasExceededQuotas() bool {
+	if x != nil {
+		return x.HasExceededQuotas
+	}
+	return false
+}
+
+func (x *ObjectRangeState) GetQuotaFenceEndUptimeUs() int64 {
+	if x != nil {
+		return x.QuotaFenceEndUptimeUs
+	}
+	return 0
 }
 
 func (x *ObjectRangeState) GetQuarantines() []*UptimeInterval {
@@ -531,7 +549,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\rwitness.proto\"\xdc\x04\n" +
+	"rangestore\x1a\fobject.proto\x1a\rwitness.proto\"\xc6\x05\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -546,7 +564,9 @@ const file_object_record_proto_rawDesc = "" +
 	"\x14latest_put_uptime_us\x18\t \x01(\x03R\x11latestPutUptimeUs\x12*\n" +
 	"\x11has_nonlive_heads\x18\n" +
 	" \x01(\bR\x0fhasNonliveHeads\x12!\n" +
-	"\fusage_cursor\x18\v \x01(\fR\vusageCursor\x12<\n" +
+	"\fusage_cursor\x18\v \x01(\fR\vusageCursor\x12.\n" +
+	"\x13has_exceeded_quotas\x18\f \x01(\bR\x11hasExceededQuotas\x128\n" +
+	"\x19quota_fence_end_uptime_us\x18\r \x01(\x03R\x15quotaFenceEndUptimeUs\x12<\n" +
 	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\"\xff\x01\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +

@@ -36,6 +36,8 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.LifecycleWriteCount = m.LifecycleWriteCount
 	r.LatestPutUptimeUs = m.LatestPutUptimeUs
 	r.HasNonliveHeads = m.HasNonliveHeads
+	r.HasExceededQuotas = m.HasExceededQuotas
+	r.QuotaFenceEndUptimeUs = m.QuotaFenceEndUptimeUs
 	if rhs := m.UsageCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -211,6 +213,12 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 		return false
 	}
 	if string(this.UsageCursor) != string(that.UsageCursor) {
+		return false
+	}
+	if this.HasExceededQuotas != that.HasExceededQuotas {
+		return false
+	}
+	if this.QuotaFenceEndUptimeUs != that.QuotaFenceEndUptimeUs {
 		return false
 	}
 	if this.UnverifiedOffsetUs != that.UnverifiedOffsetUs {
@@ -440,6 +448,21 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.QuotaFenceEndUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaFenceEndUptimeUs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.HasExceededQuotas {
+		i--
+		if m.HasExceededQuotas {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.UsageCursor) > 0 {
 		i -= len(m.UsageCursor)
@@ -854,6 +877,12 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasExceededQuotas {
+		n += 2
+	}
+	if m.QuotaFenceEndUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuotaFenceEndUptimeUs))
+	}
 	if m.UnverifiedOffsetUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnverifiedOffsetUs))
 	}
@@ -1241,6 +1270,45 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				m.UsageCursor = []byte{}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExceededQuotas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExceededQuotas = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaFenceEndUptimeUs", wireType)
+			}
+			m.QuotaFenceEndUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuotaFenceEndUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)

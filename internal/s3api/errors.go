@@ -42,7 +42,7 @@ func getStatus(code object.Code) int {
 		invalidDigest, invalidLocationConstraint, invalidStorageClass,
 		invalidRetentionPeriod, invalidTag, invalidURI, keyTooLong, malformedXML, maxMessageLengthExceeded, metadataTooLarge:
 		return http.StatusBadRequest
-	case object.AccessDenied, auth.InvalidAccessKeyID, auth.RequestTimeTooSkewed, auth.SignatureDoesNotMatch:
+	case object.AccessDenied, object.QuotaExceeded, auth.InvalidAccessKeyID, auth.RequestTimeTooSkewed, auth.SignatureDoesNotMatch:
 		return http.StatusForbidden
 	case object.NoSuchBucket, object.NoSuchKey, object.NoSuchUpload, object.NoSuchVersion,
 		lockConfigurationNotFound, noSuchLifecycle, noSuchObjectLock, noSuchTagSet:

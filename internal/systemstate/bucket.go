@@ -157,6 +157,10 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 		target.Tags = change.SetTags.GetAttributes()
 	case *pb.BucketChange_SetMaxRetention:
 		return target, setMaxRetention(target, change.SetMaxRetention)
+	case *pb.BucketChange_SetQuotaBytes:
+		return target, setQuota(target, change.SetQuotaBytes)
+	case *pb.BucketChange_SetQuotaState:
+		setQuotaState(target, change.SetQuotaState)
 	case *pb.BucketChange_SetTenant:
 		return target, t.setTenant(target, change.SetTenant)
 	default:

@@ -141,3 +141,8 @@ func decodeRecord[Record any, Pointer messagePointer[Record]](iterator *pebble.I
 	}
 	return record, nil
 }
+
+// ReadBuckets returns all published buckets in name order.
+func ReadBuckets(view statemachine.View) ([]*pb.Bucket, error) {
+	return listBuckets(view, &pb.ListBuckets{})
+}

@@ -1,0 +1,103 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+const (
+	// quotaInterval is part of the documented bound on the overshoot of a quota.
+	quotaInterval     = 2 * time.Second
+	quotaUsageTimeout = 10 * time.Second
+)
+
+// runQuotaMonitor compares the usage of buckets with their quotas, and writes each change of the result to their ranges.
+func (t *term) runQuotaMonitor(buckets []*pb.Bucket) {
+	// changingNames has the buckets with a running change, which an unavailable range can hold up.
+	var changingNames sync.Map
+	for t.sleepFor(quotaInterval) {
+		if t.haveQuotasChanged.Swap(false) {
+			var err error
+			if buckets, err = t.listQuotaBuckets(); err != nil {
+				t.haveQuotasChanged.Store(true)
+				t.logQuotaFailure(err)
+			}
+		}
+		for name, state := range t.findQuotaChanges(buckets) {
+			if _, isChanging := changingNames.LoadOrStore(name, true); !isChanging {
+				t.startTask(func() {
+					defer changingNames.Delete(name)
+					change := &pb.BucketChange_SetQuotaState{SetQuotaState: state}
+					_, err := t.changeBucket(t.ctx, &pb.BucketChange{Name: name, RequestId: []byte(rand.Text()), Change: change}, nil)
+					t.logQuotaFailure(err)
+				})
+			}
+		}
+	}
+}
+
+func (t *term) logQuotaFailure(err error) {
+	if err != nil && t.ctx.Err() == nil {
+		t.logger.Warn("quota check failed and will be retried", "error", err)
+	}
+}
+
+func (t *term) listQuotaBuckets() ([]*pb.Bucket, error) {
+	var buckets []*pb.Bucket
+	if err := t.readView(func(view statemachine.View) (err error) {
+		buckets, err = readQuotaBuckets(view)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return buckets, nil
+}
+
+// readQuotaBuckets returns the buckets that have a quota, in key order.
+func readQuotaBuckets(view statemachine.View) ([]*pb.Bucket, error) {
+	buckets, err := systemstate.ReadBuckets(view)
+	buckets = slices.DeleteFunc(buckets, func(bucket *pb.Bucket) bool { return bucket.Config.Quota == nil })
+	slices.SortFunc(buckets, func(left, right *pb.Bucket) int { return cmp.Compare(left.Id, right.Id) })
+	return buckets, err
+}
+
+// findQuotaChanges queries each range that has one of buckets once. It skips the buckets with a range that does not answer.
+func (t *term) findQuotaChanges(buckets []*pb.Bucket) map[string]*pb.QuotaState {
+	if len(buckets) == 0 {
+		return nil
+	}
+	spans := slices.DeleteFunc(t.directory.splitSpan(keys.SpaceObject.GetSpan()), func(span keys.Span) bool {
+		index := sort.Search(len(buckets), func(index int) bool { return string(keys.GetBucketSpan(buckets[index].Id).End) > string(span.Start) })
+		return index == len(buckets) || !span.Overlaps(keys.GetBucketSpan(buckets[index].Id))
+	})
+	ctx, cancel := context.WithTimeout(t.ctx, quotaUsageTimeout)
+	defer cancel()
+	sums, err := metadataclient.SumUsage(ctx, t.queryObject, spans)
+	t.logQuotaFailure(err)
+	changes := map[string]*pb.QuotaState{}
+	for _, bucket := range buckets {
+		quota := bucket.Config.Quota
+		isExceeded := object.GetUsedBytes(sums.Buckets[bucket.Id]) >= quota.MaxBytes
+		if isExceeded != quota.IsExceeded && !slices.ContainsFunc(sums.FailedSpans, keys.GetBucketSpan(bucket.Id).Overlaps) {
+			changes[bucket.Name] = &pb.QuotaState{BucketId: bucket.Id, Quota: &pb.Quota{MaxBytes: quota.MaxBytes, IsExceeded: isExceeded}}
+		}
+	}
+	return changes
+}
+
+func isQuotaChange(change *pb.BucketChange) bool {
+	_, isQuotaChange := change.GetChange().(*pb.BucketChange_SetQuotaBytes)
+	return isQuotaChange || change.GetSetQuotaState() != nil
+}
