@@ -70,3 +70,29 @@ transfers a minute failed ([scale.md](scale.md#saturation-with-flow-control)). T
 The suspension grows with the square of the count, so the occasional refusal of a busy store does not hold up balancing. In the planner's
 simulation, with 6 nodes and 600 ranges, refusals in 10 minutes fell from 10,611 to at most 160, one round per minute
 (`TestStoreThatIsBehindIsRarelyOfferedLeadership`). It has not been measured on a saturated cluster. The slow store is still not throttled.
+
+## Settling
+
+Four minutes of constant load on 15 metadata nodes caused 621 leader moves and 99 replica moves, and a burst of 400 ms split a range for good.
+Under load a transfer takes 20 to 80 ms and at worst 470, part of which the range holds its commands, so moves are tail latency.
+
+| Option | Verdict |
+|---|---|
+| A fixed average over 60 s instead of 3 s | Earlier prototype: 4 moves a minute instead of 14 to 18 on 7 nodes. Not taken: a split range keeps its parent's load for a minute, and its new half has the true rate. |
+| **An average since the last step or split, over at most 60 s** | Chosen. A new load shows within 3 s, and noise shrinks with time. |
+| A budget of moves per minute | Not built. It hides the noise instead of removing it, and may be empty when a node is overloaded. |
+| Start at 30% above the mean, then continue for 15 s at the lower tolerance | Failed both simulations: a new load 25% above the mean stayed, and each episode made several moves. |
+| **The lower tolerance only while the load is under 30 s old** | Chosen; it needs no state. 0 and 2 moves in the second minute on 7 nodes. |
+| A move must shift 10% of the gap | Failed: a store with 100 ranges has none that large. Half a mean range's load is now enough too. |
+| Weigh stores by their scheduling delay | Not built. A machine's stolen time changes within 10 to 30 s, so following it would never settle. |
+
+The first version still made 330 leader moves in 100 s when the load restarted every 13 s with new buckets. It acted on rates that were still
+rising from zero, and kept stale averages of ranges that had become idle. With both fixed, a similar series made 117.
+
+**Splits.** A fixed 10 s of load per split would take 30 s to divide a range by 8. The leader instead sums the load above the limit, capped per window:
+2 s at twice the limit, 10 s at 1.2 times. The first attempt capped the sum after subtracting the idle time, so bursts never decayed; its test caught that.
+
+**Ranges before the load.** `init` knows only three stores, so 15 nodes began with 12 object ranges, and the first seconds of load went to
+splits and the replica moves that follow them. The controller now halves wide ranges at once, which gives 48. With that the split limit rose from 5,000 to 8,000
+commands per second, because smaller entries cost packets. Neither change was measured alone. 48 initial ranges at the old limit gave no higher
+rate (88,700 parts/s against 91,400 with 3,000 agents).
