@@ -13,6 +13,8 @@ const (
 	maxAverageDuration = time.Minute
 	// An average restarts when it and the rate differ by loadStepFactor and minLoadGap.
 	loadStepFactor = 4
+	// A load is ending once the rates sum to less than this share of their averages.
+	minRemainingLoadShare = 0.75
 )
 
 // loadEstimate averages a range's request rate since its last step or split, over at most maxAverageDuration. A new load
@@ -40,7 +42,7 @@ func (e *loadEstimate) recordRate(report *pb.RangeReport, elapsed time.Duration)
 	if rate > loadStepFactor*e.load+minLoadGap {
 		e.averageDuration, e.remainingWarmup = 0, rateWarmupDuration
 	} else if e.remainingWarmup == 0 && e.load > loadStepFactor*rate+minLoadGap {
-		e.averageDuration = 0
+		e.load, e.averageDuration, e.remainingWarmup = rate, 0, rateWarmupDuration
 	}
 	switch {
 	case e.remainingWarmup > 0 && e.averageDuration == 0:
@@ -51,12 +53,16 @@ func (e *loadEstimate) recordRate(report *pb.RangeReport, elapsed time.Duration)
 	}
 }
 
-// computeLoadAge returns the mean averageDuration of the ranges, weighted by their load.
+// computeLoadAge returns the mean averageDuration of the ranges, weighted by their load. It is 0 while the load is ending.
 func (p *pass) computeLoadAge() time.Duration {
-	var weightedSum, totalLoad float64
+	var weightedSum, totalLoad, totalRate float64
 	for index := range p.placements {
 		placed := &p.placements[index]
 		weightedSum, totalLoad = weightedSum+placed.load*float64(placed.averageDuration), totalLoad+placed.load
+		totalRate += float64(placed.report.RequestsPerSecond)
+	}
+	if totalRate < minRemainingLoadShare*totalLoad {
+		return 0
 	}
 	return time.Duration(weightedSum / max(totalLoad, 1))
 }

@@ -177,6 +177,16 @@ func TestConstantLoadSpreadsQuicklyAndSettles(t *testing.T) {
 		changeCount := s.moveCount + s.transferCount
 		runWithLoad(180)
 		require.LessOrEqual(t, s.moveCount+s.transferCount-changeCount, 6, "seed %d", seed)
+
+		// The clients finish at different times, and each leader's rate then decays.
+		changeCount = s.moveCount + s.transferCount
+		for step := range 60 {
+			for index := range min(10*step, len(s.ranges)) {
+				s.updateRange(index, func(report *pb.RangeReport) { report.RequestsPerSecond = report.RequestsPerSecond * 3 / 4 })
+			}
+			s.runFor(simulationStep)
+		}
+		require.Equal(t, changeCount, s.moveCount+s.transferCount, "seed %d", seed)
 	}
 }
 
