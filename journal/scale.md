@@ -1,7 +1,7 @@
 # Scale on separate machines
 
-[docs/scale.md](../docs/scale.md) has the method and the current figures. This file has every run, and what each exposed. No run had
-a wrong answer. All clusters had 3 replicas. Gates are the worst p99 of any driver machine, in ms: listing / restore / catalog lag.
+[docs/scale.md](../docs/scale.md) has the method and the current figures. This file has the runs, and what each exposed. Except in
+[the last section](#where-a-part-waits), no run had a wrong answer and all clusters had 3 replicas. Gates are the worst p99 of any driver machine, in ms: listing / restore / catalog lag.
 
 ## The main job
 
@@ -161,3 +161,63 @@ Not changed, for lack of another run at this size:
 
 848 core-hours, of which about 30 were for the [fault runs](separate-machine-faults.md). Starting the 1,000 machines and copying the files
 took 13 minutes and 240 core-hours, before any node ran.
+
+## Where a part waits
+
+60 + 15 machines of 4 cores, 5 replicas, 15 drivers. With 3,000 agents a part took 37 ms against 17 on an idle cluster, and saving CPU time did not
+change that. A temporary build kept a histogram for each hop, and read its constants from a file, so that a cluster could try one setting every 13 s.
+The hosts took 0 to 48% of a machine's CPU time, and which machines they hit changed within half a minute. Rates therefore differ by more
+than most settings do, and the hop times are the better evidence.
+
+| Mean, ms | 60 agents | 3,000, batch prototype | 3,000, with the changes below |
+|---|---|---|---|
+| Admission and the gateway's batch queue | 0.4 | 0.9 | 0.6 |
+| One member's write, as the gateway sees it | 4.5 | 8.9 | About 6.5 |
+| All 4 members | 7.7 | 17.9 | 8.6 to 9.4 |
+| Round trip to the leader | 2.8 | 5.5 | About 5 |
+| Queue at the leader | 0.1 | 3.3 | 1.9 to 3.0 |
+| Replication | 3.3 | 8.5 | 7.5 to 8.9 |
+| Apply | 0.1 | 0.6 | 0.4 |
+
+Half of the added time was the wait for the slowest of four unequal machines. Most of the rest is the network: a round trip doubles under load, because
+each machine's tunnel competes with the node for its cores. Four round trips of 4.5 ms and two syncs with their queues leave a floor near 24 ms, or 125,000
+parts/s. We reach about 30 ms.
+
+| Change | Own effect | Kept |
+|---|---|---|
+| Choose the volume by its slowest member's latency, among the whole pool | Store 14.2 to 9.9 ms; 86,300 to 91,400 parts/s, as the commit then took 2 ms more | Yes |
+| The same with a tolerance of 10% and 0.3 ms | 9.4 ms | No: it would give up local copies for noise |
+| Gateways cache the offered records; small reads prefer a used connection and a fast disk | Restore p50 from 35 to 20 ms, on different machines | Yes |
+| No rebalancing while a young cluster fills | It made up to 340 shard copies per second and node, and the choice by latency skews the fill further. Store 11.3 ms with it, 8.5 without, in different runs | Yes |
+| Zeros ahead of the WAL | Log sync 2.3 to 1.1 ms; commit 21.8 to 18.3 ms, two runs each | Yes |
+| 8 entries in flight instead of 4 | Queue 3.0 to 2.1 ms, three runs each; no change on one machine | Yes |
+| No batch delay, rounds or lingering | 61,900 against 67,300 parts/s: twice the Raft packets | No |
+| Rounds of 1, 2, 3 or 8 ms | Inside the noise | No |
+| `GOMAXPROCS` of 8 or 12 on 4 cores | +6% twice and -9% once | No |
+| One apply permit | Queue 6.5 to 8.2 ms | No |
+
+Wrong guesses:
+
+- **The admission limit.** Its mean wait was 0.0 ms in every run, up to 15,000 agents.
+- **Lost packets and TCP's minimum timeout of 200 ms**, for the slowest requests of 250 to 300 ms. The kernels counted no timeout in four runs, and nearly every loss probe was
+  spurious. We did not trace single requests. Redirects took up to 290 ms while [leaders moved](range-planning.md#settling), and one sync stalled for 1.1 s.
+  A settled cluster had none over 250 ms among 44 million, and 0.07% over 100 ms. Its histogram has no bound at 200 ms.
+- **A disk under an eighth of the mean fill is new.** Slow disks now get that little, and restarted the rebalancing. The planner counts disks instead.
+
+| Alternating runs, 3,000 agents | 1a5c041: parts/s | Gates | New: parts/s | Gates | Ratio |
+|---|---|---|---|---|---|
+| 30 s | 97,700 (a) | 71 / **110** / 375 | 97,500 | 97 / 89 / 262 | 1.00 |
+| 15 s | 67,200 | **134** / **155** / 436 | 98,100 (b) | **101** / 74 / 264 | 1.46 |
+| 15 s | 81,300 (b) | | 104,900 (b) | 98 / 87 / 252 | 1.29 |
+| 30 s | 95,800 | 72 / 95 / 245 | 111,400 | 79 / 60 / 198 | 1.16 |
+| 30 s | 84,700 | 84 / **114** / 299 | 94,000 | 93 / 94 / 291 | 1.11 |
+
+(a) Invalid: two drivers started in the same microsecond, so they shared bucket names and reported each other's objects as wrong answers. (b) Invalid: some drivers
+began 15 s late, or were still running when the next cluster replaced this one.
+
+**The aim of 1.4 times was missed: the mean is 1.19.** The gain is largest on busy hosts, where there are slow machines to avoid. With more agents the
+rate is 191,000 to 258,000, and the gates held in two of five runs. One run with 13,500 agents reached 282,800 at 102 / 97 / 369, but two
+storage machines had disappeared before it, so it is invalid too.
+
+Not tried: zeros ahead of small volume batches (an append's sync takes 2 ms here), replica sets that share their nodes so that Raft packets merge, and
+leaders that avoid slow machines. Not measured: the rebalancing that the uneven fill causes once a small-object cluster is older than 10 minutes.
