@@ -4,12 +4,22 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
+	"fmt"
 	"net/http"
+	"slices"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/s3api"
+)
+
+const (
+	// overviewTimeout bounds the wait for the controller, before the console asks the metadata nodes.
+	overviewTimeout = 4 * time.Second
+	// pageTimeout is below the timeout in console.js.
+	pageTimeout = 11 * time.Second
 )
 
 //go:embed console
@@ -18,39 +28,71 @@ var consoleFiles embed.FS
 // overview is what the console polls for.
 type overview struct {
 	*Status
-	// Traffic holds the counters of each live gateway, by node name.
-	Traffic        map[string]*pb.TrafficReport `json:"traffic"`
-	DurationBounds []float64                    `json:"duration_bounds"`
+	// IsPartial means that no controller answered, so Status has only the checks and the metadata nodes.
+	IsPartial bool         `json:"partial"`
+	Disks     []DiskStatus `json:"disks"`
+	// RangeRedundancy and VolumeRedundancy are nil if they are unknown.
+	RangeRedundancy  *pb.Redundancy `json:"range_redundancy"`
+	VolumeRedundancy *pb.Redundancy `json:"volume_redundancy"`
+	// SlowNodes are the names of the nodes that are avoided.
+	SlowNodes []string `json:"slow_nodes"`
+	// Traffic holds the counters of each live gateway, by its boot, because a restart resets them.
+	Traffic        map[string]trafficSample `json:"traffic"`
+	DurationBounds []float64                `json:"duration_bounds"`
+	// ErrorStatuses has the HTTP status of each error code in Traffic.
+	ErrorStatuses map[string]int `json:"error_statuses"`
 }
 
-func addConsole(mux *http.ServeMux, metadata *metadataclient.Client) {
+type trafficSample struct {
+	*pb.TrafficReport
+	// WallUs is when the gateway read its counters, by its own clock.
+	WallUs int64 `json:"wall_us"`
+}
+
+func addConsole(mux *http.ServeMux, client *Client) {
 	files := http.FileServerFS(consoleFiles)
 	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	mux.HandleFunc("GET /console/", func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		files.ServeHTTP(writer, request)
 	})
-	mux.Handle("GET /api/overview", newJSONHandler(func(ctx context.Context) (any, error) {
-		status, err := GetStatus(ctx, metadata)
-		if err != nil {
-			return nil, err
+	mux.Handle("GET /api/overview", newJSONHandler(func(ctx context.Context) (any, error) { return client.getOverview(ctx), nil }))
+	mux.Handle("GET /api/ranges", newJSONHandler(func(ctx context.Context) (any, error) {
+		return ListRanges(ctx, client.Metadata, keys.GetFullSpan())
+	}))
+	mux.Handle("GET /api/buckets", newJSONHandler(func(ctx context.Context) (any, error) { return ListBucketUsage(ctx, client.Metadata) }))
+}
+
+func (c *Client) getOverview(ctx context.Context) overview {
+	statusContext, cancel := context.WithTimeout(ctx, overviewTimeout)
+	defer cancel()
+	status, err := GetStatus(statusContext, c.Metadata)
+	if err != nil {
+		addresses := slices.Concat(c.joinAddresses, metadataclient.ListAddresses(c.Metadata.GetContacts()))
+		slices.Sort(addresses)
+		return overview{Status: diagnoseProbes(c.probeFrom(ctx, slices.Compact(addresses))), IsPartial: true}
+	}
+	result := overview{Status: status, Disks: status.ListDisks(), SlowNodes: []string{},
+		RangeRedundancy: status.Cluster.RangeRedundancy, VolumeRedundancy: status.Cluster.Volumes.GetRedundancy(),
+		Traffic: map[string]trafficSample{}, DurationBounds: s3api.GetDurationBounds(), ErrorStatuses: map[string]int{}}
+	for _, node := range status.Cluster.Nodes {
+		report := node.Report
+		if len(node.Exclusions) > 0 {
+			result.SlowNodes = append(result.SlowNodes, report.Name)
 		}
-		result := overview{Status: status, Traffic: map[string]*pb.TrafficReport{}, DurationBounds: s3api.GetDurationBounds()}
-		for _, node := range status.Cluster.Nodes {
-			if node.IsLive && node.Report.Traffic != nil {
-				result.Traffic[node.Report.Name] = node.Report.Traffic
+		if node.IsLive && report.Traffic != nil {
+			result.Traffic[fmt.Sprintf("%s/%016x", report.Name, report.BootId)] = trafficSample{report.Traffic, report.WallUs}
+			for code := range report.Traffic.ErrorCounts {
+				result.ErrorStatuses[code] = s3api.GetErrorStatus(code)
 			}
 		}
-		return result, nil
-	}))
-	mux.Handle("GET /api/ranges", newJSONHandler(func(ctx context.Context) (any, error) {
-		return ListRanges(ctx, metadata, keys.GetFullSpan())
-	}))
+	}
+	return result
 }
 
 func newJSONHandler(getValue func(context.Context) (any, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)
+		ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
 		defer cancel()
 		value, err := getValue(ctx)
 		if err != nil {

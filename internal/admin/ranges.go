@@ -24,8 +24,11 @@ type Range struct {
 	EndKey   string `json:"end_key"`
 	// Bucket is the bucket in which the range starts, if any.
 	Bucket string `json:"bucket"`
+	// Buckets are all those that the range overlaps.
+	Buckets []string `json:"buckets"`
 	// Content names what the range holds, for people.
-	Content           string   `json:"content"`
+	Content string `json:"content"`
+	// Leader is empty if the range has no live leader.
 	Leader            string   `json:"leader"`
 	Replicas          []string `json:"replicas"`
 	Size              int64    `json:"size"`
@@ -38,10 +41,13 @@ func ListRanges(ctx context.Context, metadata Reader, span keys.Span) ([]Range, 
 	if err != nil {
 		return nil, err
 	}
-	nodeNames := map[uint64]string{}
+	nodeNames, liveNodeNames := map[uint64]string{}, map[uint64]string{}
 	for _, node := range status.Cluster.Nodes {
 		if node.Report.StoreId != 0 {
 			nodeNames[node.Report.StoreId] = node.Report.Name
+			if node.IsLive {
+				liveNodeNames[node.Report.StoreId] = node.Report.Name
+			}
 		}
 	}
 	buckets, err := listBuckets(ctx, metadata)
@@ -53,11 +59,12 @@ func ListRanges(ctx context.Context, metadata Reader, span keys.Span) ([]Range, 
 	for _, report := range reports {
 		descriptor := report.Location.Range
 		entry := Range{RangeID: fmt.Sprintf("%016x", descriptor.RangeId), StartKey: keys.RangeKey(descriptor.StartKey).String(),
-			EndKey: keys.RangeKey(descriptor.EndKey).String(), Leader: nodeNames[report.Location.LeaderStoreId],
-			Content: describeContent(descriptor, buckets), Size: report.Size, RequestsPerSecond: report.RequestsPerSecond}
+			EndKey: keys.RangeKey(descriptor.EndKey).String(), Leader: liveNodeNames[report.Location.LeaderStoreId],
+			Buckets: listBucketNames(descriptor, buckets), Size: report.Size, RequestsPerSecond: report.RequestsPerSecond}
 		if index, isFound := findBucket(buckets, descriptor.StartKey); isFound {
 			entry.Bucket = buckets[index].Name
 		}
+		entry.Content = entry.describeContent(descriptor.StartKey)
 		for _, replica := range descriptor.Replicas {
 			entry.Replicas = append(entry.Replicas, cmp.Or(nodeNames[replica.StoreId], "lost store at "+replica.Address))
 		}
@@ -100,27 +107,34 @@ func findBucket(buckets []*pb.Bucket, key keys.RangeKey) (index int, isFound boo
 	return slices.BinarySearchFunc(buckets, bucketID, func(bucket *pb.Bucket, id uint64) int { return cmp.Compare(bucket.Id, id) })
 }
 
-func describeContent(descriptor *pb.RangeDescriptor, buckets []*pb.Bucket) string {
-	start := keys.RangeKey(descriptor.StartKey)
+func listBucketNames(descriptor *pb.RangeDescriptor, buckets []*pb.Bucket) []string {
+	names := []string{}
+	if keys.RangeKey(descriptor.StartKey).GetSpace() != keys.SpaceObject {
+		return names
+	}
+	firstIndex, _ := findBucket(buckets, descriptor.StartKey)
+	for _, bucket := range buckets[firstIndex:] {
+		if bytes.Compare(keys.MakeObjectKey(bucket.Id, ""), descriptor.EndKey) >= 0 {
+			break
+		}
+		names = append(names, bucket.Name)
+	}
+	return names
+}
+
+// describeContent requires Bucket and Buckets.
+func (r *Range) describeContent(start keys.RangeKey) string {
 	switch start.GetSpace() {
 	case keys.SpaceSystem:
 		return "(system records)"
 	case keys.SpaceVolume:
 		return "(volume records)"
 	}
-	var names []string
-	firstIndex, startsInBucket := findBucket(buckets, start)
-	for _, bucket := range buckets[firstIndex:] {
-		if bytes.Compare(keys.MakeObjectKey(bucket.Id, ""), descriptor.EndKey) >= 0 {
-			break
-		}
-		if len(names) == maxNamedBucketCount {
-			names = append(names, "...")
-			break
-		}
-		names = append(names, bucket.Name)
+	names := slices.Clone(r.Buckets[:min(len(r.Buckets), maxNamedBucketCount)])
+	if len(r.Buckets) > maxNamedBucketCount {
+		names = append(names, "...")
 	}
-	if _, objectKey, _ := start.ParseObjectKey(); startsInBucket && len(objectKey) > 0 {
+	if _, objectKey, _ := start.ParseObjectKey(); r.Bucket != "" && len(objectKey) > 0 {
 		names[0] += fmt.Sprintf(" from %q", objectKey)
 	}
 	return cmp.Or(strings.Join(names, ", "), "(no bucket)")

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/s3api"
@@ -13,7 +14,9 @@ func SummarizeTraffic(s3Metrics prometheus.Gatherer) *pb.TrafficReport {
 	if err != nil || len(families) == 0 {
 		return nil
 	}
-	report := &pb.TrafficReport{RequestCounts: make([]uint64, len(s3api.GetDurationBounds())+1)}
+	bucketCount := len(s3api.GetDurationBounds()) + 1
+	report := &pb.TrafficReport{RequestCounts: make([]uint64, bucketCount), TransferCounts: make([]uint64, bucketCount),
+		ErrorCounts: map[string]uint64{}}
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			switch family.GetName() {
@@ -22,14 +25,27 @@ func SummarizeTraffic(s3Metrics prometheus.Gatherer) *pb.TrafficReport {
 			case s3api.SentBytesMetric:
 				report.SentBytes = uint64(metric.Counter.GetValue())
 			case s3api.DurationMetric:
-				var counted uint64
-				for index, bucket := range metric.Histogram.Bucket {
-					report.RequestCounts[index] += bucket.GetCumulativeCount() - counted
-					counted = bucket.GetCumulativeCount()
+				addHistogram(report.RequestCounts, metric.Histogram)
+			case s3api.TransferMetric:
+				addHistogram(report.TransferCounts, metric.Histogram)
+			case s3api.RequestsMetric:
+				for _, label := range metric.Label {
+					if label.GetName() == "result" && label.GetValue() != "OK" {
+						report.ErrorCounts[label.GetValue()] += uint64(metric.Counter.GetValue())
+					}
 				}
-				report.RequestCounts[len(metric.Histogram.Bucket)] += metric.Histogram.GetSampleCount() - counted
 			}
 		}
 	}
 	return report
+}
+
+// addHistogram adds the samples of each bucket to counts, whose last element has no upper bound.
+func addHistogram(counts []uint64, histogram *dto.Histogram) {
+	var counted uint64
+	for index, bucket := range histogram.Bucket {
+		counts[index] += bucket.GetCumulativeCount() - counted
+		counted = bucket.GetCumulativeCount()
+	}
+	counts[len(histogram.Bucket)] += histogram.GetSampleCount() - counted
 }

@@ -92,8 +92,8 @@ func getCheckDefinition(code string) checkDefinition {
 			"Add storage nodes, or choose another code with `rangestore settings --erasure-code`. Stored chunks keep their code."},
 		checkControllerStarting: {warning, true, "Reports that a new controller is waiting for",
 			"This ends within seconds."},
-		checkNodesDead: {warning, false, "Nodes that send no heartbeats",
-			"Start or reconnect the node. If it will not return, run `rangestore node decommission NAME`, and keep its disks until the cluster is healthy."},
+		// addDeadNode sets the remedy.
+		checkNodesDead: {warning, false, "Nodes that send no heartbeats", ""},
 		checkNodesSlow: {warning, false, "Nodes and disks that are avoided because they are much slower than their peers",
 			"Check the named disk, or the node's network and host. It is used again once it has been normal for 10 s, or longer after a relapse."},
 		checkDisksFailed: {warning, false, "Failed disks",
@@ -123,6 +123,8 @@ func getCheckDefinition(code string) checkDefinition {
 type checkList struct {
 	byCode     map[string]*pb.HealthCheck
 	isDegraded bool
+	// deadNodeNames has at most maxDetailCount entries.
+	deadNodeNames []string
 }
 
 func (l *checkList) addFinding(code string, count uint64, detailFormat string, arguments ...any) {
@@ -159,10 +161,15 @@ func (l *checkList) checkGaps(topology *rangeplanner.Topology) {
 	}
 }
 
-func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangeplanner.Planner) {
+func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangeplanner.Planner) *pb.Redundancy {
 	l.checkGaps(topology)
-	for _, report := range topology.Ranges {
-		switch health := topology.AssessRange(report, 0); {
+	redundancy := &pb.Redundancy{}
+	for index, report := range topology.Ranges {
+		health := topology.AssessRange(report, 0)
+		if spareCount := uint32(health.SpareCount); index == 0 || spareCount < redundancy.ToleratedFailureCount {
+			redundancy.ToleratedFailureCount = spareCount
+		}
+		switch {
 		case report.Suspension != pb.Suspension_SUSPENSION_NONE:
 			l.addSuspendedRange(report)
 		case planner.IsUnavailable(report, health):
@@ -171,8 +178,12 @@ func (l *checkList) checkRanges(topology *rangeplanner.Topology, planner *rangep
 			l.addRange(checkRangesElecting, report, health)
 		case !health.IsFullyReplicated:
 			l.addRange(checkRangesUnderReplicated, report, health)
+		default:
+			continue
 		}
+		redundancy.DegradedCount++
 	}
+	return redundancy
 }
 
 // checkLeaderSpace reports the object ranges whose leaders refuse new records.
@@ -213,14 +224,23 @@ func (l *checkList) checkVolumes(volumes *pb.VolumeStatus) {
 	}
 }
 
+func (l *checkList) addDeadNode(node *pb.NodeStatus) {
+	name, silence := node.Report.Name, toDuration(node.SilenceUs).Truncate(time.Second)
+	l.addFinding(checkNodesDead, 1, "%s at %s: silent for at least %v", name, node.Report.Address, silence)
+	if len(l.deadNodeNames) < maxDetailCount {
+		l.deadNodeNames = append(l.deadNodeNames, name)
+	}
+	l.byCode[checkNodesDead].Remedy = fmt.Sprintf("Start or reconnect %s. Decommission only a node that will not return, for example with "+
+		"`rangestore node decommission %s`, and keep its disks until the cluster is healthy.", strings.Join(l.deadNodeNames, ", "), l.deadNodeNames[0])
+}
+
 func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topology) {
 	report := node.Report
 	switch {
 	case node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED:
 		return
 	case !node.IsLive:
-		silence := time.Duration(node.SilenceUs) * time.Microsecond
-		l.addFinding(checkNodesDead, 1, "%s at %s: silent for at least %v", report.Name, report.Address, silence.Truncate(time.Second))
+		l.addDeadNode(node)
 		return
 	case !node.HasReported:
 		l.addFinding(checkControllerStarting, 1, "%s has not reported", report.Name)

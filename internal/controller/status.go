@@ -22,7 +22,7 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	localStoreID := t.store.GetIdentity().GetStoreId()
 
 	var checks checkList
-	checks.checkRanges(topology, t.ranges)
+	status.RangeRedundancy = checks.checkRanges(topology, t.ranges)
 	checks.checkVolumes(status.Volumes)
 	checks.checkLeaderSpace(status.Nodes, topology.Ranges)
 	checks.checkDiskDrains(status.Volumes)

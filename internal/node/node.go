@@ -229,7 +229,7 @@ func (n *Node) startAdminServer() {
 		return
 	}
 	server := admin.NewServer(admin.ServerOptions{NodeName: n.options.Name, Token: n.credentials.GetAdminToken(), ContactsKey: n.credentials.GetContactsKey(),
-		Metadata: n.metadata, Transport: n.client, IsReady: n.isReady, Stopping: n.stopping,
+		Metadata: n.metadata, Transport: n.client, IsReady: n.isReady, Stopping: n.stopping, JoinAddresses: n.options.JoinAddresses,
 		IsController: n.isController, S3Metrics: prometheus.Gatherers{n.metrics, n.trafficMetrics}, Logger: n.options.Logger})
 	go func() { _ = server.Serve(n.adminListener) }()
 	n.stopSteps = append(n.stopSteps, server.Close)

@@ -721,6 +721,10 @@ type TrafficReport struct {
 	SentBytes     uint64                 `protobuf:"varint,2,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	// Requests by duration bucket; the last bucket has no upper bound.
 	RequestCounts []uint64 `protobuf:"varint,3,rep,packed,name=request_counts,json=requestCounts,proto3" json:"request_counts,omitempty"`
+	// Large object bodies by the duration of their transfer, in the same buckets.
+	TransferCounts []uint64 `protobuf:"varint,4,rep,packed,name=transfer_counts,json=transferCounts,proto3" json:"transfer_counts,omitempty"`
+	// Failed requests by S3 error code.
+	ErrorCounts   map[string]uint64 `protobuf:"bytes,5,rep,name=error_counts,json=errorCounts,proto3" json:"error_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +776,20 @@ func (x *TrafficReport) GetSentBytes() uint64 {
 func (x *TrafficReport) GetRequestCounts() []uint64 {
 	if x != nil {
 		return x.RequestCounts
+	}
+	return nil
+}
+
+func (x *TrafficReport) GetTransferCounts() []uint64 {
+	if x != nil {
+		return x.TransferCounts
+	}
+	return nil
+}
+
+func (x *TrafficReport) GetErrorCounts() map[string]uint64 {
+	if x != nil {
+		return x.ErrorCounts
 	}
 	return nil
 }
@@ -2186,8 +2204,10 @@ type ClusterStatus struct {
 	Time           *TimeSample     `protobuf:"bytes,10,opt,name=time,proto3" json:"time,omitempty"`
 	// Replica moves and leadership transfers in progress.
 	RunningChangeCount uint32 `protobuf:"varint,11,opt,name=running_change_count,json=runningChangeCount,proto3" json:"running_change_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent if the controller runs an earlier release.
+	RangeRedundancy *Redundancy `protobuf:"bytes,170,opt,name=range_redundancy,json=rangeRedundancy,proto3" json:"range_redundancy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2302,6 +2322,13 @@ func (x *ClusterStatus) GetRunningChangeCount() uint32 {
 		return x.RunningChangeCount
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetRangeRedundancy() *Redundancy {
+	if x != nil {
+		return x.RangeRedundancy
+	}
+	return nil
 }
 
 type StopSafety struct {
@@ -3651,12 +3678,17 @@ const file_system_proto_rawDesc = "" +
 	"\x0eForeignCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
-	"\x05peers\x18\x02 \x03(\tR\x05peers\"|\n" +
+	"\x05peers\x18\x02 \x03(\tR\x05peers\"\xb4\x02\n" +
 	"\rTrafficReport\x12%\n" +
 	"\x0ereceived_bytes\x18\x01 \x01(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12%\n" +
-	"\x0erequest_counts\x18\x03 \x03(\x04R\rrequestCounts\"\xce\x03\n" +
+	"\x0erequest_counts\x18\x03 \x03(\x04R\rrequestCounts\x12'\n" +
+	"\x0ftransfer_counts\x18\x04 \x03(\x04R\x0etransferCounts\x12M\n" +
+	"\ferror_counts\x18\x05 \x03(\v2*.rangestore.TrafficReport.ErrorCountsEntryR\verrorCounts\x1a>\n" +
+	"\x10ErrorCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xce\x03\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
@@ -3774,7 +3806,7 @@ const file_system_proto_rawDesc = "" +
 	"\x17remaining_replica_count\x18\x04 \x01(\x04R\x15remainingReplicaCount\x124\n" +
 	"\x16remaining_member_count\x18\x05 \x01(\x04R\x14remainingMemberCount\x12(\n" +
 	"\x10moves_per_minute\x18\x06 \x01(\x01R\x0emovesPerMinute\x12%\n" +
-	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\x99\x04\n" +
+	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xdd\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x120\n" +
@@ -3791,7 +3823,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12*\n" +
 	"\x04time\x18\n" +
 	" \x01(\v2\x16.rangestore.TimeSampleR\x04time\x120\n" +
-	"\x14running_change_count\x18\v \x01(\rR\x12runningChangeCount\"V\n" +
+	"\x14running_change_count\x18\v \x01(\rR\x12runningChangeCount\x12B\n" +
+	"\x10range_redundancy\x18\xaa\x01 \x01(\v2\x16.rangestore.RedundancyR\x0frangeRedundancy\"V\n" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
@@ -3933,7 +3966,7 @@ func file_system_proto_rawDescGZIP() []byte {
 }
 
 var file_system_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_system_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_system_proto_goTypes = []any{
 	(NodeRole)(0),                 // 0: rangestore.NodeRole
 	(NodeState)(0),                // 1: rangestore.NodeState
@@ -3969,136 +4002,140 @@ var file_system_proto_goTypes = []any{
 	(*SystemQuery)(nil),           // 31: rangestore.SystemQuery
 	(*ListBuckets)(nil),           // 32: rangestore.ListBuckets
 	(*SystemResult)(nil),          // 33: rangestore.SystemResult
-	(*IntegrityStatus)(nil),       // 34: rangestore.IntegrityStatus
-	(*DiskReport)(nil),            // 35: rangestore.DiskReport
-	(*LatencyReport)(nil),         // 36: rangestore.LatencyReport
-	(BootObstacle)(0),             // 37: rangestore.BootObstacle
-	(*Exclusion)(nil),             // 38: rangestore.Exclusion
-	(*RangeReport)(nil),           // 39: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 40: rangestore.CarriedTime
-	(*Settings)(nil),              // 41: rangestore.Settings
-	(*TimeSample)(nil),            // 42: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 43: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 44: rangestore.Contacts
-	(*ExclusionList)(nil),         // 45: rangestore.ExclusionList
-	(*BucketChange)(nil),          // 46: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 47: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 48: rangestore.Empty
-	(*ConfirmClock)(nil),          // 49: rangestore.ConfirmClock
-	(*BucketRequester)(nil),       // 50: rangestore.BucketRequester
-	(*VolumeStatus)(nil),          // 51: rangestore.VolumeStatus
-	(*Error)(nil),                 // 52: rangestore.Error
-	(*RangeLocation)(nil),         // 53: rangestore.RangeLocation
-	(*Bucket)(nil),                // 54: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 55: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 56: rangestore.WitnessList
-	(*ClockConfirmation)(nil),     // 57: rangestore.ClockConfirmation
-	(*CommandTime)(nil),           // 58: rangestore.CommandTime
-	(*Volume)(nil),                // 59: rangestore.Volume
+	nil,                           // 34: rangestore.TrafficReport.ErrorCountsEntry
+	(*IntegrityStatus)(nil),       // 35: rangestore.IntegrityStatus
+	(*DiskReport)(nil),            // 36: rangestore.DiskReport
+	(*LatencyReport)(nil),         // 37: rangestore.LatencyReport
+	(BootObstacle)(0),             // 38: rangestore.BootObstacle
+	(*Exclusion)(nil),             // 39: rangestore.Exclusion
+	(*RangeReport)(nil),           // 40: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 41: rangestore.CarriedTime
+	(*Settings)(nil),              // 42: rangestore.Settings
+	(*TimeSample)(nil),            // 43: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 44: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 45: rangestore.Contacts
+	(*ExclusionList)(nil),         // 46: rangestore.ExclusionList
+	(*BucketChange)(nil),          // 47: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 48: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 49: rangestore.Empty
+	(*ConfirmClock)(nil),          // 50: rangestore.ConfirmClock
+	(*BucketRequester)(nil),       // 51: rangestore.BucketRequester
+	(*VolumeStatus)(nil),          // 52: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 53: rangestore.Redundancy
+	(*Error)(nil),                 // 54: rangestore.Error
+	(*RangeLocation)(nil),         // 55: rangestore.RangeLocation
+	(*Bucket)(nil),                // 56: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 57: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 58: rangestore.WitnessList
+	(*ClockConfirmation)(nil),     // 59: rangestore.ClockConfirmation
+	(*CommandTime)(nil),           // 60: rangestore.CommandTime
+	(*Volume)(nil),                // 61: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
 	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
 	4,  // 1: rangestore.KeyUses.keys:type_name -> rangestore.AccessKey
 	0,  // 2: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	34, // 3: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
-	35, // 4: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	35, // 3: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
+	36, // 4: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
 	8,  // 5: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
 	7,  // 6: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
-	36, // 7: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
-	37, // 8: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
-	6,  // 9: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,  // 10: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	38, // 11: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
-	6,  // 12: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	39, // 13: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	40, // 14: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	41, // 15: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,  // 16: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	42, // 17: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	11, // 18: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,  // 19: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	43, // 20: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	44, // 21: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	45, // 22: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	10, // 23: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	13, // 24: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	46, // 25: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	47, // 26: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	15, // 27: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	48, // 28: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	48, // 29: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	41, // 30: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	16, // 31: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	48, // 32: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	48, // 33: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	17, // 34: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	18, // 35: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	49, // 36: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	5,  // 37: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	50, // 38: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	41, // 39: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 40: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 41: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 42: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 43: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 44: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 45: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 46: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 47: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19, // 48: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,  // 49: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	51, // 50: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20, // 51: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	42, // 52: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	19, // 53: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	52, // 54: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12, // 55: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	53, // 56: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	54, // 57: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	55, // 58: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	41, // 59: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 60: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21, // 61: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	39, // 62: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22, // 63: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	56, // 64: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	57, // 65: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	42, // 66: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	41, // 67: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	6,  // 68: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 69: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	54, // 70: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	52, // 71: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	46, // 72: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	58, // 73: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	50, // 74: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,  // 75: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	59, // 76: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	48, // 77: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	42, // 78: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15, // 79: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	41, // 80: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16, // 81: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29, // 82: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,  // 83: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18, // 84: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27, // 85: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28, // 86: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,  // 87: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	32, // 88: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	48, // 89: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	52, // 90: rangestore.SystemResult.error:type_name -> rangestore.Error
-	54, // 91: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	59, // 92: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24, // 93: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 94: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25, // 95: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26, // 96: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	37, // 7: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
+	38, // 8: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
+	34, // 9: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
+	6,  // 10: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,  // 11: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	39, // 12: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
+	6,  // 13: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	40, // 14: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	41, // 15: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	42, // 16: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,  // 17: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	43, // 18: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	11, // 19: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,  // 20: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	44, // 21: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	45, // 22: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	46, // 23: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	10, // 24: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	13, // 25: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	47, // 26: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	48, // 27: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	15, // 28: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	49, // 29: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	49, // 30: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	42, // 31: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	16, // 32: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	49, // 33: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	49, // 34: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	17, // 35: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	18, // 36: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	50, // 37: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	5,  // 38: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	51, // 39: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	42, // 40: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,  // 41: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,  // 42: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,  // 43: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,  // 44: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,  // 45: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,  // 46: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,  // 47: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,  // 48: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19, // 49: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,  // 50: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	52, // 51: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20, // 52: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	43, // 53: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	53, // 54: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	19, // 55: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	54, // 56: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12, // 57: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	55, // 58: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	56, // 59: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	57, // 60: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	42, // 61: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,  // 62: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21, // 63: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	40, // 64: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22, // 65: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	58, // 66: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	59, // 67: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	43, // 68: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	42, // 69: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	6,  // 70: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,  // 71: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	56, // 72: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	54, // 73: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	47, // 74: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	60, // 75: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	51, // 76: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,  // 77: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	61, // 78: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	49, // 79: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	43, // 80: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15, // 81: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	42, // 82: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16, // 83: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29, // 84: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,  // 85: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18, // 86: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27, // 87: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28, // 88: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,  // 89: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	32, // 90: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	49, // 91: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	54, // 92: rangestore.SystemResult.error:type_name -> rangestore.Error
+	56, // 93: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	61, // 94: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24, // 95: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,  // 96: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25, // 97: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26, // 98: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4174,7 +4211,7 @@ func file_system_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_system_proto_rawDesc), len(file_system_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

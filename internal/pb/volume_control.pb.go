@@ -351,6 +351,8 @@ type VolumeStatus struct {
 	DiskDrains       []*DiskDrain `protobuf:"bytes,140,rep,name=disk_drains,json=diskDrains,proto3" json:"disk_drains,omitempty"`
 	// Why no volume takes new chunks; empty if one does, or is about to.
 	WriteFailure string `protobuf:"bytes,160,opt,name=write_failure,json=writeFailure,proto3" json:"write_failure,omitempty"`
+	// Absent without volumes, or if the controller runs an earlier release.
+	Redundancy *Redundancy `protobuf:"bytes,170,opt,name=redundancy,proto3" json:"redundancy,omitempty"`
 	// Replicated volumes whose large chunks await re-encoding, and the chunk bytes re-encoded in this term.
 	ReencodingCount uint64 `protobuf:"varint,161,opt,name=reencoding_count,json=reencodingCount,proto3" json:"reencoding_count,omitempty"`
 	ReencodedBytes  int64  `protobuf:"varint,162,opt,name=reencoded_bytes,json=reencodedBytes,proto3" json:"reencoded_bytes,omitempty"`
@@ -500,6 +502,13 @@ func (x *VolumeStatus) GetWriteFailure() string {
 	return ""
 }
 
+func (x *VolumeStatus) GetRedundancy() *Redundancy {
+	if x != nil {
+		return x.Redundancy
+	}
+	return nil
+}
+
 func (x *VolumeStatus) GetReencodingCount() uint64 {
 	if x != nil {
 		return x.ReencodingCount
@@ -585,6 +594,70 @@ func (x *DiskDrain) GetIsDrained() bool {
 	return false
 }
 
+// Redundancy describes how close the ranges or the volumes are to being unavailable.
+type Redundancy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of further node failures that all of them survive.
+	ToleratedFailureCount uint32 `protobuf:"varint,1,opt,name=tolerated_failure_count,json=toleratedFailureCount,proto3" json:"tolerated_failure_count,omitempty"`
+	// Ranges only: those that are not fully replicated, or do not serve.
+	DegradedCount uint64 `protobuf:"varint,2,opt,name=degraded_count,json=degradedCount,proto3" json:"degraded_count,omitempty"`
+	// Volumes only: an estimate of the object bytes in those with an unusable member.
+	DegradedBytes int64 `protobuf:"varint,3,opt,name=degraded_bytes,json=degradedBytes,proto3" json:"degraded_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redundancy) Reset() {
+	*x = Redundancy{}
+	mi := &file_volume_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redundancy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redundancy) ProtoMessage() {}
+
+func (x *Redundancy) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
+func (*Redundancy) Descriptor() ([]byte, []int) {
+	return file_volume_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Redundancy) GetToleratedFailureCount() uint32 {
+	if x != nil {
+		return x.ToleratedFailureCount
+	}
+	return 0
+}
+
+func (x *Redundancy) GetDegradedCount() uint64 {
+	if x != nil {
+		return x.DegradedCount
+	}
+	return 0
+}
+
+func (x *Redundancy) GetDegradedBytes() int64 {
+	if x != nil {
+		return x.DegradedBytes
+	}
+	return 0
+}
+
 var File_volume_control_proto protoreflect.FileDescriptor
 
 const file_volume_control_proto_rawDesc = "" +
@@ -612,7 +685,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
 	"\toperation\"S\n" +
 	"\x15VolumeControlResponse\x12:\n" +
-	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xd4\x06\n" +
+	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\x8d\a\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -632,7 +705,10 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x127\n" +
 	"\vdisk_drains\x18\x8c\x01 \x03(\v2\x15.rangestore.DiskDrainR\n" +
 	"diskDrains\x12$\n" +
-	"\rwrite_failure\x18\xa0\x01 \x01(\tR\fwriteFailure\x12*\n" +
+	"\rwrite_failure\x18\xa0\x01 \x01(\tR\fwriteFailure\x127\n" +
+	"\n" +
+	"redundancy\x18\xaa\x01 \x01(\v2\x16.rangestore.RedundancyR\n" +
+	"redundancy\x12*\n" +
 	"\x10reencoding_count\x18\xa1\x01 \x01(\x04R\x0freencodingCount\x12(\n" +
 	"\x0freencoded_bytes\x18\xa2\x01 \x01(\x03R\x0ereencodedBytes\x1a?\n" +
 	"\x11MemberCountsEntry\x12\x10\n" +
@@ -643,7 +719,12 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x16remaining_member_count\x18\x02 \x01(\x04R\x14remainingMemberCount\x12%\n" +
 	"\x0eblocking_cause\x18\x03 \x01(\tR\rblockingCause\x12\x1d\n" +
 	"\n" +
-	"is_drained\x18\x04 \x01(\bR\tisDrainedB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"is_drained\x18\x04 \x01(\bR\tisDrained\"\x92\x01\n" +
+	"\n" +
+	"Redundancy\x126\n" +
+	"\x17tolerated_failure_count\x18\x01 \x01(\rR\x15toleratedFailureCount\x12%\n" +
+	"\x0edegraded_count\x18\x02 \x01(\x04R\rdegradedCount\x12%\n" +
+	"\x0edegraded_bytes\x18\x03 \x01(\x03R\rdegradedBytesB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_volume_control_proto_rawDescOnce sync.Once
@@ -657,7 +738,7 @@ func file_volume_control_proto_rawDescGZIP() []byte {
 	return file_volume_control_proto_rawDescData
 }
 
-var file_volume_control_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_volume_control_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_volume_control_proto_goTypes = []any{
 	(*GetOpenVolumes)(nil),        // 0: rangestore.GetOpenVolumes
 	(*OpenVolumes)(nil),           // 1: rangestore.OpenVolumes
@@ -665,22 +746,24 @@ var file_volume_control_proto_goTypes = []any{
 	(*VolumeControlResponse)(nil), // 3: rangestore.VolumeControlResponse
 	(*VolumeStatus)(nil),          // 4: rangestore.VolumeStatus
 	(*DiskDrain)(nil),             // 5: rangestore.DiskDrain
-	nil,                           // 6: rangestore.VolumeStatus.MemberCountsEntry
-	(*Volume)(nil),                // 7: rangestore.Volume
+	(*Redundancy)(nil),            // 6: rangestore.Redundancy
+	nil,                           // 7: rangestore.VolumeStatus.MemberCountsEntry
+	(*Volume)(nil),                // 8: rangestore.Volume
 }
 var file_volume_control_proto_depIdxs = []int32{
-	7, // 0: rangestore.OpenVolumes.replicated:type_name -> rangestore.Volume
-	7, // 1: rangestore.OpenVolumes.coded:type_name -> rangestore.Volume
-	7, // 2: rangestore.OpenVolumes.alternatives:type_name -> rangestore.Volume
+	8, // 0: rangestore.OpenVolumes.replicated:type_name -> rangestore.Volume
+	8, // 1: rangestore.OpenVolumes.coded:type_name -> rangestore.Volume
+	8, // 2: rangestore.OpenVolumes.alternatives:type_name -> rangestore.Volume
 	0, // 3: rangestore.VolumeControlRequest.get_open_volumes:type_name -> rangestore.GetOpenVolumes
 	1, // 4: rangestore.VolumeControlResponse.open_volumes:type_name -> rangestore.OpenVolumes
-	6, // 5: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
+	7, // 5: rangestore.VolumeStatus.member_counts:type_name -> rangestore.VolumeStatus.MemberCountsEntry
 	5, // 6: rangestore.VolumeStatus.disk_drains:type_name -> rangestore.DiskDrain
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 7: rangestore.VolumeStatus.redundancy:type_name -> rangestore.Redundancy
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_volume_control_proto_init() }
@@ -698,7 +781,7 @@ func file_volume_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_control_proto_rawDesc), len(file_volume_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -169,6 +169,7 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.WeakCount = m.WeakCount
 	r.QuarantinedBytes = m.QuarantinedBytes
 	r.WriteFailure = m.WriteFailure
+	r.Redundancy = m.Redundancy.CloneVT()
 	r.ReencodingCount = m.ReencodingCount
 	r.ReencodedBytes = m.ReencodedBytes
 	if rhs := m.MemberCounts; rhs != nil {
@@ -213,6 +214,25 @@ func (m *DiskDrain) CloneVT() *DiskDrain {
 }
 
 func (m *DiskDrain) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Redundancy) CloneVT() *Redundancy {
+	if m == nil {
+		return (*Redundancy)(nil)
+	}
+	r := new(Redundancy)
+	r.ToleratedFailureCount = m.ToleratedFailureCount
+	r.DegradedCount = m.DegradedCount
+	r.DegradedBytes = m.DegradedBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Redundancy) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -514,6 +534,9 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 	if this.ReencodedBytes != that.ReencodedBytes {
 		return false
 	}
+	if !this.Redundancy.EqualVT(that.Redundancy) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -547,6 +570,31 @@ func (this *DiskDrain) EqualVT(that *DiskDrain) bool {
 
 func (this *DiskDrain) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*DiskDrain)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Redundancy) EqualVT(that *Redundancy) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ToleratedFailureCount != that.ToleratedFailureCount {
+		return false
+	}
+	if this.DegradedCount != that.DegradedCount {
+		return false
+	}
+	if this.DegradedBytes != that.DegradedBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Redundancy) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Redundancy)
 	if !ok {
 		return false
 	}
@@ -907,6 +955,18 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Redundancy != nil {
+		size, err := m.Redundancy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.ReencodedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReencodedBytes))
 		i--
@@ -1109,6 +1169,54 @@ func (m *DiskDrain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Redundancy) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Redundancy) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Redundancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DegradedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DegradedBytes))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.DegradedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DegradedCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.ToleratedFailureCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToleratedFailureCount))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *GetOpenVolumes) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1303,6 +1411,10 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	if m.ReencodedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReencodedBytes))
 	}
+	if m.Redundancy != nil {
+		l = m.Redundancy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1325,6 +1437,25 @@ func (m *DiskDrain) SizeVT() (n int) {
 	}
 	if m.IsDrained {
 		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Redundancy) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ToleratedFailureCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToleratedFailureCount))
+	}
+	if m.DegradedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DegradedCount))
+	}
+	if m.DegradedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DegradedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2625,6 +2756,42 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redundancy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Redundancy == nil {
+				m.Redundancy = &Redundancy{}
+			}
+			if err := m.Redundancy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2757,6 +2924,114 @@ func (m *DiskDrain) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDrained = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Redundancy) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Redundancy: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Redundancy: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToleratedFailureCount", wireType)
+			}
+			m.ToleratedFailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ToleratedFailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DegradedCount", wireType)
+			}
+			m.DegradedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DegradedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DegradedBytes", wireType)
+			}
+			m.DegradedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DegradedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

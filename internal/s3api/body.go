@@ -70,6 +70,9 @@ func (c *call) parseObjectBody() (gateway.Body, error) {
 		return gateway.Body{}, object.NewError(auth.MissingContentLength, "An upload requires Content-Length or chunked transfer encoding.")
 	}
 	body, err := c.parseBody()
+	if body.Size >= minMeteredSize || body.Size == gateway.UnknownSize {
+		body.Reader = c.meterUpload()
+	}
 	body.IsDeferred = (body.Size >= minDeferredSize || body.Size == gateway.UnknownSize) && c.Header.Has("expect")
 	return body, err
 }

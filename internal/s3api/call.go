@@ -44,6 +44,7 @@ type call struct {
 	// hasStartedDocument means that keepAlive has sent status 200 and the XML declaration.
 	hasStartedDocument bool
 	queryStorage       [8]httpserver.Field
+	transfer           transferMeter
 	// fieldStorage holds a response field while it is formatted.
 	fieldStorage [96]byte
 }

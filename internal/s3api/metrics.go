@@ -5,25 +5,33 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rangestore/rangestore/internal/object"
 )
 
 type metrics struct {
 	requests                 *prometheus.CounterVec
 	durations                *prometheus.HistogramVec
+	transferDurations        prometheus.Histogram
 	receivedBytes, sentBytes prometheus.Counter
 }
 
 // Names of the metrics that heartbeats summarize.
 const (
+	RequestsMetric      = "rangestore_s3_requests_total"
+	TransferMetric      = "rangestore_s3_transfer_duration_seconds"
 	DurationMetric      = "rangestore_s3_request_duration_seconds"
 	ReceivedBytesMetric = "rangestore_s3_received_bytes_total"
 	SentBytesMetric     = "rangestore_s3_sent_bytes_total"
 )
 
-// GetDurationBounds returns the upper bounds, in seconds, of the buckets of DurationMetric.
+// GetDurationBounds returns the upper bounds, in seconds, of the buckets of DurationMetric and TransferMetric.
 func GetDurationBounds() []float64 {
 	return []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10, 60}
 }
+
+// GetErrorStatus returns the HTTP status of the error code in a result label of RequestsMetric.
+func GetErrorStatus(code string) int { return getStatus(object.Code(code)) }
 
 // operationMetrics holds the series of one operation, so that a success needs no label lookup.
 type operationMetrics struct {
@@ -34,14 +42,18 @@ type operationMetrics struct {
 func newMetrics(registerer prometheus.Registerer) (*metrics, error) {
 	m := &metrics{
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "rangestore_s3_requests_total", Help: "S3 requests by operation and result (OK or the S3 error code).",
+			Name: RequestsMetric, Help: "S3 requests by operation and result (OK or the S3 error code).",
 		}, []string{"operation", "result"}),
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name: DurationMetric, Help: "Time from the request header to the end of the response.",
+			Name: DurationMetric, Help: "Time from the request header to the end of the response, without the transfer of a large object body.",
 			Buckets: GetDurationBounds(),
 		}, []string{"operation"}),
+		transferDurations: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: TransferMetric, Help: "Time from the first to the last byte of an object body of 256 KiB or more.",
+			Buckets: GetDurationBounds(),
+		}),
 		receivedBytes: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: ReceivedBytesMetric, Help: "Object bytes in successful uploads.",
+			Name: ReceivedBytesMetric, Help: "Object bytes received in uploads.",
 		}),
 		sentBytes: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: SentBytesMetric, Help: "Object bytes sent in downloads.",
@@ -50,7 +62,7 @@ func newMetrics(registerer prometheus.Registerer) (*metrics, error) {
 	if registerer == nil {
 		return m, nil
 	}
-	for _, collector := range []prometheus.Collector{m.requests, m.durations, m.receivedBytes, m.sentBytes} {
+	for _, collector := range []prometheus.Collector{m.requests, m.durations, m.transferDurations, m.receivedBytes, m.sentBytes} {
 		if err := registerer.Register(collector); err != nil {
 			return nil, fmt.Errorf("register S3 metrics: %w", err)
 		}

@@ -47,7 +47,7 @@ func (c *call) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	c.server.metrics.receivedBytes.Add(float64(part.Size))
+	c.countUnmeteredBytes(c.server.metrics.receivedBytes, part.Size)
 	c.addETagHeader(part.MD5[:], 0)
 	c.addChecksumHeader(part.Checksum, 0)
 	return c.sendStatus(http.StatusOK, nil)

@@ -51,8 +51,12 @@ func (c *call) getObject() error {
 	if result.Body == nil {
 		return nil
 	}
-	sentSize, err := result.Body.SendTo(c.response)
-	c.server.metrics.sentBytes.Add(float64(sentSize))
+	var client gateway.Client = c.response
+	if result.Length >= minMeteredSize {
+		client = c.meterDownload()
+	}
+	sentSize, err := result.Body.SendTo(client)
+	c.countUnmeteredBytes(c.server.metrics.sentBytes, sentSize)
 	return err
 }
 

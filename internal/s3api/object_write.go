@@ -27,7 +27,7 @@ func (c *call) putObject() error {
 	if err != nil {
 		return err
 	}
-	c.server.metrics.receivedBytes.Add(float64(result.Version.Size))
+	c.countUnmeteredBytes(c.server.metrics.receivedBytes, result.Version.Size)
 	c.addVersionETagHeader(result.Version)
 	c.addVersionChecksumHeaders(result.Version)
 	return c.sendVersionStatus(http.StatusOK, result, nil)

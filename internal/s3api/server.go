@@ -132,13 +132,14 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 	c.startCall(s, response, request)
 	c.Context = request.Context
 	err := c.executeOperation()
+	c.transfer.finishTransfer()
 	if err != nil {
 		c.sendError(err)
 	}
 	if c.operation.isAudited || c.operation.isDeletion && (c.bypassesGovernance || errors.Is(err, object.AccessDenied)) {
 		c.writeAuditRecord(c.key, c.Query.Get("versionId"), err)
 	}
-	s.metrics.recordRequest(c.operation, err, time.Since(s.startedAt)-start)
+	s.metrics.recordRequest(c.operation, err, time.Since(s.startedAt)-start-c.transfer.duration)
 }
 
 func (c *call) executeOperation() error {

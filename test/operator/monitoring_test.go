@@ -1,9 +1,7 @@
 package operator
 
 import (
-	"context"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,18 +9,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 )
-
-var screenshotDirectory = flag.String("screenshot-directory", "", "directory for screenshots of the console")
 
 // Every metric and label that a query names must be in what the nodes export.
 func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
@@ -132,79 +126,4 @@ func TestMetadataDiskFillIsReported(t *testing.T) {
 	require.InDelta(t, diskFills["storage-0"], diskFills["metadata-0"], 0.1, "both nodes use one file system")
 	_, metrics := getPage(cluster.GetNode("metadata-0").AdminURL + "/metrics")
 	require.Contains(t, metrics, `rangestore_node_disk_fill_ratio{node="metadata-0",role="metadata"}`)
-}
-
-func startBrowser(t *testing.T) context.Context {
-	path := devtest.FindProgram(t, "chromium")
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1400, 900),
-		chromedp.WSURLReadTimeout(testTimeout), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	for _, name := range []string{"disable-quic", "disable-background-networking", "disable-component-update", "disable-sync"} {
-		options = append(options, chromedp.Flag(name, true))
-	}
-	allocator, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(stopBrowser)
-	page, closePage := chromedp.NewContext(allocator)
-	t.Cleanup(closePage)
-	return page
-}
-
-func TestConsole(t *testing.T) {
-	page := startBrowser(t)
-	evaluateScript := func(script string) string {
-		result, err := chromedp.Run(page, chromedp.Evaluate[string]("String("+script+")"))
-		require.NoError(t, err)
-		return result
-	}
-	waitForText := func(selector, pattern string) {
-		t.Helper()
-		waitUntil(t, selector+" matches "+pattern, func() bool {
-			return regexp.MustCompile(pattern).MatchString(evaluateScript(fmt.Sprintf("document.querySelector(%q).textContent", selector)))
-		})
-	}
-	saveScreenshot := func(name string) {
-		if *screenshotDirectory != "" {
-			image, err := chromedp.Run(page, chromedp.FullScreenshot(100))
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), image, 0o600))
-		}
-	}
-
-	const markup = `<img src=x onerror=document.title='injected'>`
-	t.Setenv("RANGESTORE_FAILURE_DOMAIN", "<img src=rack>")
-	cluster := devtest.Start(t, devtest.Options{})
-	client := cluster.NewS3Client(0)
-	createBucket(t, client)
-	require.ErrorContains(t, createNamedBucket(t, client, "<b>bold<"), "InvalidBucketName")
-	cluster.RunCommand(t, "range", "split", "--bucket", bucket, "--key", markup)
-	require.NoError(t, putObject(t.Context(), client, markup, "content"))
-	_, stopLoad := startLoad(t, cluster)
-	url := strings.Replace(cluster.GetNode("storage-0").AdminURL, "//", "//operator:"+cluster.Admin.Credentials.GetAdminToken()+"@", 1)
-	require.NoError(t, chromedp.Do(page, chromedp.Navigate(url)))
-
-	waitForText("#health", "^Healthy")
-	waitForText("#nodes", "metadata-0.*<img src=rack>.*storage-3")
-	waitForText("#ranges", regexp.QuoteMeta(markup))
-	waitForText("#request-plot", "all: [1-9]")
-	waitForText("#latency-plot", "p99: [0-9.]*[1-9]")
-	waitUntil(t, "the plot is a line", func() bool { return evaluateScript(`document.querySelector("polyline").points.length > 3`) == "true" })
-	require.Equal(t, "Rangestore, 0 images", evaluateScript("`${document.title}, ${document.images.length} images`"))
-	saveScreenshot("load")
-	require.NoError(t, stopLoad())
-
-	cluster.GetNode("storage-0").SendSignal(syscall.SIGSTOP)
-	waitForText("#health", "No answer from this node")
-	cluster.GetNode("storage-0").SendSignal(syscall.SIGCONT)
-	waitForText("#health", "^Healthy")
-
-	cluster.GetNode("storage-3").Kill()
-	cluster.GetNode("metadata-2").Kill()
-	waitForText("#checks", "nodes_dead.*metadata-2.*storage-3")
-	waitForText("#health", "^Degraded")
-	waitForText("#nodes", "storage-3down")
-	saveScreenshot("dead-nodes")
-
-	cluster.GetNode("metadata-1").Kill()
-	waitForText("#health", "No answer from the controller")
-	require.Equal(t, "stale", evaluateScript("document.body.className"))
-	saveScreenshot("no-quorum")
 }

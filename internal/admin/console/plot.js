@@ -1,32 +1,47 @@
-// Line plots in SVG.
+// Line plots in SVG, over clock time.
 
-const left = 62, right = 415, top = 22, bottom = 140;
-const seriesColors = ["#2f6fde", "#d9730d"];
+import { createParagraph, createText, getElement, renderInto } from "./dom.js";
+import { formatClockTime } from "./format.js";
 
-function createShape(name, attributes, text = "") {
+const left = 66, top = 8, bottom = 100;
+const minSpanMilliseconds = 60_000;
+
+function createShape(name, attributes, ...children) {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", name);
   for (const [attribute, value] of Object.entries(attributes)) shape.setAttribute(attribute, value);
-  shape.textContent = text;
+  shape.append(...children);
   return shape;
 }
 
-// drawPlot draws one line per entry of series, which maps a label to its values, oldest first.
-export function drawPlot(svg, series, formatValue, periodLabel) {
-  const maximum = Math.max(...Object.values(series).flat(), 0) || 2;
-  const getY = (value) => bottom - (value / maximum) * (bottom - top);
-  const shapes = [0, maximum / 2, maximum].flatMap((value) => [
-    createShape("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }),
-    createShape("text", { x: left - 6, y: getY(value) + 4, "text-anchor": "end" }, formatValue(value)),
-  ]);
-  shapes.push(createShape("text", { x: left, y: 155 }, periodLabel), createShape("text", { x: right, y: 155, "text-anchor": "end" }, "now"));
-  Object.entries(series).forEach(([label, values], seriesIndex) => {
-    const getX = (index) => right - ((values.length - 1 - index) / Math.max(1, values.length - 1)) * (right - left);
-    const legend = createShape("text", { x: left + 150 * seriesIndex, y: 12 }, `${label}: ${formatValue(values.at(-1) ?? 0)}`);
-    legend.style.fill = seriesColors[seriesIndex];
-    shapes.push(legend, createShape("polyline", {
-      stroke: seriesColors[seriesIndex],
-      points: values.map((value, index) => `${getX(index)},${getY(value)}`).join(" "),
-    }));
-  });
-  svg.replaceChildren(...shapes);
+// roundUp returns an axis limit whose half is a round number too.
+function roundUp(value, base) {
+  const unit = base ** Math.floor(Math.log(value) / Math.log(base));
+  const step = unit * 10 ** Math.floor(Math.log10(value / unit));
+  return step * ([1, 2, 4, 6, 8].find((factor) => factor * step >= value) ?? 10);
+}
+
+// drawPlot draws one line for each of series, which are [label, tone, property of a sample]. A line is interrupted
+// before a sample that follows a gap, and at a null value. The legend shows the values of current, if there is one.
+export function drawPlot(id, samples, current, { series, formatValue, minLimit, base = 10 }) {
+  const right = getElement(id).clientWidth - 2, end = Date.now();
+  const start = Math.min(samples[0]?.time ?? end, end - minSpanMilliseconds);
+  const limit = roundUp(Math.max(minLimit, ...series.flatMap(([, , property]) => samples.map((sample) => sample[property]))), base);
+  const getX = (time) => (left + ((time - start) / (end - start)) * (right - left)).toFixed(1);
+  const getY = (value) => bottom - (value / limit) * (bottom - top);
+  const tracePath = (property) => samples.map((sample, index) => {
+    if (sample[property] === null) return "";
+    const point = `${getX(sample.time)},${getY(sample[property]).toFixed(1)}`;
+    return sample.followsGap || (samples[index - 1]?.[property] ?? null) === null ? `M${point}h0` : `L${point}`;
+  }).join("");
+  renderInto(id,
+    createParagraph("legend", ...series.map(([label, tone, property]) =>
+      createText(tone, `${label}: ${!current ? "unknown" : current[property] === null ? "none" : formatValue(current[property])}`))),
+    createShape("svg", { "aria-hidden": true },
+      ...[0, limit / 2, limit].flatMap((value) => [
+        createShape("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }),
+        createShape("text", { x: left - 6, y: getY(value) + 4, "text-anchor": "end" }, formatValue(value)),
+      ]),
+      ...[[start, "start"], [(start + end) / 2, "middle"], [end, "end"]].map(([time, anchor]) =>
+        createShape("text", { x: getX(time), y: bottom + 16, "text-anchor": anchor }, formatClockTime(time))),
+      ...series.toReversed().map(([, tone, property]) => createShape("path", { class: tone, d: tracePath(property) }))));
 }

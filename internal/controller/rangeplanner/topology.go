@@ -113,6 +113,8 @@ func (t *Topology) getName(replica *pb.ReplicaDescriptor) string {
 
 // RangeHealth is the result of AssessRange.
 type RangeHealth struct {
+	// SpareCount is the number of usable voters beyond a quorum.
+	SpareCount                              int
 	HasLeader, HasQuorum, IsFullyReplicated bool
 	// Causes explains each of the above that is false.
 	Causes []string
@@ -165,6 +167,7 @@ func (t *Topology) AssessRange(report *pb.RangeReport, stoppedStoreID uint64) Ra
 	if incoming.total < requiredCount {
 		health.Causes = append(health.Causes, fmt.Sprintf("%d of %d voters exist", incoming.total, requiredCount))
 	}
+	health.SpareCount = max(0, min(outgoing.usable-outgoing.total/2, incoming.usable-incoming.total/2)-1)
 	health.HasQuorum = 2*outgoing.usable > outgoing.total && 2*incoming.usable > incoming.total
 	health.IsFullyReplicated = currentCount >= requiredCount
 	return health

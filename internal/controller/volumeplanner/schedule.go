@@ -31,6 +31,7 @@ type scheduler struct {
 	degradedCount, unavailableCount, runningRepairCount int
 	repairedBytes                                       int64
 	quarantinedBytes                                    int64
+	risks                                               riskTotals
 }
 
 type actionKind uint8
@@ -63,6 +64,7 @@ func (v *volume) getUsableSlots() slotSet {
 func (p *Planner) evaluateVolume(v *volume) {
 	usable := v.getUsableSlots()
 	setCountedFlag(&v.isDegraded, &p.degradedCount, usable.getCount() < len(v.disks))
+	p.risks.updateVolume(v, usable)
 	p.evaluatePlacement(v)
 	// A member that is damaged or not yet compared still serves reads.
 	readable := v.getSlotsIn(conditionOnline) | v.getSlotsIn(conditionUnknown)

@@ -33,7 +33,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		}
 		status.BlockingCause, status.DiskDrains = p.getBlockingCause(), p.listDrains()
 		status.ReencodingCount, status.ReencodedBytes = p.countPendingReencodings(), p.reencodedBytes
-		status.WriteFailure = p.describeWriteFailure()
+		status.WriteFailure, status.Redundancy = p.describeWriteFailure(), p.risks.getRedundancy()
 		isCounted := map[*volume]bool{}
 		countVolume := func(v *volume) {
 			if !v.isDegraded && !v.isMisplaced && !isCounted[v] {

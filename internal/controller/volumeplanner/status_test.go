@@ -53,3 +53,27 @@ func TestStatusGivesTheCauseOfFailingWrites(t *testing.T) {
 		s.requireWriteFailure("")
 	})
 }
+
+func TestStatusGivesTheToleratedFailuresAndTheBytesAtRisk(t *testing.T) {
+	// No node is left to repair onto.
+	runSimulation(t, 3, 1, func(s *simulator) {
+		s.addSealedVolume(1000, 0, 1, 2)
+		s.addSealedVolume(500, 2, 1, 0)
+		s.startPlanner()
+		requireRedundancy := func(toleratedFailureCount uint32, degradedBytes int64) {
+			t.Helper()
+			advanceTime(2 * suspensionTime)
+			actual := s.planner.GetStatus().Redundancy
+			require.Equal(t, toleratedFailureCount, actual.GetToleratedFailureCount())
+			require.Equal(t, degradedBytes, actual.GetDegradedBytes())
+		}
+		requireRedundancy(2, 0)
+		s.stopNode(0)
+		requireRedundancy(1, 1500)
+		s.stopNode(1)
+		requireRedundancy(0, 1500)
+		s.restartNode(0)
+		s.restartNode(1)
+		requireRedundancy(2, 0)
+	})
+}

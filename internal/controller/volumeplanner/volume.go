@@ -35,6 +35,7 @@ type volume struct {
 	isDegraded, isUnavailable bool
 	// isMisplaced is false while isDegraded is set, because repair comes first.
 	isExposed, isMisplaced, isWeak bool
+	risk                           volumeRisk
 	// isBusy is set while the volume's one task runs.
 	isBusy       bool
 	failureCount uint8

@@ -1,0 +1,139 @@
+// The headline, the checks, capacity, redundancy and the nodes.
+
+import { createBar, createElement, createParagraph, createRows, createText, getElement, renderInto } from "./dom.js";
+import { formatBytes, formatClockTime, formatCount, formatPercent, formatQuantity } from "./format.js";
+
+const storageKey = "nodes-1";
+const visibleDetailCount = 3;
+const maxLinkCount = 5;
+// These equal object.FillingDiskPercent and object.FullDiskPercent.
+const fillingFraction = 0.85, fullFraction = 0.95;
+
+// knownNodes are those of the controller's last answer, which name the nodes during an outage.
+let knownNodes = JSON.parse(localStorage.getItem(storageKey)) ?? [];
+let answeredAt;
+
+const createUnknown = () => createText("muted", "unknown");
+const getFillTone = (fraction) => (fraction >= fullFraction ? "critical" : fraction >= fillingFraction ? "warning" : "");
+const findNodeName = (address) => knownNodes.find((node) => node.address === address)?.name;
+const describeStaleness = () => (answeredAt ? `The gray figures are from ${formatClockTime(answeredAt)}.` : "");
+
+// nameNodes replaces the addresses in text with node names, unless it has the name already.
+const nameNodes = (text) => text.replace(/[\w.:[\]-]+:\d+/g, (address) => {
+  const name = findNodeName(address);
+  return name && !text.includes(`${name} at ${address}`) ? name : address;
+});
+
+// formatRemedy sets the commands between backticks as code.
+const formatRemedy = (text) => text.split("`").map((piece, index) => (index % 2 ? createElement("code", {}, piece) : piece));
+
+function renderHeadline(tone, text, ...summary) {
+  getElement("banner").className = `card ${tone}`;
+  document.title = `${text.split(/[:,]/)[0]} - Rangestore`;
+  renderInto("health", text);
+  renderInto("summary", ...summary);
+}
+
+function createCheck(check) {
+  const details = (check.details ?? []).map((detail) => createParagraph("muted", nameNodes(detail)));
+  const hidden = details.splice(check.code.startsWith("ranges_") ? 1 : visibleDetailCount);
+  return createElement("div", { className: `card ${check.severity}` },
+    createElement("h2", {}, `${check.summary}: ${formatCount(check.count)} `, createElement("code", {}, check.code)),
+    ...details,
+    hidden.length > 0 ? createElement("details", {}, createElement("summary", {}, "More"), ...hidden) : "",
+    createParagraph("", createElement("strong", {}, "Remedy: "), ...formatRemedy(check.remedy)));
+}
+
+function renderCapacity({ capacity: { used_bytes: used, free_bytes: free }, disks }) {
+  const getFill = (disk) => 1 - disk.available_bytes / disk.capacity_bytes;
+  const fullest = disks.filter((disk) => disk.state === "active" && disk.capacity_bytes > 0).sort((left, right) => getFill(right) - getFill(left))[0];
+  renderInto("capacity",
+    createParagraph("figure", `${formatBytes(free)} free`),
+    createBar(["primary", used / (used + free)]),
+    createParagraph("muted", `${formatBytes(used)} used, including redundancy.`),
+    fullest && createParagraph(getFillTone(getFill(fullest)) || "muted", `Fullest storage disk: ${formatPercent(getFill(fullest))}, on ${fullest.node}.`));
+}
+
+function renderRedundancy(id, { role, noun, count, degradedCount, unavailableCount, redundancy }, ...notes) {
+  const toleratedCount = redundancy?.tolerated_failure_count ?? 0;
+  let figure = createParagraph(degradedCount > 0 ? "figure warning" : "figure", `Survives ${formatQuantity(toleratedCount, `${role} node failure`)}`);
+  if (unavailableCount > 0) figure = createParagraph("figure critical", `${formatQuantity(unavailableCount, noun)} unavailable`);
+  else if (!redundancy) figure = createParagraph("figure muted", count > 0 ? "Failure tolerance unknown" : `No ${noun}s`);
+  else if (toleratedCount === 0) figure = createParagraph("figure warning", `Survives no ${role} node failure`);
+  renderInto(id, figure,
+    createBar(["ok", 1 - degradedCount / count], ["warning", (degradedCount - unavailableCount) / count], ["critical", unavailableCount / count]),
+    createParagraph("muted", `${formatCount(count - degradedCount)} of ${formatQuantity(count, noun)} have full redundancy.`), ...notes);
+}
+
+function renderRepair({ volumes, progress, checks, range_count: rangeCount, range_redundancy: ranges, volume_redundancy: redundancy }) {
+  const countFindings = (...codes) => checks.filter((check) => codes.includes(check.code)).reduce((sum, check) => sum + check.count, 0);
+  const unavailableCount = countFindings("ranges_unavailable", "ranges_rolled_back", "ranges_unconfirmed", "ranges_awaiting_witnesses");
+  renderRedundancy("range-redundancy", { role: "metadata", noun: "range", count: rangeCount, unavailableCount, redundancy: ranges,
+    degradedCount: ranges?.degraded_count ?? unavailableCount + countFindings("ranges_under_replicated") });
+  renderRedundancy("volume-redundancy", { role: "storage", noun: "volume", count: volumes.count, redundancy,
+    degradedCount: volumes.degraded_count, unavailableCount: volumes.unavailable_count },
+  redundancy?.degraded_bytes > 0 && createParagraph("warning", `About ${formatBytes(redundancy.degraded_bytes)} at risk.`));
+  const describeCause = (cause) => (cause ? ` Waiting: ${nameNodes(cause)}.` : "");
+  const lines = [
+    volumes.degraded_count + volumes.running_repair_count > 0 && `${formatQuantity(volumes.running_repair_count, "volume repair")} running; ` +
+      `${formatBytes(volumes.repaired_bytes)} rebuilt.${describeCause(volumes.blocking_cause)}`,
+    volumes.reencoding_count > 0 &&
+      `${formatQuantity(volumes.reencoding_count, "volume")} with copies to re-encode; ${formatBytes(volumes.reencoded_bytes)} re-encoded.`,
+    ...progress.map((node) => `${node.name} is ${node.state}: ${node.remaining_leader_count} leaders, ${node.remaining_replica_count} replicas ` +
+      `and ${node.remaining_member_count} volume members remain.${describeCause(node.blocking_cause)}`),
+  ].filter(Boolean);
+  renderInto("repair", lines.length > 0 && createElement("h2", {}, "Repair"), ...lines.map((line) => createParagraph("", line)));
+}
+
+function renderNodes({ nodes, disks, slow_nodes: slowNodes, partial: isPartial }) {
+  const failedDisks = Map.groupBy((disks ?? []).filter((disk) => disk.state === "failed"), (disk) => disk.node);
+  const getState = (node) => {
+    if (node.state === "decommissioned") return ["muted", node.state];
+    if (!node.live) return ["critical", "down"];
+    if (isPartial) return ["muted", "answers"];
+    if (failedDisks.has(node.name)) return ["warning", formatQuantity(failedDisks.get(node.name).length, "failed disk")];
+    if (node.disk_fill >= fullFraction) return ["critical", "disk full"];
+    if (slowNodes.includes(node.name)) return ["warning", "slow"];
+    return [node.state === "active" ? "ok" : "warning", node.state];
+  };
+  const getMetadataCell = (property) => (node) => (node.role !== "metadata" ? "" : node.live ? formatCount(node[property]) : createUnknown());
+  const getDiskCell = (getCell) => (node) => (node.role === "gateway" ? "" : node.live && !isPartial ? getCell(node) : createUnknown());
+  const hasProblem = (node) => ["critical", "warning"].includes(getState(node)[0]);
+  renderInto("nodes", ...createRows([
+    ["Name", "", (node) => node.name || findNodeName(node.address) || createUnknown()],
+    ["Status", "", (node) => createText(`badge ${getState(node)[0]}`, getState(node)[1])],
+    ["Address", "", (node) => node.address],
+    nodes.some((node) => node.failure_domain) && ["Failure domain", "", (node) => node.failure_domain ?? ""],
+    ["Replicas", "number", getMetadataCell("replica_count")],
+    ["Leaders", "number", getMetadataCell("leader_count")],
+    ["Stored", "number", getDiskCell((node) => formatBytes(node.stored_bytes + node.metadata_bytes))],
+    ["Disk fill", "number", getDiskCell((node) => createText(getFillTone(node.disk_fill), formatPercent(node.disk_fill)))],
+  ].filter(Boolean), nodes.toSorted((left, right) => hasProblem(right) - hasProblem(left))));
+}
+
+export function renderOverview(overview) {
+  document.body.className = overview.partial ? "stale" : "";
+  if (overview.partial) {
+    renderHeadline("critical", overview.description, `This diagnosis comes from the metadata nodes that answer. ${describeStaleness()}`);
+  } else {
+    knownNodes = overview.nodes.map(({ name, address, admin_url, live }) => ({ name, address, admin_url, live }));
+    localStorage.setItem(storageKey, JSON.stringify(knownNodes));
+    answeredAt = Date.now();
+    renderHeadline(overview.severity, overview.description,
+      `${formatCount(overview.nodes.filter((node) => node.live).length)} of ${formatQuantity(overview.nodes.length, "node")} live, ` +
+      `controller on ${overview.controller}. `, `Updated ${formatClockTime(answeredAt)}.`);
+    renderCapacity(overview);
+    renderRepair(overview);
+  }
+  renderInto("checks", ...overview.checks.map(createCheck));
+  renderNodes(overview);
+}
+
+// renderUnreachable reports that the node which served the page has no overview.
+export function renderUnreachable(cause) {
+  document.body.className = "stale unreachable";
+  const others = knownNodes.filter((node) => node.live && /^https?:\/\//.test(node.admin_url) && node.admin_url !== location.origin);
+  renderHeadline("critical", cause, `The state of the cluster is unknown. ${describeStaleness()}`, others.length > 0 && " Try the console of",
+    ...others.slice(0, maxLinkCount).flatMap((node, index) => [index ? ", " : " ", createElement("a", { href: node.admin_url }, node.name)]));
+  renderInto("checks");
+}

@@ -1,0 +1,53 @@
+package volumeplanner
+
+import "github.com/rangestore/rangestore/internal/pb"
+
+// volumeRisk is one volume's term of riskTotals.
+type volumeRisk struct {
+	isCounted bool
+	// spareCount is the number of usable members beyond those that a read needs.
+	spareCount    uint8
+	degradedBytes int64
+}
+
+// riskTotals is updated with each volume, so that a status does not visit all of them.
+type riskTotals struct {
+	// volumeCounts is indexed by volumeRisk.spareCount.
+	volumeCounts  [64]int
+	degradedBytes int64
+}
+
+func (t *riskTotals) updateVolume(v *volume, usable slotSet) {
+	t.addRisk(v.risk, -1)
+	v.risk = volumeRisk{isCounted: len(v.disks) > 0, spareCount: uint8(max(0, usable.getCount()-int(v.dataCount)))}
+	if v.isDegraded {
+		v.risk.degradedBytes = v.estimateMemberSize() * int64(v.dataCount)
+	}
+	t.addRisk(v.risk, 1)
+}
+
+func (t *riskTotals) addRisk(risk volumeRisk, sign int) {
+	if risk.isCounted {
+		t.volumeCounts[risk.spareCount] += sign
+		t.degradedBytes += int64(sign) * risk.degradedBytes
+	}
+}
+
+func (t *riskTotals) getRedundancy() *pb.Redundancy {
+	for spareCount, volumeCount := range t.volumeCounts {
+		if volumeCount > 0 {
+			return &pb.Redundancy{ToleratedFailureCount: uint32(spareCount), DegradedBytes: t.degradedBytes}
+		}
+	}
+	return nil
+}
+
+// estimateMemberSize takes the mean member size of a disk for an open volume, which is measured only rarely.
+func (v *volume) estimateMemberSize() int64 {
+	for _, d := range v.disks {
+		if d != nil && !v.isSealed {
+			return max(v.memberSize, d.report.GetStoredBytes()/int64(max(1, len(d.volumes))))
+		}
+	}
+	return v.memberSize
+}
