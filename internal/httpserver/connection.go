@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"runtime/debug"
@@ -156,7 +155,9 @@ func (c *connection) closeGracefully() {
 	}
 	c.isIdle.Store(true)
 	c.socket.limitEachRead(c.server.options.Timeouts.Upload)
-	_, _ = io.Copy(io.Discard, struct{ io.Reader }{c.socket})
+	for err := error(nil); err == nil; {
+		err = c.socket.discardInput()
+	}
 }
 
 // writeBuffers sends head and then tail, in one system call if the socket takes them.

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxDiscardSize is the largest unread body that is discarded to keep the connection.
-	maxDiscardSize   = 256 << 10
+	// maxDiscardSize is the largest unread body that is discarded to keep the connection. A larger one costs more than a new connection.
+	maxDiscardSize   = 64 << 10
 	continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
 )
 

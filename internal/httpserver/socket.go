@@ -1,6 +1,8 @@
 package httpserver
 
 import (
+	"cmp"
+	"io"
 	"net"
 	"time"
 
@@ -120,6 +122,31 @@ func (s *socket) readBuffer() (*buffer.Buffer, error) {
 			return received, err
 		}
 	}
+}
+
+// discardedBytes only gives recvfrom a length: with MSG_TRUNC, TCP copies nothing.
+var discardedBytes [1 << 20]byte
+
+// discardInput drops at least one byte in the kernel, which makes refusing an upload cheaper than reading it.
+func (s *socket) discardInput() error {
+	descriptor, err := s.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var count int
+	var receiveErr error
+	receiveBytes := func(descriptor uintptr) (isDone bool) {
+		count, _, receiveErr = unix.Recvfrom(int(descriptor), discardedBytes[:], unix.MSG_TRUNC)
+		return receiveErr != unix.EAGAIN
+	}
+	s.startRead()
+	for err = descriptor.Read(receiveBytes); s.resumeRead(err); {
+		err = descriptor.Read(receiveBytes)
+	}
+	if err = cmp.Or(err, receiveErr); err == nil && count == 0 {
+		return io.EOF
+	}
+	return err
 }
 
 // Write serves TLS and probes.
