@@ -19,10 +19,11 @@ const maxPeriodYears = 10_000
 var periodPattern = regexp.MustCompile(`^([0-9]{1,7}) *(d|days?|y|years?)$`)
 
 type bucketCommands struct {
-	List  bucketListCommand  `cmd:"" help:"List the buckets with their usage."`
-	Usage bucketUsageCommand `cmd:"" help:"Show the objects, versions, bytes and last write of a bucket."`
-	Show  bucketShowCommand  `cmd:"" help:"Show the versioning, retention settings, creator and tenant of a bucket."`
-	Set   bucketSetCommand   `cmd:"" help:"Change the maximum retention, the tenant or the quota of a bucket."`
+	List     bucketListCommand     `cmd:"" help:"List the buckets with their usage."`
+	Usage    bucketUsageCommand    `cmd:"" help:"Show the objects, versions, bytes and last write of a bucket."`
+	Rollback bucketRollbackCommand `cmd:"" help:"Give each key the state that it had at an earlier time, by adding versions."`
+	Show     bucketShowCommand     `cmd:"" help:"Show the versioning, retention settings, creator and tenant of a bucket."`
+	Set      bucketSetCommand      `cmd:"" help:"Change the maximum retention, the tenant or the quota of a bucket."`
 }
 
 type bucketArgument struct {

@@ -122,6 +122,12 @@ func FinishRequest(ctx context.Context) {
 	}
 }
 
+// WithRollback returns the context of work for bucket rollbacks, which together get the share of one tenant's uploads.
+func WithRollback(ctx context.Context) context.Context {
+	// No tenant's name has a space.
+	return WithRequest(ctx, MakeOwner("bucket rollback", ""), ClassBulk)
+}
+
 // findRequest returns nil for system work.
 func findRequest(ctx context.Context) *request {
 	found, _ := ctx.Value(requestKey{}).(*request)

@@ -199,6 +199,8 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 	switch operation := request.Operation.(type) {
 	case *pb.ControlRequest_ChangeBucket:
 		response.Bucket, err = t.changeBucket(ctx, operation.ChangeBucket, request.BucketRequester)
+	case *pb.ControlRequest_RollBackKeys:
+		response.Rollback, err = t.rollBackKeys(ctx, operation.RollBackKeys, config.ClusterVersion)
 	case *pb.ControlRequest_Volume:
 		response.Volume, err = t.volumes.HandleRequest(ctx, operation.Volume)
 	case *pb.ControlRequest_FinalizeUpgrade:

@@ -23,9 +23,11 @@ const (
 	ColumnPartLog
 	ColumnUsage
 	ColumnUsageLog
+	ColumnShare
+	ColumnTrace
 
 	FirstColumn = ColumnSystem
-	LastColumn  = ColumnUsageLog
+	LastColumn  = ColumnTrace
 )
 
 // IsTransient reports whether the records of c soon move to another column. They have a bounded size and the range's
@@ -48,7 +50,7 @@ func (s Space) GetColumns() []Column {
 	default:
 		return []Column{
 			ColumnBucket, ColumnLive, ColumnVersion, ColumnUpload, ColumnPart, ColumnToken, ColumnETag, ColumnGarbage, ColumnPartLog,
-			ColumnUsage, ColumnUsageLog,
+			ColumnUsage, ColumnUsageLog, ColumnShare, ColumnTrace,
 		}
 	}
 }

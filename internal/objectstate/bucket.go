@@ -130,7 +130,7 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 		return object.NewError(object.InvalidArgument, "key %s is not in a bucket", t.key)
 	}
 	lifecycle, rules := config.Lifecycle, config.Lifecycle.GetRules()
-	config.Lifecycle = nil
+	config.Lifecycle, config.VersionedSinceUs = nil, t.getVersionedSince(t.getBucket(), config)
 	if stored := t.getBucket(); stored.EqualVT(config) && t.hasLifecycleRules(rules) {
 		return nil
 	} else if stored != nil && config.Generation <= stored.Generation {
@@ -148,6 +148,7 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 	}
 	if config.State == pb.BucketState_BUCKET_STATE_DELETED {
 		t.deleteRecords(span.GetBounds(keys.ColumnETag))
+		t.deleteRecords(span.GetBounds(keys.ColumnTrace))
 		t.deleteUsage(span.Start)
 	}
 	t.state.HasExceededQuotas = t.state.HasExceededQuotas || config.Quota.GetIsExceeded()

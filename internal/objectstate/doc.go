@@ -22,6 +22,8 @@
 //     iterator or batch as the other records.
 //  11. A chunk moves only to a volume with a re-encoding uptime. Until the commit floor passes that, no chunk there is
 //     reclaimable, and afterward none moves there. So an address that was once reclaimable is never referenced.
+//  12. Versions share a content only within one key, and it becomes garbage only with the last of them. A rollback
+//     removes no version and changes no lock.
 //
 // docs/metadata-format.md describes the records.
 package objectstate

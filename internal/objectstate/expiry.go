@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -29,7 +30,7 @@ type Step struct {
 	NextCursor []byte
 }
 
-// expiryWindow is a bounded run of records in the token column.
+// expiryWindow is a bounded run of records in the token or the trace column.
 type expiryWindow struct {
 	start, end []byte
 	nextCursor []byte
@@ -49,9 +50,16 @@ func parseTokenExpiry(value []byte) int64 {
 	return int64(expiry)
 }
 
+func selectExpiryColumn(cursor []byte) keys.Column {
+	if len(cursor) > 0 && keys.Column(cursor[0]) == keys.ColumnTrace {
+		return keys.ColumnTrace
+	}
+	return keys.ColumnToken
+}
+
 // scanExpiryWindow classifies records by the range state, whose floor trails its uptime by floorLag.
 func (r *reader) scanExpiryWindow(cursor []byte, floorLag int64) *expiryWindow {
-	lower, upper := r.span.GetBounds(keys.ColumnToken)
+	lower, upper := r.span.GetBounds(selectExpiryColumn(cursor))
 	window := &expiryWindow{start: selectGreater(lower, cursor), end: upper, survivorExpiry: math.MaxInt64}
 	var key keys.RangeKey
 	var suffix []byte
@@ -106,6 +114,14 @@ func ScanExpiredRecords(view statemachine.View, cursor []byte, now *pb.CommandTi
 	if expiredCount := window.expired.getCount(); expiredCount > 0 && expiredCount*maxSurvivorsPerExpired >= window.survivors.getCount() {
 		step.Key, _ = r.parseRecordKey(nil, window.start)
 		step.Command = &pb.Command{Time: now, Operation: &pb.Command_ExpireRecords{ExpireRecords: &pb.ExpireRecords{Cursor: window.start, FloorLagUs: floorLag}}}
+		if selectExpiryColumn(cursor) == keys.ColumnTrace {
+			step.Command.RequiredVersion = clusterversion.Third
+		}
 	}
 	return step, window.survivorExpiry, r.releaseView()
+}
+
+// ScanExpiredTraces is ScanExpiredRecords for the traces of deleted versions.
+func ScanExpiredTraces(view statemachine.View, cursor []byte, now *pb.CommandTime, floorLag int64) (Step, int64, error) {
+	return ScanExpiredRecords(view, selectGreater([]byte{byte(keys.ColumnTrace)}, cursor), now, floorLag)
 }

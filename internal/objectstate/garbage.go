@@ -58,16 +58,19 @@ func (t *transaction) discardWrite(writeID object.WriteID, encodedPart []byte, o
 }
 
 // discardVersionContent leaves the part records in place, for GETs in progress and for the reclaimer.
-// The parts of an upload need no fences, because the upload never reopens.
+// The parts of an upload need no fences, because the upload never reopens. The fence of a PutObject holds its
+// outcome, so it is written when that version goes, even if another shares the content.
 func (t *transaction) discardVersionContent(key keys.RangeKey, v *version) {
-	if v.partCount == 0 {
+	if v.partCount == 0 && !v.details.IsRestored {
 		t.addFence(key, v.contentID, &pb.Outcome{Version: v.describeOutcome(), Versioning: t.getBucket().GetVersioning()})
-		if v.size == 0 {
-			t.deletePartRecord(key, v.contentID, 1)
-			return
-		}
 	}
-	t.addGarbage(key, v.contentID, nil)
+	switch {
+	case !t.releaseContent(key, v.contentID):
+	case v.partCount == 0 && v.size == 0:
+		t.deletePartRecord(key, v.contentID, 1)
+	default:
+		t.addGarbage(key, v.contentID, nil)
+	}
 }
 
 func (r *reader) getGarbage(key keys.RangeKey, id []byte) *pb.GarbageRecord {

@@ -24,6 +24,8 @@ type modelBucket struct {
 type modelKey struct {
 	// versions are oldest first.
 	versions []*modelVersion
+	// history has every version that the key has had.
+	history  []*modelVersion
 	uploads  []*modelUpload
 	consumed map[string]bool
 }
@@ -39,6 +41,10 @@ type modelVersion struct {
 	attributes       *pb.ObjectAttributes
 	// requested is the retention that the client asked for, if the default has raised it.
 	requested *pb.Retention
+	// origin is the version whose content a rollback has shared.
+	origin *modelVersion
+	// removedAt is 0 until the time advances or a rollback runs after the removal.
+	removedAt int64
 }
 
 type modelUpload struct {
@@ -141,7 +147,7 @@ func (b *modelBucket) addVersion(k *modelKey, v *modelVersion, precondition *pb.
 	if rule := b.config.DefaultRetention; rule != nil && !v.isMarker && v.attributes.Retention == nil {
 		v.attributes.Retention = &pb.Retention{Mode: rule.Mode, RetainUntilUs: now + int64(rule.Days)*day}
 	}
-	v.createdAt, k.versions = now, append(k.versions, v)
+	v.createdAt, k.versions, k.history = now, append(k.versions, v), append(k.history, v)
 	k.forgetConsumedETag()
 	return modelOutcome{version: v}
 }

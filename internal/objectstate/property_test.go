@@ -165,6 +165,7 @@ func (s *simulation) publishConfig(bucket *modelBucket) {
 }
 
 func (s *simulation) advanceTime(duration int64) {
+	s.recordRemovals()
 	s.elapsed += duration
 	s.forEachStore(func(store *objectstatetest.Store) { advanceFloors(s.t, store, makeTime(s.elapsed), propertyFloorLag) })
 }
@@ -184,6 +185,8 @@ func (s *simulation) runStep() {
 	case choice < 82:
 		s.verifyUsage()
 		s.verifyListing(bucket)
+	case choice < 84:
+		s.rollBackBucket(bucket)
 	case choice < 88:
 		s.verifyListing(bucket)
 	case choice < 89:

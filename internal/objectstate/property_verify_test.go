@@ -150,6 +150,7 @@ func (s *simulation) verifyFinalState() {
 		runPass(s.t, store, makeExpiryScan(makeTime(s.elapsed), propertyFloorLag))
 	})
 	referenced, recordCount := map[string]bool{}, 0
+	contents, sharedContents := map[*modelVersion]bool{}, map[*modelVersion]bool{}
 	addContent := func(uploadID string, parts []*pb.Part) {
 		recordNumbers := map[uint32]bool{}
 		for _, part := range parts {
@@ -165,6 +166,11 @@ func (s *simulation) verifyFinalState() {
 		s.verifyBucket(bucket)
 		for _, k := range bucket.keys {
 			for _, v := range k.versions {
+				if origin := v.getOrigin(); origin != nil && contents[origin] {
+					sharedContents[origin] = true
+					continue
+				}
+				contents[v.getOrigin()] = true
 				if addContent(v.uploadID, v.parts); v.uploadID != "" {
 					recordCount++ // The offset index.
 				}
@@ -184,4 +190,5 @@ func (s *simulation) verifyFinalState() {
 	require.LessOrEqual(s.t, s.store.CountRecords(keys.ColumnPartLog), len(s.store.ListSpans()), "only the start of each log remains")
 	require.Zero(s.t, s.store.CountRecords(keys.ColumnGarbage))
 	require.Zero(s.t, s.store.CountRecords(keys.ColumnToken))
+	require.Equal(s.t, len(sharedContents), s.store.CountRecords(keys.ColumnShare))
 }

@@ -70,6 +70,8 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 		err = r.getParts(result, key, operation.GetParts)
 	case *pb.Query_List:
 		encodedList, err = r.listEntries(key, operation.List)
+	case *pb.Query_PlanRollback:
+		result.RollbackPlan, err = r.planRollback(key, bucket, operation.PlanRollback)
 	case *pb.Query_FindOutcome:
 	default:
 		err = object.NewError(object.NotImplemented, "query has no operation that this build knows")

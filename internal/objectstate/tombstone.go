@@ -64,7 +64,8 @@ type columnTombstones struct {
 
 func (t *tombstoneTracker) countDelete(recordKey []byte) {
 	column := keys.Column(recordKey[0])
-	if column == keys.ColumnPart || column == keys.ColumnETag || column == keys.ColumnPartLog || column == keys.ColumnUsage {
+	if column == keys.ColumnPart || column == keys.ColumnETag || column == keys.ColumnPartLog || column == keys.ColumnUsage ||
+		column == keys.ColumnShare {
 		// No scan of these columns crosses from one content ID or key to the next, or starts before the part log.
 		// A usage total is deleted only with its bucket.
 		return

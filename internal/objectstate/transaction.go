@@ -53,6 +53,9 @@ func (t *transaction) predatesVersion3() bool { return t.version < clusterversio
 
 // beginCommand merges the version and the time of a command into the range state.
 func (t *transaction) beginCommand(version clusterversion.Version, sample *pb.CommandTime) {
+	if version >= clusterversion.Third && !t.keepsTraces() {
+		t.state.TraceStartUs = t.getTraceStart()
+	}
 	t.version, t.state.FormatVersion = version, max(t.state.FormatVersion, version)
 	if !t.isFormat1Command() && sample.GetUptimeUs() > t.state.UptimeUs {
 		t.state.SampleSequence = t.state.Sequence
@@ -84,6 +87,8 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 		return t.configureBucket(operation.ConfigureBucket)
 	case *pb.Command_InheritTokens:
 		return t.inheritTokens(operation.InheritTokens)
+	case *pb.Command_RollBackKeys:
+		return t.rollBackKeys(operation.RollBackKeys)
 	case *pb.Command_BackfillUsage:
 		t.backfillUsage()
 		return nil

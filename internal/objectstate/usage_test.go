@@ -157,9 +157,10 @@ func listAllEntries(t testing.TB, store *objectstatetest.Store, bucketID uint64,
 		}
 		last := page[len(page)-1]
 		key, request.AfterUploadId = keys.MakeObjectKey(bucketID, last.Key), last.UploadId
-		if kind == pb.ListKind_LIST_KIND_OBJECTS {
+		switch kind {
+		case pb.ListKind_LIST_KIND_OBJECTS:
 			key = append(key, 0)
-		} else if kind == pb.ListKind_LIST_KIND_VERSIONS {
+		case pb.ListKind_LIST_KIND_VERSIONS:
 			request.AfterVersion = &pb.VersionID{Sequence: last.Sequence}
 		}
 	}

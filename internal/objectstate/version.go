@@ -138,6 +138,7 @@ func (t *transaction) removeVersion(h *head, v *version, bypassGovernance bool) 
 	suffix := makeVersionSuffix(v.sequence)
 	t.deleteRecord(keys.ColumnVersion, h.key, suffix[:])
 	t.countVersion(h.key, v, -1)
+	t.addTrace(h.key, v)
 	if v.isNull {
 		h.nullSequence = 0
 	}
@@ -171,12 +172,7 @@ func (t *transaction) promoteOlderVersion(h *head) {
 	var older *version
 	// Without versioning a key has one version, so its usual delete needs no iterator.
 	if !h.current.isNull || t.getBucket().GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED {
-		suffix := makeVersionSuffix(h.current.sequence - 1)
-		prefix, upper := getKeyBounds(keys.ColumnVersion, h.key)
-		for recordKey, value := range t.scanRecords(append(prefix, suffix[:]...), upper) {
-			older = t.decodeVersion(recordKey[len(prefix):], value)
-			break
-		}
+		older = t.findVersionUpTo(h.key, h.current.sequence-1)
 	}
 	if older == nil {
 		t.setCurrentVersion(h, &version{})
@@ -264,4 +260,14 @@ func (t *transaction) updateVersion(id *pb.VersionID, update func(details *pb.Ve
 	}
 	t.saveVersion(t.key, v)
 	return &pb.Outcome{Version: v.describeOutcome()}, nil
+}
+
+// findVersionUpTo returns the newest version whose sequence is at most maxSequence, or nil.
+func (r *reader) findVersionUpTo(key keys.RangeKey, maxSequence uint64) *version {
+	suffix := makeVersionSuffix(maxSequence)
+	prefix, upper := getKeyBounds(keys.ColumnVersion, key)
+	for recordKey, value := range r.scanRecords(append(prefix, suffix[:]...), upper) {
+		return r.decodeVersion(recordKey[len(prefix):], value)
+	}
+	return nil
 }

@@ -598,9 +598,11 @@ type BucketConfig struct {
 	// Absent for the default; see object.GetMaxRetention.
 	MaxRetention *RetentionPeriod `protobuf:"bytes,7,opt,name=max_retention,json=maxRetention,proto3" json:"max_retention,omitempty"`
 	// Absent for none. From cluster version 3.
-	Quota         *Quota `protobuf:"bytes,20,opt,name=quota,proto3" json:"quota,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Quota *Quota `protobuf:"bytes,20,opt,name=quota,proto3" json:"quota,omitempty"`
+	// Only in the copy of a range, which sets it: when versioning began there. From cluster version 3.
+	VersionedSinceUs int64 `protobuf:"varint,21,opt,name=versioned_since_us,json=versionedSinceUs,proto3" json:"versioned_since_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BucketConfig) Reset() {
@@ -687,6 +689,13 @@ func (x *BucketConfig) GetQuota() *Quota {
 		return x.Quota
 	}
 	return nil
+}
+
+func (x *BucketConfig) GetVersionedSinceUs() int64 {
+	if x != nil {
+		return x.VersionedSinceUs
+	}
+	return 0
 }
 
 // Quota limits the size of a bucket's versions and open uploads.
@@ -1352,7 +1361,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x1d_expired_object_delete_marker\"|\n" +
 	"\tLifecycle\x12/\n" +
 	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\x12>\n" +
-	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xa8\x03\n" +
+	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xd6\x03\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1365,7 +1374,8 @@ const file_bucket_proto_rawDesc = "" +
 	"\x11default_retention\x18\x05 \x01(\v2\x1c.rangestore.DefaultRetentionR\x10defaultRetention\x123\n" +
 	"\tlifecycle\x18\x06 \x01(\v2\x15.rangestore.LifecycleR\tlifecycle\x12@\n" +
 	"\rmax_retention\x18\a \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\x12'\n" +
-	"\x05quota\x18\x14 \x01(\v2\x11.rangestore.QuotaR\x05quota\"E\n" +
+	"\x05quota\x18\x14 \x01(\v2\x11.rangestore.QuotaR\x05quota\x12,\n" +
+	"\x12versioned_since_us\x18\x15 \x01(\x03R\x10versionedSinceUs\"E\n" +
 	"\x05Quota\x12\x1b\n" +
 	"\tmax_bytes\x18\x01 \x01(\x03R\bmaxBytes\x12\x1f\n" +
 	"\vis_exceeded\x18\x02 \x01(\bR\n" +

@@ -187,6 +187,7 @@ func (m *BucketConfig) CloneVT() *BucketConfig {
 	r.Lifecycle = m.Lifecycle.CloneVT()
 	r.MaxRetention = m.MaxRetention.CloneVT()
 	r.Quota = m.Quota.CloneVT()
+	r.VersionedSinceUs = m.VersionedSinceUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -686,6 +687,9 @@ func (this *BucketConfig) EqualVT(that *BucketConfig) bool {
 		return false
 	}
 	if !this.Quota.EqualVT(that.Quota) {
+		return false
+	}
+	if this.VersionedSinceUs != that.VersionedSinceUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1531,6 +1535,13 @@ func (m *BucketConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VersionedSinceUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionedSinceUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Quota != nil {
 		size, err := m.Quota.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2356,6 +2367,9 @@ func (m *BucketConfig) SizeVT() (n int) {
 	if m.Quota != nil {
 		l = m.Quota.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VersionedSinceUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VersionedSinceUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3744,6 +3758,25 @@ func (m *BucketConfig) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionedSinceUs", wireType)
+			}
+			m.VersionedSinceUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionedSinceUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -955,6 +955,7 @@ type Command struct {
 	//	*Command_RejectRequest
 	//	*Command_InheritTokens
 	//	*Command_BackfillUsage
+	//	*Command_RollBackKeys
 	//	*Command_ResumeRange
 	//	*Command_MoveChunk
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
@@ -1190,6 +1191,15 @@ func (x *Command) GetBackfillUsage() *Empty {
 	return nil
 }
 
+func (x *Command) GetRollBackKeys() *RollBackKeys {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RollBackKeys); ok {
+			return x.RollBackKeys
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResumeRange() *ResumeRange {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_ResumeRange); ok {
@@ -1322,6 +1332,10 @@ type Command_BackfillUsage struct {
 	BackfillUsage *Empty `protobuf:"bytes,70,opt,name=backfill_usage,json=backfillUsage,proto3,oneof"`
 }
 
+type Command_RollBackKeys struct {
+	RollBackKeys *RollBackKeys `protobuf:"bytes,71,opt,name=roll_back_keys,json=rollBackKeys,proto3,oneof"`
+}
+
 type Command_ResumeRange struct {
 	ResumeRange *ResumeRange `protobuf:"bytes,50,opt,name=resume_range,json=resumeRange,proto3,oneof"`
 }
@@ -1365,6 +1379,8 @@ func (*Command_RejectRequest) isCommand_Operation() {}
 func (*Command_InheritTokens) isCommand_Operation() {}
 
 func (*Command_BackfillUsage) isCommand_Operation() {}
+
+func (*Command_RollBackKeys) isCommand_Operation() {}
 
 func (*Command_ResumeRange) isCommand_Operation() {}
 
@@ -2172,7 +2188,7 @@ func (x *MoveChunk) GetReencodingUptimeUs() int64 {
 }
 
 // ExpireRecords advances the commit floor like AdvanceFloor, and drops the expired tokens and fences
-// among a bounded number of records from cursor.
+// among a bounded number of records from cursor. From cluster version 3, a cursor in the trace column selects traces instead.
 type ExpireRecords struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cursor        []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -2290,7 +2306,8 @@ type Outcome struct {
 	RangeEndKey     []byte `protobuf:"bytes,5,opt,name=range_end_key,json=rangeEndKey,proto3" json:"range_end_key,omitempty"`
 	SourceVersionId string `protobuf:"bytes,10,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
 	// commit_part with a token: the part, without its write ID and volumes.
-	Part          *Part `protobuf:"bytes,11,opt,name=part,proto3" json:"part,omitempty"`
+	Part          *Part            `protobuf:"bytes,11,opt,name=part,proto3" json:"part,omitempty"`
+	Rollback      *RollbackOutcome `protobuf:"bytes,71,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2370,6 +2387,13 @@ func (x *Outcome) GetSourceVersionId() string {
 func (x *Outcome) GetPart() *Part {
 	if x != nil {
 		return x.Part
+	}
+	return nil
+}
+
+func (x *Outcome) GetRollback() *RollbackOutcome {
+	if x != nil {
+		return x.Rollback
 	}
 	return nil
 }
@@ -2598,6 +2622,7 @@ type Query struct {
 	//	*Query_CheckChunks
 	//	*Query_ScanTokens
 	//	*Query_GetUsage
+	//	*Query_PlanRollback
 	//	*Query_CheckGarbage
 	//	*Query_FindOutcome
 	Operation     isQuery_Operation `protobuf_oneof:"operation"`
@@ -2696,6 +2721,15 @@ func (x *Query) GetGetUsage() *GetUsage {
 	return nil
 }
 
+func (x *Query) GetPlanRollback() *PlanRollback {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_PlanRollback); ok {
+			return x.PlanRollback
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetCheckGarbage() *CheckGarbage {
 	if x != nil {
 		if x, ok := x.Operation.(*Query_CheckGarbage); ok {
@@ -2743,6 +2777,10 @@ type Query_GetUsage struct {
 	GetUsage *GetUsage `protobuf:"bytes,70,opt,name=get_usage,json=getUsage,proto3,oneof"`
 }
 
+type Query_PlanRollback struct {
+	PlanRollback *PlanRollback `protobuf:"bytes,71,opt,name=plan_rollback,json=planRollback,proto3,oneof"`
+}
+
 type Query_CheckGarbage struct {
 	CheckGarbage *CheckGarbage `protobuf:"bytes,50,opt,name=check_garbage,json=checkGarbage,proto3,oneof"`
 }
@@ -2763,6 +2801,8 @@ func (*Query_CheckChunks) isQuery_Operation() {}
 func (*Query_ScanTokens) isQuery_Operation() {}
 
 func (*Query_GetUsage) isQuery_Operation() {}
+
+func (*Query_PlanRollback) isQuery_Operation() {}
 
 func (*Query_CheckGarbage) isQuery_Operation() {}
 
@@ -3670,12 +3710,13 @@ type QueryResult struct {
 	Parts           []*Part `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
 	HasMoreParts    bool    `protobuf:"varint,9,opt,name=has_more_parts,json=hasMoreParts,proto3" json:"has_more_parts,omitempty"`
 	// get_object: when the version was committed. 0 from the second release.
-	CreatedUptimeUs int64        `protobuf:"varint,21,opt,name=created_uptime_us,json=createdUptimeUs,proto3" json:"created_uptime_us,omitempty"`
-	Upload          *Upload      `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
-	List            *ListResult  `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
-	ChunkStates     []ChunkState `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
-	TokenPage       *TokenPage   `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
-	UsagePage       *UsagePage   `protobuf:"bytes,70,opt,name=usage_page,json=usagePage,proto3" json:"usage_page,omitempty"`
+	CreatedUptimeUs int64         `protobuf:"varint,21,opt,name=created_uptime_us,json=createdUptimeUs,proto3" json:"created_uptime_us,omitempty"`
+	Upload          *Upload       `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
+	List            *ListResult   `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
+	ChunkStates     []ChunkState  `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
+	TokenPage       *TokenPage    `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
+	UsagePage       *UsagePage    `protobuf:"bytes,70,opt,name=usage_page,json=usagePage,proto3" json:"usage_page,omitempty"`
+	RollbackPlan    *RollbackPlan `protobuf:"bytes,71,opt,name=rollback_plan,json=rollbackPlan,proto3" json:"rollback_plan,omitempty"`
 	// check_garbage: the digest of each record and its chunks, or an empty one if there is no such record.
 	GarbageDigests [][]byte `protobuf:"bytes,50,rep,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
 	Outcome        *Outcome `protobuf:"bytes,20,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -3818,6 +3859,13 @@ func (x *QueryResult) GetUsagePage() *UsagePage {
 	return nil
 }
 
+func (x *QueryResult) GetRollbackPlan() *RollbackPlan {
+	if x != nil {
+		return x.RollbackPlan
+	}
+	return nil
+}
+
 func (x *QueryResult) GetGarbageDigests() [][]byte {
 	if x != nil {
 		return x.GarbageDigests
@@ -3837,7 +3885,7 @@ var File_object_proto protoreflect.FileDescriptor
 const file_object_proto_rawDesc = "" +
 	"\n" +
 	"\fobject.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x80\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x80\x01\n" +
 	"\bChecksum\x12;\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\talgorithm\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12!\n" +
@@ -3894,7 +3942,7 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xe3\f\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xa5\r\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -3919,7 +3967,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0fapply_lifecycle\x18\x12 \x01(\v2\x1a.rangestore.ApplyLifecycleH\x00R\x0eapplyLifecycle\x12:\n" +
 	"\x0ereject_request\x18\x13 \x01(\v2\x11.rangestore.ErrorH\x00R\rrejectRequest\x12A\n" +
 	"\x0einherit_tokens\x18\x14 \x01(\v2\x18.rangestore.TokenRecordsH\x00R\rinheritTokens\x12:\n" +
-	"\x0ebackfill_usage\x18F \x01(\v2\x11.rangestore.EmptyH\x00R\rbackfillUsage\x12<\n" +
+	"\x0ebackfill_usage\x18F \x01(\v2\x11.rangestore.EmptyH\x00R\rbackfillUsage\x12@\n" +
+	"\x0eroll_back_keys\x18G \x01(\v2\x18.rangestore.RollBackKeysH\x00R\frollBackKeys\x12<\n" +
 	"\fresume_range\x182 \x01(\v2\x17.rangestore.ResumeRangeH\x00R\vresumeRange\x126\n" +
 	"\n" +
 	"move_chunk\x18< \x01(\v2\x15.rangestore.MoveChunkH\x00R\tmoveChunk\x120\n" +
@@ -3991,7 +4040,7 @@ const file_object_proto_rawDesc = "" +
 	"floorLagUs\"?\n" +
 	"\x0eApplyLifecycle\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
-	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\"\xac\x02\n" +
+	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\"\xe5\x02\n" +
 	"\aOutcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -4002,7 +4051,8 @@ const file_object_proto_rawDesc = "" +
 	"\rrange_end_key\x18\x05 \x01(\fR\vrangeEndKey\x12*\n" +
 	"\x11source_version_id\x18\n" +
 	" \x01(\tR\x0fsourceVersionId\x12$\n" +
-	"\x04part\x18\v \x01(\v2\x10.rangestore.PartR\x04part\"_\n" +
+	"\x04part\x18\v \x01(\v2\x10.rangestore.PartR\x04part\x127\n" +
+	"\brollback\x18G \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\"_\n" +
 	"\vTokenRecord\x12\x1d\n" +
 	"\n" +
 	"object_key\x18\x01 \x01(\fR\tobjectKey\x12\x19\n" +
@@ -4017,7 +4067,7 @@ const file_object_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\x03 \x01(\fR\n" +
-	"nextSuffix\"\xd7\x03\n" +
+	"nextSuffix\"\x98\x04\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x15.rangestore.GetObjectH\x00R\tgetObject\x123\n" +
@@ -4027,6 +4077,7 @@ const file_object_proto_rawDesc = "" +
 	"\vscan_tokens\x18\x05 \x01(\v2\x16.rangestore.ScanTokensH\x00R\n" +
 	"scanTokens\x123\n" +
 	"\tget_usage\x18F \x01(\v2\x14.rangestore.GetUsageH\x00R\bgetUsage\x12?\n" +
+	"\rplan_rollback\x18G \x01(\v2\x18.rangestore.PlanRollbackH\x00R\fplanRollback\x12?\n" +
 	"\rcheck_garbage\x182 \x01(\v2\x18.rangestore.CheckGarbageH\x00R\fcheckGarbage\x12=\n" +
 	"\ffind_outcome\x18\n" +
 	" \x01(\v2\x18.rangestore.RequestTokenH\x00R\vfindOutcomeB\v\n" +
@@ -4109,7 +4160,7 @@ const file_object_proto_rawDesc = "" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\x120\n" +
 	"\x14reencoding_uptime_us\x18\x03 \x01(\x03R\x12reencodingUptimeUs\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xf2\x05\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xb1\x06\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -4130,7 +4181,8 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"token_page\x18\r \x01(\v2\x15.rangestore.TokenPageR\ttokenPage\x124\n" +
 	"\n" +
-	"usage_page\x18F \x01(\v2\x15.rangestore.UsagePageR\tusagePage\x12'\n" +
+	"usage_page\x18F \x01(\v2\x15.rangestore.UsagePageR\tusagePage\x12=\n" +
+	"\rrollback_plan\x18G \x01(\v2\x18.rangestore.RollbackPlanR\frollbackPlan\x12'\n" +
 	"\x0fgarbage_digests\x182 \x03(\fR\x0egarbageDigests\x12-\n" +
 	"\aoutcome\x18\x14 \x01(\v2\x13.rangestore.OutcomeR\aoutcome*\xcb\x01\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
@@ -4230,10 +4282,14 @@ var file_object_proto_goTypes = []any{
 	(*Empty)(nil),            // 54: rangestore.Empty
 	(*BucketConfig)(nil),     // 55: rangestore.BucketConfig
 	(*Error)(nil),            // 56: rangestore.Error
-	(*ResumeRange)(nil),      // 57: rangestore.ResumeRange
-	(Versioning)(0),          // 58: rangestore.Versioning
-	(*GetUsage)(nil),         // 59: rangestore.GetUsage
-	(*UsagePage)(nil),        // 60: rangestore.UsagePage
+	(*RollBackKeys)(nil),     // 57: rangestore.RollBackKeys
+	(*ResumeRange)(nil),      // 58: rangestore.ResumeRange
+	(Versioning)(0),          // 59: rangestore.Versioning
+	(*RollbackOutcome)(nil),  // 60: rangestore.RollbackOutcome
+	(*GetUsage)(nil),         // 61: rangestore.GetUsage
+	(*PlanRollback)(nil),     // 62: rangestore.PlanRollback
+	(*UsagePage)(nil),        // 63: rangestore.UsagePage
+	(*RollbackPlan)(nil),     // 64: rangestore.RollbackPlan
 }
 var file_object_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -4269,65 +4325,69 @@ var file_object_proto_depIdxs = []int32{
 	56, // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
 	33, // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
 	54, // 32: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
-	57, // 33: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
-	28, // 34: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
-	8,  // 35: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	9,  // 36: rangestore.PutObject.part:type_name -> rangestore.Part
-	8,  // 37: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	5,  // 38: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	9,  // 39: rangestore.CommitPart.part:type_name -> rangestore.Part
-	18, // 40: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	18, // 41: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	5,  // 42: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	10, // 43: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	10, // 44: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	7,  // 45: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	10, // 46: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,  // 47: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	10, // 48: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	52, // 49: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	26, // 50: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	47, // 51: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	56, // 52: rangestore.Outcome.error:type_name -> rangestore.Error
-	11, // 53: rangestore.Outcome.version:type_name -> rangestore.Version
-	58, // 54: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	9,  // 55: rangestore.Outcome.part:type_name -> rangestore.Part
-	32, // 56: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	32, // 57: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	40, // 58: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	41, // 59: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	43, // 60: rangestore.Query.list:type_name -> rangestore.List
-	48, // 61: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	34, // 62: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	59, // 63: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	49, // 64: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	12, // 65: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	56, // 66: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	10, // 67: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	39, // 68: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	5,  // 69: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	3,  // 70: rangestore.List.kind:type_name -> rangestore.ListKind
-	10, // 71: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,  // 72: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	44, // 73: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	46, // 74: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	47, // 75: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	26, // 76: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	56, // 77: rangestore.QueryResult.error:type_name -> rangestore.Error
-	11, // 78: rangestore.QueryResult.version:type_name -> rangestore.Version
-	58, // 79: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	9,  // 80: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	42, // 81: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	45, // 82: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,  // 83: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	35, // 84: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	60, // 85: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	31, // 86: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	57, // 33: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
+	58, // 34: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	28, // 35: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
+	8,  // 36: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	9,  // 37: rangestore.PutObject.part:type_name -> rangestore.Part
+	8,  // 38: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	5,  // 39: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	9,  // 40: rangestore.CommitPart.part:type_name -> rangestore.Part
+	18, // 41: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	18, // 42: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	5,  // 43: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	10, // 44: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	10, // 45: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	7,  // 46: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	10, // 47: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,  // 48: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	10, // 49: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	52, // 50: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	26, // 51: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	47, // 52: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	56, // 53: rangestore.Outcome.error:type_name -> rangestore.Error
+	11, // 54: rangestore.Outcome.version:type_name -> rangestore.Version
+	59, // 55: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	9,  // 56: rangestore.Outcome.part:type_name -> rangestore.Part
+	60, // 57: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	32, // 58: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	32, // 59: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	40, // 60: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	41, // 61: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	43, // 62: rangestore.Query.list:type_name -> rangestore.List
+	48, // 63: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	34, // 64: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	61, // 65: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	62, // 66: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	49, // 67: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	12, // 68: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	56, // 69: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	10, // 70: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	39, // 71: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	5,  // 72: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	3,  // 73: rangestore.List.kind:type_name -> rangestore.ListKind
+	10, // 74: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,  // 75: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	44, // 76: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	46, // 77: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	47, // 78: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	26, // 79: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	56, // 80: rangestore.QueryResult.error:type_name -> rangestore.Error
+	11, // 81: rangestore.QueryResult.version:type_name -> rangestore.Version
+	59, // 82: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	9,  // 83: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	42, // 84: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	45, // 85: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,  // 86: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	35, // 87: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	63, // 88: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	64, // 89: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	31, // 90: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -4337,6 +4397,7 @@ func file_object_proto_init() {
 	}
 	file_bucket_proto_init()
 	file_common_proto_init()
+	file_rollback_proto_init()
 	file_usage_proto_init()
 	file_witness_proto_init()
 	file_object_proto_msgTypes[9].OneofWrappers = []any{
@@ -4358,6 +4419,7 @@ func file_object_proto_init() {
 		(*Command_RejectRequest)(nil),
 		(*Command_InheritTokens)(nil),
 		(*Command_BackfillUsage)(nil),
+		(*Command_RollBackKeys)(nil),
 		(*Command_ResumeRange)(nil),
 		(*Command_MoveChunk)(nil),
 	}
@@ -4369,6 +4431,7 @@ func file_object_proto_init() {
 		(*Query_CheckChunks)(nil),
 		(*Query_ScanTokens)(nil),
 		(*Query_GetUsage)(nil),
+		(*Query_PlanRollback)(nil),
 		(*Query_CheckGarbage)(nil),
 		(*Query_FindOutcome)(nil),
 	}

@@ -53,6 +53,11 @@ type ObjectRangeState struct {
 	HasExceededQuotas bool `protobuf:"varint,12,opt,name=has_exceeded_quotas,json=hasExceededQuotas,proto3" json:"has_exceeded_quotas,omitempty"`
 	// Every part that a quota has refused began before this uptime.
 	QuotaFenceEndUptimeUs int64 `protobuf:"varint,13,opt,name=quota_fence_end_uptime_us,json=quotaFenceEndUptimeUs,proto3" json:"quota_fence_end_uptime_us,omitempty"`
+	// A share record has been written.
+	HasSharedContent bool `protobuf:"varint,14,opt,name=has_shared_content,json=hasSharedContent,proto3" json:"has_shared_content,omitempty"`
+	// Versions that were removed before this wall time may have left no trace. Set when format_version reaches 3.
+	TraceStartUs    int64  `protobuf:"varint,15,opt,name=trace_start_us,json=traceStartUs,proto3" json:"trace_start_us,omitempty"`
+	TraceWriteCount uint64 `protobuf:"varint,16,opt,name=trace_write_count,json=traceWriteCount,proto3" json:"trace_write_count,omitempty"`
 	// For write IDs that began in these intervals, a missing record proves nothing. Sorted and disjoint.
 	Quarantines   []*UptimeInterval `protobuf:"bytes,50,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -194,6 +199,27 @@ func (x *ObjectRangeState) GetQuotaFenceEndUptimeUs() int64 {
 	return 0
 }
 
+func (x *ObjectRangeState) GetHasSharedContent() bool {
+	if x != nil {
+		return x.HasSharedContent
+	}
+	return false
+}
+
+func (x *ObjectRangeState) GetTraceStartUs() int64 {
+	if x != nil {
+		return x.TraceStartUs
+	}
+	return 0
+}
+
+func (x *ObjectRangeState) GetTraceWriteCount() uint64 {
+	if x != nil {
+		return x.TraceWriteCount
+	}
+	return 0
+}
+
 func (x *ObjectRangeState) GetQuarantines() []*UptimeInterval {
 	if x != nil {
 		return x.Quarantines
@@ -210,8 +236,10 @@ type VersionDetails struct {
 	RetentionEndUptimeUs int64 `protobuf:"varint,3,opt,name=retention_end_uptime_us,json=retentionEndUptimeUs,proto3" json:"retention_end_uptime_us,omitempty"`
 	// What the client asked for, if the bucket's default has raised that to attributes.retention. From cluster version 3.
 	RequestedRetention *Retention `protobuf:"bytes,4,opt,name=requested_retention,json=requestedRetention,proto3" json:"requested_retention,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A rollback has created the version from the content of another. From cluster version 3.
+	IsRestored    bool `protobuf:"varint,20,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionDetails) Reset() {
@@ -270,6 +298,13 @@ func (x *VersionDetails) GetRequestedRetention() *Retention {
 		return x.RequestedRetention
 	}
 	return nil
+}
+
+func (x *VersionDetails) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
 }
 
 type UploadRecord struct {
@@ -549,7 +584,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\rwitness.proto\"\xc6\x05\n" +
+	"rangestore\x1a\fobject.proto\x1a\rwitness.proto\"\xc6\x06\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -566,15 +601,20 @@ const file_object_record_proto_rawDesc = "" +
 	" \x01(\bR\x0fhasNonliveHeads\x12!\n" +
 	"\fusage_cursor\x18\v \x01(\fR\vusageCursor\x12.\n" +
 	"\x13has_exceeded_quotas\x18\f \x01(\bR\x11hasExceededQuotas\x128\n" +
-	"\x19quota_fence_end_uptime_us\x18\r \x01(\x03R\x15quotaFenceEndUptimeUs\x12<\n" +
-	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\"\xff\x01\n" +
+	"\x19quota_fence_end_uptime_us\x18\r \x01(\x03R\x15quotaFenceEndUptimeUs\x12,\n" +
+	"\x12has_shared_content\x18\x0e \x01(\bR\x10hasSharedContent\x12$\n" +
+	"\x0etrace_start_us\x18\x0f \x01(\x03R\ftraceStartUs\x12*\n" +
+	"\x11trace_write_count\x18\x10 \x01(\x04R\x0ftraceWriteCount\x12<\n" +
+	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\"\xa0\x02\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
 	"attributes\x120\n" +
 	"\bchecksum\x18\x02 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\x125\n" +
 	"\x17retention_end_uptime_us\x18\x03 \x01(\x03R\x14retentionEndUptimeUs\x12F\n" +
-	"\x13requested_retention\x18\x04 \x01(\v2\x15.rangestore.RetentionR\x12requestedRetention\"\xf8\x01\n" +
+	"\x13requested_retention\x18\x04 \x01(\v2\x15.rangestore.RetentionR\x12requestedRetention\x12\x1f\n" +
+	"\vis_restored\x18\x14 \x01(\bR\n" +
+	"isRestored\"\xf8\x01\n" +
 	"\fUploadRecord\x12&\n" +
 	"\x0finitiated_at_us\x18\x01 \x01(\x03R\rinitiatedAtUs\x12.\n" +
 	"\x13initiated_uptime_us\x18\x02 \x01(\x03R\x11initiatedUptimeUs\x124\n" +

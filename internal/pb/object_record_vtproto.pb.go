@@ -38,6 +38,9 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.HasNonliveHeads = m.HasNonliveHeads
 	r.HasExceededQuotas = m.HasExceededQuotas
 	r.QuotaFenceEndUptimeUs = m.QuotaFenceEndUptimeUs
+	r.HasSharedContent = m.HasSharedContent
+	r.TraceStartUs = m.TraceStartUs
+	r.TraceWriteCount = m.TraceWriteCount
 	if rhs := m.UsageCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -70,6 +73,7 @@ func (m *VersionDetails) CloneVT() *VersionDetails {
 	r.Checksum = m.Checksum.CloneVT()
 	r.RetentionEndUptimeUs = m.RetentionEndUptimeUs
 	r.RequestedRetention = m.RequestedRetention.CloneVT()
+	r.IsRestored = m.IsRestored
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -221,6 +225,15 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	if this.QuotaFenceEndUptimeUs != that.QuotaFenceEndUptimeUs {
 		return false
 	}
+	if this.HasSharedContent != that.HasSharedContent {
+		return false
+	}
+	if this.TraceStartUs != that.TraceStartUs {
+		return false
+	}
+	if this.TraceWriteCount != that.TraceWriteCount {
+		return false
+	}
 	if this.UnverifiedOffsetUs != that.UnverifiedOffsetUs {
 		return false
 	}
@@ -270,6 +283,9 @@ func (this *VersionDetails) EqualVT(that *VersionDetails) bool {
 		return false
 	}
 	if !this.RequestedRetention.EqualVT(that.RequestedRetention) {
+		return false
+	}
+	if this.IsRestored != that.IsRestored {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -449,6 +465,28 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.TraceWriteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TraceWriteCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.TraceStartUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TraceStartUs))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.HasSharedContent {
+		i--
+		if m.HasSharedContent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.QuotaFenceEndUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaFenceEndUptimeUs))
 		i--
@@ -558,6 +596,18 @@ func (m *VersionDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRestored {
+		i--
+		if m.IsRestored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.RequestedRetention != nil {
 		size, err := m.RequestedRetention.MarshalToSizedBufferVT(dAtA[:i])
@@ -883,6 +933,15 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if m.QuotaFenceEndUptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuotaFenceEndUptimeUs))
 	}
+	if m.HasSharedContent {
+		n += 2
+	}
+	if m.TraceStartUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TraceStartUs))
+	}
+	if m.TraceWriteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TraceWriteCount))
+	}
 	if m.UnverifiedOffsetUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnverifiedOffsetUs))
 	}
@@ -919,6 +978,9 @@ func (m *VersionDetails) SizeVT() (n int) {
 	if m.RequestedRetention != nil {
 		l = m.RequestedRetention.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRestored {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1309,6 +1371,64 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSharedContent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSharedContent = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TraceStartUs", wireType)
+			}
+			m.TraceStartUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TraceStartUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TraceWriteCount", wireType)
+			}
+			m.TraceWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TraceWriteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)
@@ -1559,6 +1679,26 @@ func (m *VersionDetails) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -446,6 +446,15 @@ func (m *Command_BackfillUsage) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_RollBackKeys) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_RollBackKeys)(nil)
+	}
+	r := new(Command_RollBackKeys)
+	r.RollBackKeys = m.RollBackKeys.CloneVT()
+	return r
+}
+
 func (m *Command_ResumeRange) CloneVT() isCommand_Operation {
 	if m == nil {
 		return (*Command_ResumeRange)(nil)
@@ -832,6 +841,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.Versioning = m.Versioning
 	r.SourceVersionId = m.SourceVersionId
 	r.Part = m.Part.CloneVT()
+	r.Rollback = m.Rollback.CloneVT()
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1031,6 +1041,15 @@ func (m *Query_GetUsage) CloneVT() isQuery_Operation {
 	}
 	r := new(Query_GetUsage)
 	r.GetUsage = m.GetUsage.CloneVT()
+	return r
+}
+
+func (m *Query_PlanRollback) CloneVT() isQuery_Operation {
+	if m == nil {
+		return (*Query_PlanRollback)(nil)
+	}
+	r := new(Query_PlanRollback)
+	r.PlanRollback = m.PlanRollback.CloneVT()
 	return r
 }
 
@@ -1404,6 +1423,7 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.List = m.List.CloneVT()
 	r.TokenPage = m.TokenPage.CloneVT()
 	r.UsagePage = m.UsagePage.CloneVT()
+	r.RollbackPlan = m.RollbackPlan.CloneVT()
 	r.Outcome = m.Outcome.CloneVT()
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*Part, len(rhs))
@@ -2296,6 +2316,31 @@ func (this *Command_BackfillUsage) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_RollBackKeys) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_RollBackKeys)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RollBackKeys, that.RollBackKeys; p != q {
+		if p == nil {
+			p = &RollBackKeys{}
+		}
+		if q == nil {
+			q = &RollBackKeys{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *PutObject) EqualVT(that *PutObject) bool {
 	if this == that {
 		return true
@@ -2752,6 +2797,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 	if !this.Part.EqualVT(that.Part) {
 		return false
 	}
+	if !this.Rollback.EqualVT(that.Rollback) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3096,6 +3144,31 @@ func (this *Query_GetUsage) EqualVT(thatIface isQuery_Operation) bool {
 		}
 		if q == nil {
 			q = &GetUsage{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Query_PlanRollback) EqualVT(thatIface isQuery_Operation) bool {
+	that, ok := thatIface.(*Query_PlanRollback)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PlanRollback, that.PlanRollback; p != q {
+		if p == nil {
+			p = &PlanRollback{}
+		}
+		if q == nil {
+			q = &PlanRollback{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3585,6 +3658,9 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 		}
 	}
 	if !this.UsagePage.EqualVT(that.UsagePage) {
+		return false
+	}
+	if !this.RollbackPlan.EqualVT(that.RollbackPlan) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4708,6 +4784,27 @@ func (m *Command_BackfillUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_RollBackKeys) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RollBackKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RollBackKeys != nil {
+		size, err := m.RollBackKeys.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
 func (m *PutObject) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5578,6 +5675,18 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rollback != nil {
+		size, err := m.Rollback.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.Part != nil {
 		size, err := m.Part.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6030,6 +6139,27 @@ func (m *Query_GetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Query_PlanRollback) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_PlanRollback) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PlanRollback != nil {
+		size, err := m.PlanRollback.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
 	}
 	return len(dAtA) - i, nil
 }
@@ -6865,6 +6995,18 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RollbackPlan != nil {
+		size, err := m.RollbackPlan.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.UsagePage != nil {
 		size, err := m.UsagePage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7548,6 +7690,18 @@ func (m *Command_BackfillUsage) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_RollBackKeys) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RollBackKeys != nil {
+		l = m.RollBackKeys.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *PutObject) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7891,6 +8045,10 @@ func (m *Outcome) SizeVT() (n int) {
 		l = m.Part.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Rollback != nil {
+		l = m.Rollback.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8076,6 +8234,18 @@ func (m *Query_GetUsage) SizeVT() (n int) {
 	_ = l
 	if m.GetUsage != nil {
 		l = m.GetUsage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Query_PlanRollback) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PlanRollback != nil {
+		l = m.PlanRollback.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -8460,6 +8630,10 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.UsagePage != nil {
 		l = m.UsagePage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RollbackPlan != nil {
+		l = m.RollbackPlan.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -11076,6 +11250,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_BackfillUsage{BackfillUsage: v}
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RollBackKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_RollBackKeys); ok {
+				if err := oneof.RollBackKeys.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RollBackKeys{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_RollBackKeys{RollBackKeys: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13304,6 +13519,42 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rollback", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Rollback == nil {
+				m.Rollback = &RollbackOutcome{}
+			}
+			if err := m.Rollback.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14157,6 +14408,47 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Query_GetUsage{GetUsage: v}
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanRollback", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Query_PlanRollback); ok {
+				if err := oneof.PlanRollback.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PlanRollback{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Query_PlanRollback{PlanRollback: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -16686,6 +16978,42 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				m.UsagePage = &UsagePage{}
 			}
 			if err := m.UsagePage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RollbackPlan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RollbackPlan == nil {
+				m.RollbackPlan = &RollbackPlan{}
+			}
+			if err := m.RollbackPlan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

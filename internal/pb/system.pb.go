@@ -1320,6 +1320,7 @@ type ControlRequest struct {
 	//	*ControlRequest_CheckSafeToStop
 	//	*ControlRequest_ListWitnesses
 	//	*ControlRequest_ConfirmClock
+	//	*ControlRequest_RollBackKeys
 	//	*ControlRequest_RecordKeyUses
 	Operation isControlRequest_Operation `protobuf_oneof:"operation"`
 	// Random, and the same on every retry of update_settings, change_access_key or set_node_state,
@@ -1514,6 +1515,15 @@ func (x *ControlRequest) GetConfirmClock() *ConfirmClock {
 	return nil
 }
 
+func (x *ControlRequest) GetRollBackKeys() *RollbackRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_RollBackKeys); ok {
+			return x.RollBackKeys
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetRecordKeyUses() *KeyUses {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_RecordKeyUses); ok {
@@ -1626,6 +1636,11 @@ type ControlRequest_ConfirmClock struct {
 	ConfirmClock *ConfirmClock `protobuf:"bytes,40,opt,name=confirm_clock,json=confirmClock,proto3,oneof"`
 }
 
+type ControlRequest_RollBackKeys struct {
+	// Returns rollback.
+	RollBackKeys *RollbackRequest `protobuf:"bytes,181,opt,name=roll_back_keys,json=rollBackKeys,proto3,oneof"`
+}
+
 type ControlRequest_RecordKeyUses struct {
 	// From cluster version 3.
 	RecordKeyUses *KeyUses `protobuf:"bytes,170,opt,name=record_key_uses,json=recordKeyUses,proto3,oneof"`
@@ -1662,6 +1677,8 @@ func (*ControlRequest_CheckSafeToStop) isControlRequest_Operation() {}
 func (*ControlRequest_ListWitnesses) isControlRequest_Operation() {}
 
 func (*ControlRequest_ConfirmClock) isControlRequest_Operation() {}
+
+func (*ControlRequest_RollBackKeys) isControlRequest_Operation() {}
 
 func (*ControlRequest_RecordKeyUses) isControlRequest_Operation() {}
 
@@ -2400,6 +2417,7 @@ type ControlResponse struct {
 	NextKey           []byte             `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	StopSafety        *StopSafety        `protobuf:"bytes,11,opt,name=stop_safety,json=stopSafety,proto3" json:"stop_safety,omitempty"`
 	Witnesses         *WitnessList       `protobuf:"bytes,50,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Rollback          *RollbackOutcome   `protobuf:"bytes,181,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	ClockConfirmation *ClockConfirmation `protobuf:"bytes,40,opt,name=clock_confirmation,json=clockConfirmation,proto3" json:"clock_confirmation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -2522,6 +2540,13 @@ func (x *ControlResponse) GetStopSafety() *StopSafety {
 func (x *ControlResponse) GetWitnesses() *WitnessList {
 	if x != nil {
 		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetRollback() *RollbackOutcome {
+	if x != nil {
+		return x.Rollback
 	}
 	return nil
 }
@@ -3625,7 +3650,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x0erollback.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -3741,7 +3766,7 @@ const file_system_proto_rawDesc = "" +
 	"handlingUs\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xad\t\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xf3\t\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -3763,7 +3788,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0eset_node_state\x18\f \x01(\v2\x18.rangestore.SetNodeStateH\x00R\fsetNodeState\x12-\n" +
 	"\x12check_safe_to_stop\x18\r \x01(\tH\x00R\x0fcheckSafeToStop\x12'\n" +
 	"\x0elist_witnesses\x182 \x01(\rH\x00R\rlistWitnesses\x12?\n" +
-	"\rconfirm_clock\x18( \x01(\v2\x18.rangestore.ConfirmClockH\x00R\fconfirmClock\x12>\n" +
+	"\rconfirm_clock\x18( \x01(\v2\x18.rangestore.ConfirmClockH\x00R\fconfirmClock\x12D\n" +
+	"\x0eroll_back_keys\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackRequestH\x00R\frollBackKeys\x12>\n" +
 	"\x0frecord_key_uses\x18\xaa\x01 \x01(\v2\x13.rangestore.KeyUsesH\x00R\rrecordKeyUses\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
@@ -3828,7 +3854,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xee\x05\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xa8\x06\n" +
 	"\x0fControlResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1d.rangestore.HeartbeatResponseR\theartbeat\x121\n" +
@@ -3845,7 +3871,8 @@ const file_system_proto_rawDesc = "" +
 	" \x01(\fR\anextKey\x127\n" +
 	"\vstop_safety\x18\v \x01(\v2\x16.rangestore.StopSafetyR\n" +
 	"stopSafety\x125\n" +
-	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\x12L\n" +
+	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\x128\n" +
+	"\brollback\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12L\n" +
 	"\x12clock_confirmation\x18( \x01(\v2\x1d.rangestore.ClockConfirmationR\x11clockConfirmation\"\xe2\x02\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
@@ -4019,123 +4046,127 @@ var file_system_proto_goTypes = []any{
 	(*VolumeControlRequest)(nil),  // 48: rangestore.VolumeControlRequest
 	(*Empty)(nil),                 // 49: rangestore.Empty
 	(*ConfirmClock)(nil),          // 50: rangestore.ConfirmClock
-	(*BucketRequester)(nil),       // 51: rangestore.BucketRequester
-	(*VolumeStatus)(nil),          // 52: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 53: rangestore.Redundancy
-	(*Error)(nil),                 // 54: rangestore.Error
-	(*RangeLocation)(nil),         // 55: rangestore.RangeLocation
-	(*Bucket)(nil),                // 56: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 57: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 58: rangestore.WitnessList
-	(*ClockConfirmation)(nil),     // 59: rangestore.ClockConfirmation
-	(*CommandTime)(nil),           // 60: rangestore.CommandTime
-	(*Volume)(nil),                // 61: rangestore.Volume
+	(*RollbackRequest)(nil),       // 51: rangestore.RollbackRequest
+	(*BucketRequester)(nil),       // 52: rangestore.BucketRequester
+	(*VolumeStatus)(nil),          // 53: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 54: rangestore.Redundancy
+	(*Error)(nil),                 // 55: rangestore.Error
+	(*RangeLocation)(nil),         // 56: rangestore.RangeLocation
+	(*Bucket)(nil),                // 57: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 58: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 59: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 60: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 61: rangestore.ClockConfirmation
+	(*CommandTime)(nil),           // 62: rangestore.CommandTime
+	(*Volume)(nil),                // 63: rangestore.Volume
 }
 var file_system_proto_depIdxs = []int32{
-	3,  // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
-	4,  // 1: rangestore.KeyUses.keys:type_name -> rangestore.AccessKey
-	0,  // 2: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
-	35, // 3: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
-	36, // 4: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
-	8,  // 5: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
-	7,  // 6: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
-	37, // 7: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
-	38, // 8: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
-	34, // 9: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
-	6,  // 10: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,  // 11: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	39, // 12: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
-	6,  // 13: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	40, // 14: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	41, // 15: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	42, // 16: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,  // 17: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	43, // 18: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	11, // 19: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,  // 20: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	44, // 21: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	45, // 22: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	46, // 23: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	10, // 24: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	13, // 25: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	47, // 26: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	48, // 27: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	15, // 28: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	49, // 29: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	49, // 30: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	42, // 31: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	16, // 32: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	49, // 33: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	49, // 34: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	17, // 35: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	18, // 36: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	50, // 37: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	5,  // 38: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	51, // 39: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	42, // 40: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,  // 41: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,  // 42: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,  // 43: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,  // 44: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,  // 45: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,  // 46: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,  // 47: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,  // 48: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19, // 49: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,  // 50: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	52, // 51: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20, // 52: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	43, // 53: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	53, // 54: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	19, // 55: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	54, // 56: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12, // 57: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	55, // 58: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	56, // 59: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	57, // 60: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	42, // 61: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,  // 62: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21, // 63: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	40, // 64: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22, // 65: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	58, // 66: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	59, // 67: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	43, // 68: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	42, // 69: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	6,  // 70: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,  // 71: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	56, // 72: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	54, // 73: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	47, // 74: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	60, // 75: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	51, // 76: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,  // 77: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	61, // 78: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	49, // 79: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	43, // 80: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15, // 81: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	42, // 82: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16, // 83: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29, // 84: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,  // 85: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18, // 86: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27, // 87: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28, // 88: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,  // 89: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	32, // 90: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	49, // 91: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	54, // 92: rangestore.SystemResult.error:type_name -> rangestore.Error
-	56, // 93: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	61, // 94: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24, // 95: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,  // 96: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25, // 97: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26, // 98: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
+	4,   // 1: rangestore.KeyUses.keys:type_name -> rangestore.AccessKey
+	0,   // 2: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
+	35,  // 3: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
+	36,  // 4: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	8,   // 5: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
+	7,   // 6: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
+	37,  // 7: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
+	38,  // 8: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
+	34,  // 9: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
+	6,   // 10: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,   // 11: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	39,  // 12: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
+	6,   // 13: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	40,  // 14: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	41,  // 15: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	42,  // 16: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,   // 17: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	43,  // 18: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	11,  // 19: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,   // 20: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	44,  // 21: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	45,  // 22: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	46,  // 23: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	10,  // 24: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	13,  // 25: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	47,  // 26: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	48,  // 27: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	15,  // 28: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	49,  // 29: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	49,  // 30: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	42,  // 31: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	16,  // 32: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	49,  // 33: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	49,  // 34: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	17,  // 35: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	18,  // 36: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	50,  // 37: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	51,  // 38: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	5,   // 39: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	52,  // 40: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	42,  // 41: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,   // 42: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,   // 43: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,   // 44: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,   // 45: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,   // 46: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 47: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 48: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 49: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19,  // 50: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,   // 51: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	53,  // 52: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20,  // 53: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	43,  // 54: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	54,  // 55: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	19,  // 56: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	55,  // 57: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12,  // 58: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	56,  // 59: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	57,  // 60: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	58,  // 61: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	42,  // 62: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,   // 63: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21,  // 64: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	40,  // 65: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22,  // 66: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	59,  // 67: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	60,  // 68: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	61,  // 69: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	43,  // 70: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	42,  // 71: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	6,   // 72: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 73: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	57,  // 74: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	55,  // 75: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	47,  // 76: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	62,  // 77: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	52,  // 78: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 79: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	63,  // 80: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	49,  // 81: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	43,  // 82: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 83: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	42,  // 84: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 85: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 86: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 87: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 88: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 89: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 90: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 91: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	32,  // 92: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	49,  // 93: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	55,  // 94: rangestore.SystemResult.error:type_name -> rangestore.Error
+	57,  // 95: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	63,  // 96: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 97: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 98: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 99: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 100: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4150,6 +4181,7 @@ func file_system_proto_init() {
 	file_evidence_proto_init()
 	file_integrity_proto_init()
 	file_range_proto_init()
+	file_rollback_proto_init()
 	file_slow_node_proto_init()
 	file_storage_proto_init()
 	file_volume_control_proto_init()
@@ -4171,6 +4203,7 @@ func file_system_proto_init() {
 		(*ControlRequest_CheckSafeToStop)(nil),
 		(*ControlRequest_ListWitnesses)(nil),
 		(*ControlRequest_ConfirmClock)(nil),
+		(*ControlRequest_RollBackKeys)(nil),
 		(*ControlRequest_RecordKeyUses)(nil),
 	}
 	file_system_proto_msgTypes[13].OneofWrappers = []any{

@@ -193,3 +193,12 @@ func TestFeatureWorkloadsGetRightAnswers(t *testing.T) {
 		require.Positive(t, timing.Request.Count, timing.Name)
 	}
 }
+
+func TestRollbackWhileRangesSplit(t *testing.T) {
+	dataset := Dataset{Bucket: "attacked", KeyCount: 10_500, VersionsPerKey: 2}
+	cluster, clients := startCluster(t, dataset, 3)
+	loadAll(t, cluster, dataset)
+	_, err := AttackAndRollBack(t.Context(), cluster.Admin, dataset, smallWrites, io.Discard)
+	require.NoError(t, err)
+	require.Equal(t, dataset.KeyCount*(dataset.VersionsPerKey+2), countVersions(t, clients, dataset.Bucket))
+}

@@ -16,6 +16,7 @@ const (
 	maxExpiryInterval       = 10 * time.Minute
 	expiryPassesPerFloorLag = 2
 	expiryConcurrency       = 2
+	traceExpiryInterval     = 12 * time.Hour
 )
 
 func (w *Worker) makeLifecycleJob() job {
@@ -45,20 +46,35 @@ func (w *Worker) makeExpiryJob() job {
 		getInterval: func(settings *pb.Settings) time.Duration {
 			return min(maxExpiryInterval, convertMicroseconds(settings.CommitFloorUs)/expiryPassesPerFloorLag)
 		},
-		runPass:     w.runExpiryPass,
+		runPass:     w.makeExpiryPass(objectstate.ScanExpiredRecords),
 		isStaggered: true,
 		slots:       make(chan struct{}, expiryConcurrency),
 	}
 }
 
-func (w *Worker) runExpiryPass(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
-	result := passResult{dueUptime: noDueUptime}
-	err := w.runSteps(ctx, startKey, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
-		step, dueUptime, err := objectstate.ScanExpiredRecords(view, cursor, w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().CommitFloorUs)
-		result.dueUptime = min(result.dueUptime, dueUptime)
-		return step, err
-	})
-	return result, err
+func (w *Worker) makeTraceExpiryJob() job {
+	return job{
+		name:          "trace expiry",
+		getWriteCount: (*pb.ObjectRangeState).GetTraceWriteCount,
+		getInterval:   func(*pb.Settings) time.Duration { return traceExpiryInterval },
+		runPass:       w.makeExpiryPass(objectstate.ScanExpiredTraces),
+		isStaggered:   true,
+		slots:         make(chan struct{}, expiryConcurrency),
+	}
+}
+
+type expiryScan func(view statemachine.View, cursor []byte, now *pb.CommandTime, floorLag int64) (objectstate.Step, int64, error)
+
+func (w *Worker) makeExpiryPass(scan expiryScan) func(context.Context, keys.RangeKey) (passResult, error) {
+	return func(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
+		result := passResult{dueUptime: noDueUptime}
+		err := w.runSteps(ctx, startKey, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
+			step, dueUptime, err := scan(view, cursor, w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().CommitFloorUs)
+			result.dueUptime = min(result.dueUptime, dueUptime)
+			return step, err
+		})
+		return result, err
+	}
 }
 
 // runSteps scans a range in bounded steps, each on a fresh view, and proposes their commands in turn.

@@ -108,6 +108,7 @@ const (
 	jobLifecycle
 	jobExpiry
 	jobBackfill
+	jobTraceExpiry
 	jobCount
 )
 
@@ -129,6 +130,7 @@ func New(options Options) *Worker {
 	w := &Worker{options: options}
 	w.jobs = [jobCount]job{
 		jobReclaim: w.makeReclaimJob(), jobLifecycle: w.makeLifecycleJob(), jobExpiry: w.makeExpiryJob(), jobBackfill: w.makeBackfillJob(),
+		jobTraceExpiry: w.makeTraceExpiryJob(),
 	}
 	return w
 }

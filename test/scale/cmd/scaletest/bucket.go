@@ -78,3 +78,11 @@ func (c *usageCommand) Run(ctx context.Context, client *admin.Client, dataset sc
 	}
 	return printResult(report, nil)
 }
+
+type rollbackCommand struct {
+	scale.WriteOptions `embed:""`
+}
+
+func (c *rollbackCommand) Run(ctx context.Context, client *admin.Client, dataset scale.Dataset) error {
+	return printResult(scale.AttackAndRollBack(ctx, client, dataset, c.WriteOptions, os.Stderr))
+}

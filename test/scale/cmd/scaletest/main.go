@@ -28,6 +28,7 @@ type commandLine struct {
 	Nightly nightlyCommand `cmd:"" help:"Run the nightly backup between the keys of the bucket."`
 	Usage   usageCommand   `cmd:"" help:"Report the bucket's ranges, and the metadata bytes per version or part."`
 
+	Rollback      rollbackCommand      `cmd:"" help:"Overwrite or delete every key of the loaded bucket, time its rollback, and compare every key."`
 	Delete        deleteCommand        `cmd:"" help:"Delete nearly all keys of the loaded bucket, and check and time listings during and after that."`
 	ListSurvivors listSurvivorsCommand `cmd:"" help:"Check and time listings after 'delete', for example after a restart."`
 	LoadHistory   loadHistoryCommand   `cmd:"" help:"Write --versions-per-key versions of one key into an empty bucket."`

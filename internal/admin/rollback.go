@@ -1,0 +1,192 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	rollbackConcurrency = 32
+	// maxRollbackAttemptCount bounds the attempts on one page of keys that keep changing, or whose range is unavailable.
+	maxRollbackAttemptCount = 10
+	rollbackRetryDelay      = 500 * time.Millisecond
+)
+
+// RollbackOptions select what RollBackBucket changes.
+type RollbackOptions struct {
+	Bucket, Prefix string
+	Time           time.Time
+	IsDryRun       bool
+	// AcceptsIncompleteHistory allows a Time at which deleted versions have left no trace.
+	AcceptsIncompleteHistory bool
+	// OnProgress and OnLostKey are never called concurrently.
+	OnProgress func(Rollback)
+	OnLostKey  func(key string)
+}
+
+// Rollback is the progress and the result of RollBackBucket.
+type Rollback struct {
+	ScannedKeyCount uint64 `json:"scanned_key_count"`
+	// RestoredCount counts the new versions, and DeletedCount the new delete markers.
+	RestoredCount uint64 `json:"restored_count"`
+	DeletedCount  uint64 `json:"deleted_count"`
+	// LostCount counts the keys that stay as they are because their version of that time has been deleted.
+	LostCount uint64 `json:"lost_count"`
+	// LostKeys holds at most 1,000 of them.
+	LostKeys []string `json:"lost_keys"`
+}
+
+type rollbackRun struct {
+	*Client
+	options  RollbackOptions
+	bucketID uint64
+
+	mutex  sync.Mutex
+	result Rollback
+}
+
+// RollBackBucket gives each key the state that it had at a time. It skips the keys that have that state, so calling it again resumes.
+func (c *Client) RollBackBucket(ctx context.Context, options RollbackOptions) (Rollback, error) {
+	r := &rollbackRun{Client: c, options: options, result: Rollback{LostKeys: []string{}}}
+	spans, err := r.prepareSpans(ctx)
+	if err == nil {
+		err = visitSpans(ctx, spans, r.rollBackSpan)
+	}
+	slices.Sort(r.result.LostKeys)
+	return r.result, err
+}
+
+func visitSpans(ctx context.Context, spans []keys.Span, visit func(context.Context, keys.Span) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(rollbackConcurrency)
+	for _, span := range spans {
+		group.Go(func() error { return visit(ctx, span) })
+	}
+	return group.Wait()
+}
+
+// prepareSpans divides the keys by range, and has each range check the request before any key changes.
+func (r *rollbackRun) prepareSpans(ctx context.Context) ([]keys.Span, error) {
+	status, err := GetStatus(ctx, r.Metadata)
+	switch {
+	case err != nil:
+		return nil, err
+	case status.ClusterVersion < clusterversion.Third:
+		return nil, fmt.Errorf("a rollback needs cluster version %d, but the cluster has version %d: run `rangestore upgrade finalize`",
+			clusterversion.Third, status.ClusterVersion)
+	// The reported time is that of a sample, which can be seconds old.
+	case r.options.Time.After(status.ClusterTime.Add(time.Minute)):
+		return nil, fmt.Errorf("the time %s is after the cluster time %s", formatTime(r.options.Time), formatTime(status.ClusterTime))
+	}
+	bucket, err := r.GetBucket(ctx, r.options.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	if createdAt := time.UnixMicro(bucket.CreatedAtUs); r.options.Time.Before(createdAt) {
+		return nil, fmt.Errorf("the time %s is before the creation of the bucket at %s", formatTime(r.options.Time), formatTime(createdAt))
+	}
+	if err := r.checkHistory(status.ClusterTime.Add(-object.RollbackWindow)); err != nil {
+		return nil, err
+	}
+	r.bucketID = bucket.Id
+	start := keys.MakeObjectKey(bucket.Id, r.options.Prefix)
+	spans, err := divideSpan(ctx, r.Metadata, keys.Span{Start: start, End: keys.GetPrefixEnd(start)})
+	if err != nil {
+		return nil, err
+	}
+	return spans, visitSpans(ctx, spans, func(ctx context.Context, span keys.Span) error {
+		_, err := r.planPage(ctx, keys.Span{Start: span.Start, End: span.Start})
+		return err
+	})
+}
+
+func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339Nano) }
+
+func (r *rollbackRun) checkHistory(start time.Time) error {
+	if r.options.Time.Before(start) && !r.options.AcceptsIncompleteHistory {
+		return fmt.Errorf("deleted versions are known only from %s, so a rollback to %s could choose an older version unnoticed: "+
+			"choose a later time, or pass --accept-incomplete-history", formatTime(start), formatTime(r.options.Time))
+	}
+	return nil
+}
+
+func (r *rollbackRun) planPage(ctx context.Context, span keys.Span) (*pb.RollbackPlan, error) {
+	request := &pb.PlanRollback{EndKey: span.End, TimeUs: r.options.Time.UnixMicro()}
+	query := &pb.Query{Operation: &pb.Query_PlanRollback{PlanRollback: request}}
+	result, err := r.Metadata.Query(admission.WithRollback(ctx), span.Start, query)
+	if err != nil {
+		return nil, err
+	}
+	return result.RollbackPlan, r.checkHistory(time.UnixMicro(result.RollbackPlan.HistoryStartUs))
+}
+
+func (r *rollbackRun) rollBackSpan(ctx context.Context, span keys.Span) error {
+	for attemptCount := 1; bytes.Compare(span.Start, span.End) < 0; attemptCount++ {
+		plan, err := r.planPage(ctx, span)
+		if err == nil {
+			err = r.executePlan(ctx, plan)
+		}
+		isTransient := errors.Is(err, object.Conflict) || errors.Is(err, object.SlowDown) || errors.Is(err, object.ServiceUnavailable)
+		switch {
+		case err == nil:
+			span.Start, attemptCount = plan.NextKey, 0
+		case !isTransient || attemptCount == maxRollbackAttemptCount || ctx.Err() != nil:
+			return fmt.Errorf("roll back the keys from %s: %w", span.Start, err)
+		case attemptCount > 1:
+			time.Sleep(rollbackRetryDelay)
+		}
+	}
+	return nil
+}
+
+// executePlan fails with Conflict if the page must be planned again.
+func (r *rollbackRun) executePlan(ctx context.Context, plan *pb.RollbackPlan) error {
+	outcome := &pb.RollbackOutcome{}
+	if r.options.IsDryRun {
+		for _, action := range plan.Actions {
+			if action.SourceSequence == 0 {
+				outcome.DeletedCount++
+			} else {
+				outcome.RestoredCount++
+			}
+		}
+	} else if len(plan.Actions) > 0 {
+		request := &pb.RollbackRequest{
+			BucketId: r.bucketID, BucketName: r.options.Bucket, TimeUs: r.options.Time.UnixMicro(), Keys: &pb.RollBackKeys{Actions: plan.Actions},
+		}
+		response, err := r.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_RollBackKeys{RollBackKeys: request}})
+		if err != nil {
+			return err
+		}
+		outcome = response.Rollback
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.result.RestoredCount += uint64(outcome.RestoredCount)
+	r.result.DeletedCount += uint64(outcome.DeletedCount)
+	if skippedCount := len(plan.Actions) - int(outcome.RestoredCount+outcome.DeletedCount); skippedCount > 0 {
+		return object.NewError(object.Conflict, "%d keys have changed during the rollback: stop the clients that write them", skippedCount)
+	}
+	r.result.ScannedKeyCount += uint64(plan.ScannedKeyCount)
+	for _, key := range plan.LostKeys {
+		if r.result.LostCount++; len(r.result.LostKeys) < maxListedFailures {
+			r.result.LostKeys = append(r.result.LostKeys, string(key))
+		}
+		r.options.OnLostKey(string(key))
+	}
+	r.options.OnProgress(r.result)
+	return nil
+}

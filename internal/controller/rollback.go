@@ -1,0 +1,29 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	worklabel "github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// rollBackKeys proposes one batch of a rollback. Its new retentions start from the controller's time, not from the operator's.
+func (t *term) rollBackKeys(ctx context.Context, request *pb.RollbackRequest, version clusterversion.Version) (*pb.RollbackOutcome, error) {
+	actions := request.GetKeys().GetActions()
+	if version < clusterversion.Third || len(actions) == 0 {
+		return nil, object.NewError(object.InvalidRequest, "a rollback needs cluster version %d and an action, but has version %d and %d actions",
+			clusterversion.Third, version, len(actions))
+	}
+	t.logAudit("rollback requested", "bucket", request.BucketName, "to", time.UnixMicro(request.TimeUs).UTC(), "key_count", len(actions),
+		"first_key", string(actions[0].ObjectKey), "last_key", string(actions[len(actions)-1].ObjectKey))
+	command := &pb.Command{
+		Time: t.getTime(t.confirmed.Load().sample), RequiredVersion: clusterversion.Third,
+		Operation: &pb.Command_RollBackKeys{RollBackKeys: request.Keys},
+	}
+	outcome, err := t.proposeObject(worklabel.WithRollback(ctx), keys.MakeObjectKey(request.BucketId, actions[0].ObjectKey), command)
+	return outcome.GetRollback(), err
+}

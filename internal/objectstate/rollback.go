@@ -1,0 +1,55 @@
+package objectstate
+
+import (
+	"bytes"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// rollBackKeys only adds versions. A duplicate of the command adds none, because its keys have other current versions.
+func (t *transaction) rollBackKeys(request *pb.RollBackKeys) *pb.Outcome {
+	bucket := t.getBucket()
+	if err := checkRollbackAllowed(bucket); err != nil {
+		return makeRejection(err)
+	}
+	bucketID, _, _ := t.key.ParseObjectKey()
+	outcome := &pb.RollbackOutcome{}
+	for _, action := range request.GetActions() {
+		switch key := keys.MakeObjectKey(bucketID, action.ObjectKey); {
+		case !t.span.Contains(key) || !t.rollBackKey(bucket, key, action):
+		case action.SourceSequence == 0:
+			outcome.DeletedCount++
+		default:
+			outcome.RestoredCount++
+		}
+	}
+	return &pb.Outcome{Rollback: outcome}
+}
+
+// rollBackKey reports whether the key is in the state that action asks for afterward.
+func (t *transaction) rollBackKey(bucket *pb.BucketConfig, key keys.RangeKey, action *pb.RollbackAction) bool {
+	h := t.getHead(key)
+	isUnchanged := h.current.sequence == action.CurrentSequence
+	if action.SourceSequence == 0 {
+		return !h.hasObject() || isUnchanged && t.addVersion(bucket, &h, &version{summary: summary{isDeleteMarker: true}}, false) == nil
+	}
+	v := t.getVersion(key, action.SourceSequence)
+	if v == nil || v.isDeleteMarker {
+		return false
+	}
+	if !isUnchanged {
+		current := t.getVersion(key, h.current.sequence)
+		return current != nil && bytes.Equal(current.getContentID(), v.getContentID())
+	}
+	// The source keeps its lock, and the new version gets that of any other new version.
+	v.details = &pb.VersionDetails{Checksum: v.details.Checksum, IsRestored: true, Attributes: &pb.ObjectAttributes{
+		Headers: v.details.Attributes.GetHeaders(), Tags: v.details.Attributes.GetTags(),
+	}}
+	applyDefaultRetention(bucket, v.details, t.now)
+	if t.addVersion(bucket, &h, v, false) != nil {
+		return false
+	}
+	t.retainContent(key, v.contentID)
+	return true
+}

@@ -1,0 +1,50 @@
+package objectstate
+
+import (
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// A version that is removed from a bucket with versioning leaves a trace, from which a rollback sees that it has existed.
+
+// traceLifetime has a margin for a rollback that starts at the end of the window.
+const traceLifetime = int64((object.RollbackWindow + 24*time.Hour) / time.Microsecond)
+
+func (r *reader) keepsTraces() bool { return r.state.FormatVersion >= clusterversion.Third }
+
+// getTraceStart returns the wall time before which a version may have been removed without a trace.
+func (r *reader) getTraceStart() int64 {
+	if r.keepsTraces() || r.state.Sequence == 0 {
+		return r.state.TraceStartUs
+	}
+	// The margin covers the age that the newest sample had when its command applied.
+	return r.state.WallUs + int64(time.Minute/time.Microsecond)
+}
+
+// getVersionedSince returns the value of that field for a configuration that replaces stored, which may be nil.
+func (t *transaction) getVersionedSince(stored, config *pb.BucketConfig) int64 {
+	if t.keepsTraces() && stored != nil && stored.Versioning == pb.Versioning_VERSIONING_NEVER_ENABLED &&
+		config.Versioning != stored.Versioning {
+		return t.now.latestWall
+	}
+	return stored.GetVersionedSinceUs()
+}
+
+func (t *transaction) addTrace(key keys.RangeKey, v *version) {
+	if !t.keepsTraces() || t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED {
+		return
+	}
+	trace := &pb.VersionTrace{
+		ExpiryUptimeUs: t.now.latestUptime + traceLifetime, LastModifiedUs: v.lastModified, RemovedAtUs: t.getLatestDate(),
+	}
+	if !v.isDeleteMarker {
+		trace.ContentId = v.contentID[:]
+	}
+	suffix := makeVersionSuffix(v.sequence)
+	t.setMessage(keys.ColumnTrace, key, suffix[:], trace)
+	t.state.TraceWriteCount++
+}
