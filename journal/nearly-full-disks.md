@@ -24,5 +24,7 @@ The run with 87 copies stored 118 MiB before it was full. The others stored 220 
 
 - That real processes would show the multiplication. Ten small disks got only 4 to 29 new volumes before the fix, and 9 to 22 after it.
   The loop presumably needs many gateways, and disks that fill at different times.
+- That a code which fits but cannot open means a failed node. A move to a nearly full disk fails and suspends that disk for 2 s, and the
+  narrowed code needs every disk: 2 of the first 7 traced runs on a loaded machine wrote copies that way. Large chunks now wait for it.
 - That the 85% rule could rely on heartbeats. A first version still wrote 17 copies. Small disks fill between two heartbeats, and that
   run also had disks of up to 68 MiB, which may really have been under 85%. Copies are now also forbidden for 3 s after any new refusal.

@@ -79,9 +79,10 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 		Coded:      p.selectVolumes(poolCoded, request, avoided),
 	}
 	volumes.IsCodedOpening = len(volumes.Coded) == 0 && p.openOnDemand(poolCoded, avoided)
-	// A failure, unlike a lack of space, still leads to copies.
-	isCodingFailed := len(volumes.Coded) == 0 && !volumes.IsCodedOpening && p.isCodingEnabled()
-	volumes.ForbidsCopies = len(avoided) == 0 && !isCodingFailed && p.isSpaceScarce()
+	// A failure to open a volume, unlike a lack of space, still leads to copies. A disk that a failed move has suspended returns soon.
+	lacksCoded := len(volumes.Coded) == 0 && !volumes.IsCodedOpening && p.isCodingEnabled()
+	volumes.ForbidsCopies = len(avoided) == 0 && (!lacksCoded || p.openErr == nil) && p.isSpaceScarce()
+	volumes.IsCodedOpening = volumes.IsCodedOpening || lacksCoded && volumes.ForbidsCopies
 	if len(volumes.Replicated) > 0 {
 		delete(p.lacksVolumeSince, request.NodeName)
 		volumes.Alternatives = p.selectAlternatives(request.NodeName, avoided, volumes.Replicated)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -74,6 +75,15 @@ func TestNearlyFullDisksGetNoCopiesOfLargeChunks(t *testing.T) {
 		require.EqualValues(t, 2, volumes.Coded[0].Code.DataCount)
 		require.Empty(t, s.planner.GetStatus().WriteFailure)
 
+		s.planner.runLocked(func() {
+			s.planner.nodes["storage-5"].disks[0].suspendedUntil = s.planner.now + suspensionTime
+			for _, open := range slices.Clone(s.planner.pools[poolCoded]) {
+				s.planner.closeVolume(open.id, 0)
+			}
+		})
+		volumes = s.getVolumes(9)
+		require.True(t, volumes.ForbidsCopies && len(volumes.Coded) == 0 && volumes.IsCodedOpening, "a needed disk is suspended")
+
 		s.setUsedBytes(fullUsedBytes, 5)
 		advanceTime(time.Second)
 		volumes = s.getVolumes(9)
@@ -83,5 +93,19 @@ func TestNearlyFullDisksGetNoCopiesOfLargeChunks(t *testing.T) {
 		s.setUsedBytes(0, 6, 7, 8, 9)
 		advanceTime(time.Second)
 		require.False(t, s.getVolumes(9).ForbidsCopies, "four nodes have ample space")
+	})
+}
+
+// A suspension alone would leave the code too wide for the remaining disks, and gateways with copies.
+func TestDiskThatRefusesARepairNarrowsTheCode(t *testing.T) {
+	runSimulation(t, 8, 1, func(s *simulator) {
+		s.setUsedBytes(fullUsedBytes, 0)
+		s.startPlanner()
+		s.planner.runLocked(func() {
+			target := s.planner.nodes["storage-1"].disks[0]
+			s.planner.handleRepairError(target.volumes[0], action{kind: actionReplace, target: target}, object.StorageFull)
+		})
+		advanceTime(time.Second)
+		require.EqualValues(t, 3, s.getVolumes(7).Coded[0].Code.DataCount)
 	})
 }

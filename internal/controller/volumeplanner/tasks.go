@@ -144,6 +144,9 @@ func (p *Planner) handleRepairError(v *volume, failed action, err error) {
 	}
 	p.recordFailure(v, err.Error())
 	code := object.GetCode(err)
+	if code == object.StorageFull {
+		p.markFullDisks([]uint64{failed.target.id})
+	}
 	isTargetAtFault := code != object.ShardDamaged && code != object.ServiceUnavailable && code != object.Conflict
 	if failed.kind == actionReplace {
 		p.addStaleMember(failed.target, v.id)
