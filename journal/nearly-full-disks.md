@@ -25,6 +25,11 @@ The run with 87 copies stored 118 MiB before it was full. The others stored 220 
 - That real processes would show the multiplication. Ten small disks got only 4 to 29 new volumes before the fix, and 9 to 22 after it.
   The loop presumably needs many gateways, and disks that fill at different times.
 - That a code which fits but cannot open means a failed node. A move to a nearly full disk fails and suspends that disk for 2 s, and the
-  narrowed code needs every disk: 2 of the first 7 traced runs on a loaded machine wrote copies that way. Large chunks now wait for it.
+  narrowed code needs every disk: 2 of the first 7 traced runs on a loaded machine wrote copies that way. Large chunks now wait for it, and a
+  disk that refuses a move counts as full.
 - That the 85% rule could rely on heartbeats. A first version still wrote 17 copies. Small disks fill between two heartbeats, and that
-  run also had disks of up to 68 MiB, which may really have been under 85%. Copies are now also forbidden for 3 s after any new refusal.
+  run also had disks of up to 68 MiB, which may really have been under 85%. Forbidding copies for 3 s after a new refusal gave the
+  zeros above, but up to 49 copies at a load average of 150. They are now forbidden for 10 s after any disk has filled, however that is learned.
+- That the fill run could be a test. At a load average of up to 300 on 32 cores, the final version wrote no copies in 7 of 9 runs, and 6 and 7 in the others,
+  with 15 to 69 new volumes. Those two were not traced; an earlier traced run had the ordinary fallback after 500 ms without a coded volume, with no disk
+  known to be full. The process test now uses disks with a fixed fill.

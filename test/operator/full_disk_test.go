@@ -3,13 +3,10 @@ package operator
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -22,7 +19,6 @@ import (
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
-	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -154,55 +150,31 @@ func TestFullStorageDiskReportsDamageAndDeletionFreesSpace(t *testing.T) {
 	requireObject(t, client, "damaged", content)
 }
 
-// Clients keep writing while the disks fill one after another, and after all of them have.
-func TestFillingStorageDisksGetFewVolumesAndNoCopies(t *testing.T) {
-	const nodeCount, writerCount, refusalCount, objectSize = 10, 8, 30, 512 << 10
+// Four nodes have space for copies, but not for the code.
+func TestNearlyFullStorageDisksRefuseLargeChunksInsteadOfCopyingThem(t *testing.T) {
+	const nodeCount, diskSize = 8, 32 << 20
 	cluster := devtest.Start(t, devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: nodeCount})
-	for index := range nodeCount {
-		moveToSmallFileSystem(t, cluster.GetNode(fmt.Sprint("storage-", index)), fmt.Sprint(32+4*min(index, 5), "m"))
-	}
-	for index := range nodeCount {
-		waitUntil(t, "the gateway serves", func() bool {
-			_, err := cluster.NewS3Client(index).ListBuckets(t.Context(), &s3.ListBucketsInput{})
-			return err == nil
-		})
-	}
-	cluster.WaitUntilHealthy(t)
 	createBucket(t, cluster.NewS3Client(0))
-	initialCount := runJSON[admin.Status](t, cluster, "status").Volumes.Count
-	var writers sync.WaitGroup
-	var writtenSize atomic.Int64
-	for writer := range writerCount {
-		writers.Go(func() {
-			client := cluster.NewS3Client(writer, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
-			for index, remainingCount := 0, refusalCount; remainingCount > 0; index++ {
-				if putObject(t.Context(), client, fmt.Sprint(writer, "/", index), strings.Repeat("x", objectSize)) == nil {
-					writtenSize.Add(objectSize)
-				} else {
-					remainingCount--
-					time.Sleep(100 * time.Millisecond)
-				}
-			}
-		})
+	var fillers []string
+	for index := range nodeCount {
+		node := cluster.GetNode(fmt.Sprint("storage-", index))
+		moveToSmallFileSystem(t, node, fmt.Sprint(diskSize))
+		fillers = append(fillers, filepath.Join(node.DataDirectory, "filler"))
+		fillFileSystem(t, fillers[index], diskSize/100*int64(3+index%2*9))
 	}
-	writers.Wait()
-	var status admin.Status
+	client, large := cluster.NewS3Client(0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} }), strings.Repeat("x", 256<<10)
 	waitUntil(t, "status reports the failing writes", func() bool {
-		status = runJSON[admin.Status](t, cluster, "status")
-		return strings.Contains(status.Description, "the storage disks are full")
+		return strings.Contains(runJSON[admin.Status](t, cluster, "status").Description, "the storage disks are full (4 of 8 nodes have space)")
 	})
-	// A disk that fills closes about 6 volumes, and a narrower code replaces the coded ones.
-	require.Less(t, status.Volumes.Count-initialCount, uint64(10*nodeCount))
-	// The last record of a batch has kind 1 and flags 1, and its payload size follows.
-	copyHeader := binary.LittleEndian.AppendUint32([]byte{1, 1}, objectSize+objectSize/object.CipherBlockSize*16)
-	paths, err := filepath.Glob(filepath.Join(cluster.GetNode("storage-9").DataDirectory, "*", "*.member"))
-	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	copyCount := 0
-	for _, path := range paths {
-		content, _ := os.ReadFile(path) // A member may have moved.
-		copyCount += bytes.Count(content, copyHeader)
+	waitUntil(t, "a large object is refused", func() bool {
+		return strings.Contains(fmt.Sprint(putObject(t.Context(), client, "large", large)), "InsufficientStorage")
+	})
+	waitUntil(t, "a small object is stored", func() bool { return putObject(t.Context(), client, "small", "content") == nil })
+	require.ErrorContains(t, putObject(t.Context(), client, "large", large), "InsufficientStorage")
+
+	for _, filler := range fillers {
+		require.NoError(t, os.Remove(filler))
 	}
-	t.Logf("%d MiB written to %d new volumes, with %d copies on the largest disk", writtenSize.Load()>>20, status.Volumes.Count-initialCount, copyCount)
-	require.Zero(t, copyCount)
+	waitUntil(t, "writes resume", func() bool { return putObject(t.Context(), client, "large", large) == nil })
+	requireObject(t, client, "large", large)
 }

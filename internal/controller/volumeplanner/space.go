@@ -14,6 +14,8 @@ const (
 	resumeAvailablePercent = minAvailablePercent + 1
 	// refusalReportLag covers the heartbeats that still show free space on a disk that has refused a write.
 	refusalReportLag = 3 * time.Second
+	// scarcityTime is how long space counts as scarce after a disk has filled, since the reports of the others may be outdated.
+	scarcityTime = 10 * time.Second
 )
 
 func (d *disk) hasAvailablePercent(percent int64) bool {
@@ -25,6 +27,9 @@ func (d *disk) isFull() bool { return d.wasFilled || !d.hasAvailablePercent(minA
 
 func (p *Planner) observeSpace(d *disk) {
 	if d.report.GetCapacityBytes() > 0 {
+		if p.isLoaded && d.isFull() && !d.wasFilled {
+			p.scarceUntil = p.now + scarcityTime
+		}
 		d.wasFilled = d.isFull() && (p.now < d.refusedUntil || !d.hasAvailablePercent(resumeAvailablePercent))
 	}
 }
@@ -33,25 +38,24 @@ func (p *Planner) observeSpace(d *disk) {
 func (p *Planner) markFullDisks(diskIDs []uint64) {
 	for _, id := range diskIDs {
 		if d := p.disks[id]; d != nil && !d.isFull() {
-			d.wasFilled, d.refusedUntil = true, p.now+refusalReportLag
+			d.wasFilled, d.refusedUntil, p.scarceUntil = true, p.now+refusalReportLag, p.now+scarcityTime
 			p.computePlacementInputs()
 		}
 	}
 }
 
 // isSpaceScarce reports whether the cluster has enough nodes for a code, a node is full, and any copies would go to
-// disks that are nearly full. Just after a refusal, the reports of the other disks may be outdated too.
+// disks that are nearly full.
 func (p *Planner) isSpaceScarce() bool {
 	if p.countNodes(conditionOnline) < minCodedNodeCount || p.settings.GetErasureCode().GetDataCount() < 2 {
 		return false
 	}
-	hasFullNode, hasRecentRefusal, spaciousCount := false, false, 0
+	hasFullNode, spaciousCount := false, 0
 	for _, n := range p.nodeList {
 		hasFullNode = hasFullNode || !n.hasSpace() && slices.ContainsFunc(n.disks, (*disk).acceptsWrites)
-		hasRecentRefusal = hasRecentRefusal || slices.ContainsFunc(n.disks, func(d *disk) bool { return p.now < d.refusedUntil })
 		spaciousCount += convertBool(slices.ContainsFunc(n.disks, func(d *disk) bool {
 			return d.acceptsWrites() && !d.isFull() && d.hasAvailablePercent(100-object.FillingDiskPercent)
 		}))
 	}
-	return hasFullNode && (hasRecentRefusal || spaciousCount < p.redundancy.copyCount)
+	return hasFullNode && (p.now < p.scarceUntil || spaciousCount < p.redundancy.copyCount)
 }

@@ -92,6 +92,8 @@ func TestNearlyFullDisksGetNoCopiesOfLargeChunks(t *testing.T) {
 
 		s.setUsedBytes(0, 6, 7, 8, 9)
 		advanceTime(time.Second)
+		require.True(t, s.getVolumes(9).ForbidsCopies, "a disk has just filled")
+		advanceTime(scarcityTime)
 		require.False(t, s.getVolumes(9).ForbidsCopies, "four nodes have ample space")
 	})
 }

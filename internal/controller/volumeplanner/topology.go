@@ -40,6 +40,8 @@ type topology struct {
 	disks    map[uint64]*disk
 	// topologyChangedAt is the last time that a disk changed its condition or boot.
 	topologyChangedAt time.Duration
+	// scarceUntil is scarcityTime after a disk last became full.
+	scarceUntil time.Duration
 }
 
 type node struct {
