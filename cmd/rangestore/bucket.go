@@ -41,6 +41,8 @@ type bucketOutput struct {
 	Creator    string `json:"creator"`
 	Tenant     string `json:"tenant"`
 	QuotaBytes int64  `json:"quota_bytes"`
+	// ID names the bucket in the audit records of lifecycle rules.
+	ID string `json:"id"`
 }
 
 func (f *outputFlags) printBucket(bucket *pb.Bucket) error {
@@ -49,6 +51,7 @@ func (f *outputFlags) printBucket(bucket *pb.Bucket) error {
 		Name: bucket.Name, Versioning: strings.ToLower(strings.TrimPrefix(config.Versioning.String(), "VERSIONING_")),
 		IsLockEnabled: config.IsLockEnabled, MaxRetention: object.FormatPeriod(object.GetMaxRetention(config)),
 		Creator: bucket.CreatorKeyId, Tenant: object.GetTenantName(bucket), QuotaBytes: config.Quota.GetMaxBytes(),
+		ID: fmt.Sprintf("%016x", bucket.Id),
 	}
 	if rule := config.DefaultRetention; rule != nil {
 		mode := strings.TrimPrefix(rule.Mode.String(), "RETENTION_MODE_")

@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
+	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/mountpoint"
 	"github.com/rangestore/rangestore/internal/node"
@@ -61,6 +62,7 @@ type gatewayFlags struct {
 	Domain     []string `help:"Domain under which buckets are also addressed as host names."`
 	BufferSize byteSize `default:"256MiB" help:"Memory for request and response bodies."`
 	SpoolDir   string   `type:"path" placeholder:"DIR" help:"Directory for the encrypted bodies of slow uploads (default /var/tmp)."`
+	AccessLog  string   `type:"path" placeholder:"FILE" help:"File to which a JSON line is appended for every S3 request."`
 	CacheSize  byteSize `default:"64MiB" help:"Memory for recently used small chunks."`
 }
 
@@ -89,7 +91,7 @@ func (f *gatewayFlags) getOptions(otherDirectories ...string) node.GatewayOption
 		spoolDirectories = []string{f.SpoolDir}
 	}
 	return node.GatewayOptions{S3Address: f.S3Listen, CertificateFile: f.TLSCert, KeyFile: f.TLSKey, Domains: f.Domain,
-		BufferSize: int64(f.BufferSize), CacheSize: int64(f.CacheSize), SpoolDirectories: spoolDirectories}
+		BufferSize: int64(f.BufferSize), CacheSize: int64(f.CacheSize), SpoolDirectories: spoolDirectories, AccessLogFile: f.AccessLog}
 }
 
 type metadataCommand struct {
@@ -143,6 +145,8 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	}
 	tuneRuntime(int64(configuredMemory), int(f.Cores))
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})).With("node", f.Name)
+	auditWriter := auditlog.NewWriter(os.Stderr, logger.With("log", "audit"))
+	defer auditWriter.Close()
 	localClock := new(clock.Local)
 	if f.TestClockOffsetFile != "" {
 		f.readClockOffset(localClock)
@@ -154,7 +158,8 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	}
 	options := node.Options{Name: f.Name, FailureDomain: member.FailureDomain, Version: getVersion(), ListenAddress: member.Listen,
 		AdvertisedAddress: member.Advertise, AdminAddress: f.AdminListen, JoinAddresses: f.Join, AddressMap: f.AddressMap, Secret: secret,
-		StopDelay: f.StopDelay, MountGuard: member.getMountGuard(), Clock: localClock, Logger: logger, Canceled: ctx.Done()}
+		StopDelay: f.StopDelay, MountGuard: member.getMountGuard(), Clock: localClock, Logger: logger, Canceled: ctx.Done(),
+		AuditLogger: auditWriter.NewLogger().With("node", f.Name)}
 	for {
 		startedAt := time.Now()
 		running, err := start(options)

@@ -71,7 +71,7 @@ type Request struct {
 // Identity is the result of Authenticate.
 type Identity struct {
 	AccessKey *pb.AccessKey
-	// ClaimedKeyID is the existing key that the signature names. It is set even if the signature is wrong.
+	// ClaimedKeyID is what the signature names, even if the request is refused.
 	ClaimedKeyID string
 	// SignedAt is the date in the signature, or the cluster's time if the signature has none.
 	SignedAt time.Time
@@ -99,7 +99,7 @@ func (a *Authenticator) Authenticate(request *Request, now time.Time, identity *
 	default:
 		return object.NewError(object.AccessDenied, "The request is not signed, and anonymous access is not supported.")
 	}
-	if err != nil {
+	if identity.ClaimedKeyID = signature.accessKeyID; err != nil {
 		return err
 	}
 	return a.verifyV4(request, &signature, now, identity)

@@ -19,6 +19,7 @@ import (
 // every parameter counts as signed, so that the holder of a URL cannot turn it into another operation.
 func (a *Authenticator) verifyV2(request *Request, now time.Time, identity *Identity) error {
 	accessKeyID, expires, signature := request.Query.Get("AWSAccessKeyId"), request.Query.Get("Expires"), request.Query.Get("Signature")
+	identity.ClaimedKeyID = accessKeyID
 	expirySeconds, err := strconv.ParseInt(expires, 10, 64)
 	switch {
 	case err != nil || signature == "":
@@ -32,7 +33,6 @@ func (a *Authenticator) verifyV2(request *Request, now time.Time, identity *Iden
 	if err != nil {
 		return err
 	}
-	identity.ClaimedKeyID = accessKey.Id
 	// Version 2 signs decoded text, in which these characters would let two parameters pass as one.
 	for _, parameter := range request.Query {
 		if strings.ContainsAny(parameter.Name, "&=:\n") || strings.ContainsAny(parameter.Value, "&\n") {

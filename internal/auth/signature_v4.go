@@ -136,10 +136,11 @@ func parseDigits(text string) (value int) {
 }
 
 func (s *signatureV4) parseCredential(credential string, code object.Code) error {
-	s.accessKeyID, s.scope, _ = strings.Cut(credential, "/")
-	if s.accessKeyID == "" || strings.Count(s.scope, "/") != 3 || !strings.HasSuffix(s.scope, scopeSuffix) {
+	id, scope, _ := strings.Cut(credential, "/")
+	if id == "" || strings.Count(scope, "/") != 3 || !strings.HasSuffix(scope, scopeSuffix) {
 		return object.NewError(code, "The credential must have the form ACCESS_KEY_ID/DATE/REGION%s.", scopeSuffix)
 	}
+	s.accessKeyID, s.scope = id, scope
 	if date, _, _ := strings.Cut(s.scope, "/"); date != s.timestamp[:dateSize] {
 		return object.NewError(code, "The credential date %q differs from the request date %s.", date, s.timestamp[:dateSize])
 	}
@@ -154,7 +155,6 @@ func (a *Authenticator) verifyV4(request *Request, signature *signatureV4, now t
 	if err != nil {
 		return err
 	}
-	identity.ClaimedKeyID = accessKey.Id
 	cached, _ := a.signingKeys.Load(accessKey.Id)
 	key, _ := cached.(*signingKey)
 	isCached := key != nil && key.scope == signature.scope && key.secret == accessKey.Secret

@@ -104,7 +104,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		disk.Store(report.Disks[0])
 	}, store.SetClusterID)
 	maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
-		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger})
+		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
 	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Server: n.server, Client: n.client,
 		Controller: n.metadata, Cluster: n.member, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,

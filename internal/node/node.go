@@ -49,6 +49,8 @@ type Options struct {
 	Secret        []byte
 	Clock         clock.Clock
 	Logger        *slog.Logger
+	// AuditLogger receives the audit records of requests and lifecycle rules. It must not block, and defaults to Logger.
+	AuditLogger *slog.Logger
 	// MountGuard refuses the data directories whose disk is not mounted.
 	MountGuard mountpoint.Guard
 	// StopDelay gives load balancers time to see the failed readiness probe.

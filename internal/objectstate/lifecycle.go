@@ -27,6 +27,7 @@ type lifecycleAction struct {
 	key      keys.RangeKey
 	uploadID []byte
 	sequence uint64
+	ruleID   string
 }
 
 // lifecycleScan finds the due actions among the uploads or the versions of one bucket. The leader
@@ -111,10 +112,10 @@ func (s *lifecycleScan) scanUploads(cursor, upper []byte) (nextCursor []byte) {
 		key, uploadID := s.parseRecordKey(nil, recordKey)
 		var upload pb.UploadRecord
 		s.decodeMessage(&upload, value)
-		if slices.ContainsFunc(s.rules, func(rule *pb.LifecycleRule) bool {
+		if index := slices.IndexFunc(s.rules, func(rule *pb.LifecycleRule) bool {
 			return s.hasAge(upload.InitiatedUptimeUs, rule.AbortUploadDays) && matchesPrefix(rule, key) && matchesTags(rule, upload.Details)
-		}) {
-			s.actions = append(s.actions, lifecycleAction{kind: actionAbortUpload, key: key, uploadID: bytes.Clone(uploadID)})
+		}); index >= 0 {
+			s.actions = append(s.actions, lifecycleAction{kind: actionAbortUpload, key: key, uploadID: bytes.Clone(uploadID), ruleID: s.rules[index].Id})
 		}
 	}
 	return nil
@@ -158,9 +159,9 @@ func (s *lifecycleScan) scanVersions(firstKey keys.RangeKey, cursor, upper []byt
 		if scannedCount++; scannedCount > maxLifecycleScanCount {
 			return bytes.Clone(recordKey)
 		}
-		kind := s.selectVersionAction(key, &v, s.decodeVersionFields(&v, suffix, value), position)
+		kind, ruleID := s.selectVersionAction(key, &v, s.decodeVersionFields(&v, suffix, value), position)
 		if kind != actionNone {
-			s.actions = append(s.actions, lifecycleAction{kind: kind, key: bytes.Clone(key), sequence: v.sequence})
+			s.actions = append(s.actions, lifecycleAction{kind: kind, key: bytes.Clone(key), sequence: v.sequence, ruleID: ruleID})
 		}
 		isMarkerPending = kind == actionDeleteVersion && position.newerCount == 0
 		position = versionPosition{newerCount: position.newerCount + 1, noncurrentSince: v.createdUptime}
@@ -180,7 +181,9 @@ func (s *lifecycleScan) isVersionDue(rule *pb.LifecycleRule, v *version, positio
 }
 
 // selectVersionAction decodes the details only of a version that is otherwise due.
-func (s *lifecycleScan) selectVersionAction(key keys.RangeKey, v *version, encodedDetails []byte, position versionPosition) lifecycleActionKind {
+func (s *lifecycleScan) selectVersionAction(
+	key keys.RangeKey, v *version, encodedDetails []byte, position versionPosition,
+) (kind lifecycleActionKind, ruleID string) {
 	var details *pb.VersionDetails
 	for _, rule := range s.rules {
 		if !s.isVersionDue(rule, v, position) || !matchesPrefix(rule, key) || !matchesSize(rule, v.size) {
@@ -193,43 +196,51 @@ func (s *lifecycleScan) selectVersionAction(key keys.RangeKey, v *version, encod
 		switch {
 		case !matchesTags(rule, details):
 		case position.newerCount == 0 && !v.isDeleteMarker:
-			return actionExpireCurrent
+			return actionExpireCurrent, rule.Id
 		case checkUnlocked(details, s.now, false) == nil:
-			return actionDeleteVersion
+			return actionDeleteVersion, rule.Id
 		}
 	}
-	return actionNone
+	return actionNone, ""
 }
 
-func (t *transaction) applyLifecycle(request *pb.ApplyLifecycle) error {
+func (t *transaction) applyLifecycle(request *pb.ApplyLifecycle) *pb.Outcome {
 	key, _, err := keys.ParseRecordKey(nil, request.Cursor)
 	if err != nil || !bytes.Equal(key, t.key) || request.DayUs <= 0 ||
 		keys.Column(request.Cursor[0]) != keys.ColumnUpload && keys.Column(request.Cursor[0]) != keys.ColumnVersion {
-		return object.NewError(object.InvalidArgument, "lifecycle cursor %x or day length %d µs is invalid for key %s", request.Cursor, request.DayUs, t.key)
+		return makeRejection(object.NewError(object.InvalidArgument,
+			"lifecycle cursor %x or day length %d µs is invalid for key %s", request.Cursor, request.DayUs, t.key))
 	}
-	bucket := t.getBucket()
+	bucket, outcome := t.getBucket(), &pb.Outcome{}
 	actions, _ := t.findLifecycleActions(t.key, request.Cursor, t.now, request.DayUs)
 	for _, action := range actions {
 		// A refused action changes nothing and does not affect the others.
-		_ = t.executeLifecycleAction(bucket, action)
+		if effect := (&pb.LifecycleEffect{RuleId: action.ruleID, RangeKey: action.key}); t.executeLifecycleAction(bucket, action, effect) {
+			outcome.LifecycleEffects = append(outcome.LifecycleEffects, effect)
+		}
 	}
-	return nil
+	return outcome
 }
 
-func (t *transaction) executeLifecycleAction(bucket *pb.BucketConfig, action lifecycleAction) error {
+func (t *transaction) executeLifecycleAction(bucket *pb.BucketConfig, action lifecycleAction, effect *pb.LifecycleEffect) (isExecuted bool) {
 	if action.kind == actionAbortUpload {
-		return t.abortUpload(action.key, action.uploadID)
+		effect.UploadId = action.uploadID
+		return t.abortUpload(action.key, action.uploadID) == nil
 	}
 	h := t.getHead(action.key)
+	var v *version
+	var err error
 	if action.kind == actionExpireCurrent {
-		_, err := t.deleteCurrent(bucket, &h, false)
-		return err
+		v, err = t.deleteCurrent(bucket, &h, false)
+	} else if v = t.getVersion(action.key, action.sequence); v != nil {
+		err = t.deleteVersion(&h, v, false, false)
 	}
 	// The null version is gone if an earlier action has replaced it with a marker.
-	if v := t.getVersion(action.key, action.sequence); v != nil {
-		return t.deleteVersion(&h, v, false, false)
+	if v == nil || err != nil {
+		return false
 	}
-	return nil
+	effect.Version, effect.AddsMarker = v.describeOutcome(), action.kind == actionExpireCurrent && v.isDeleteMarker
+	return true
 }
 
 // ScanLifecycle examines a bounded number of uploads or versions from cursor, which is nil at first.

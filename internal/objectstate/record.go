@@ -67,6 +67,8 @@ type version struct {
 	// partCount is 0 for the content of a PutObject.
 	partCount uint32
 	details   *pb.VersionDetails
+	// replacesObject is not stored; see pb.Version.
+	replacesObject bool
 }
 
 func (h *head) hasObject() bool { return h.current.sequence != 0 && !h.current.isDeleteMarker }
@@ -196,6 +198,7 @@ func (v *version) describeOutcome() *pb.Version {
 		Id:             &pb.VersionID{Sequence: v.sequence, IsNull: v.isNull},
 		IsDeleteMarker: v.isDeleteMarker,
 		LastModifiedUs: v.lastModified,
+		ReplacesObject: v.replacesObject,
 	}
 	if v.isDeleteMarker {
 		return described

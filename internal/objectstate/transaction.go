@@ -105,7 +105,7 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 	case *pb.Command_ExpireRecords:
 		return makeRejection(t.expireRecords(operation.ExpireRecords))
 	case *pb.Command_ApplyLifecycle:
-		return makeRejection(t.applyLifecycle(operation.ApplyLifecycle))
+		return t.applyLifecycle(operation.ApplyLifecycle)
 	case nil:
 		return makeRejection(object.NewError(object.NotImplemented, "command has no operation"))
 	default:

@@ -111,6 +111,7 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 			if err := t.removeVersion(h, replaced, false); err != nil {
 				return err
 			}
+			v.replacesObject = !replaced.isDeleteMarker && !t.predatesVersion3()
 		}
 	}
 	if consumesETag {

@@ -696,9 +696,11 @@ type Version struct {
 	Checksum       *Checksum              `protobuf:"bytes,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	ContentId      []byte                 `protobuf:"bytes,8,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	// 0 unless the version comes from a multipart upload.
-	PartCount     uint32 `protobuf:"varint,9,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartCount uint32 `protobuf:"varint,9,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// Only in an Outcome, from cluster version 3: this version has taken the place of a null version with content.
+	ReplacesObject bool `protobuf:"varint,10,opt,name=replaces_object,json=replacesObject,proto3" json:"replaces_object,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -792,6 +794,13 @@ func (x *Version) GetPartCount() uint32 {
 		return x.PartCount
 	}
 	return 0
+}
+
+func (x *Version) GetReplacesObject() bool {
+	if x != nil {
+		return x.ReplacesObject
+	}
+	return false
 }
 
 // RequestToken gives a command one outcome across retries.
@@ -2306,10 +2315,12 @@ type Outcome struct {
 	RangeEndKey     []byte `protobuf:"bytes,5,opt,name=range_end_key,json=rangeEndKey,proto3" json:"range_end_key,omitempty"`
 	SourceVersionId string `protobuf:"bytes,10,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
 	// commit_part with a token: the part, without its write ID and volumes.
-	Part          *Part            `protobuf:"bytes,11,opt,name=part,proto3" json:"part,omitempty"`
-	Rollback      *RollbackOutcome `protobuf:"bytes,71,opt,name=rollback,proto3" json:"rollback,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Part     *Part            `protobuf:"bytes,11,opt,name=part,proto3" json:"part,omitempty"`
+	Rollback *RollbackOutcome `protobuf:"bytes,71,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	// apply_lifecycle: what was executed.
+	LifecycleEffects []*LifecycleEffect `protobuf:"bytes,12,rep,name=lifecycle_effects,json=lifecycleEffects,proto3" json:"lifecycle_effects,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -2398,6 +2409,91 @@ func (x *Outcome) GetRollback() *RollbackOutcome {
 	return nil
 }
 
+func (x *Outcome) GetLifecycleEffects() []*LifecycleEffect {
+	if x != nil {
+		return x.LifecycleEffects
+	}
+	return nil
+}
+
+// LifecycleEffect has either version or upload_id.
+type LifecycleEffect struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RuleId   string                 `protobuf:"bytes,1,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	RangeKey []byte                 `protobuf:"bytes,2,opt,name=range_key,json=rangeKey,proto3" json:"range_key,omitempty"`
+	// The version that was removed, or with adds_marker the delete marker that was added.
+	Version       *Version `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	AddsMarker    bool     `protobuf:"varint,4,opt,name=adds_marker,json=addsMarker,proto3" json:"adds_marker,omitempty"`
+	UploadId      []byte   `protobuf:"bytes,5,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LifecycleEffect) Reset() {
+	*x = LifecycleEffect{}
+	mi := &file_object_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LifecycleEffect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LifecycleEffect) ProtoMessage() {}
+
+func (x *LifecycleEffect) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LifecycleEffect.ProtoReflect.Descriptor instead.
+func (*LifecycleEffect) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LifecycleEffect) GetRuleId() string {
+	if x != nil {
+		return x.RuleId
+	}
+	return ""
+}
+
+func (x *LifecycleEffect) GetRangeKey() []byte {
+	if x != nil {
+		return x.RangeKey
+	}
+	return nil
+}
+
+func (x *LifecycleEffect) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *LifecycleEffect) GetAddsMarker() bool {
+	if x != nil {
+		return x.AddsMarker
+	}
+	return false
+}
+
+func (x *LifecycleEffect) GetUploadId() []byte {
+	if x != nil {
+		return x.UploadId
+	}
+	return nil
+}
+
 // TokenRecord is the stored outcome of one request token.
 type TokenRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2411,7 +2507,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2519,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2532,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TokenRecord) GetObjectKey() []byte {
@@ -2470,7 +2566,7 @@ type TokenRecords struct {
 
 func (x *TokenRecords) Reset() {
 	*x = TokenRecords{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2578,7 @@ func (x *TokenRecords) String() string {
 func (*TokenRecords) ProtoMessage() {}
 
 func (x *TokenRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2591,7 @@ func (x *TokenRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecords.ProtoReflect.Descriptor instead.
 func (*TokenRecords) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TokenRecords) GetRecords() []*TokenRecord {
@@ -2516,7 +2612,7 @@ type ScanTokens struct {
 
 func (x *ScanTokens) Reset() {
 	*x = ScanTokens{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2624,7 @@ func (x *ScanTokens) String() string {
 func (*ScanTokens) ProtoMessage() {}
 
 func (x *ScanTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2637,7 @@ func (x *ScanTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanTokens.ProtoReflect.Descriptor instead.
 func (*ScanTokens) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ScanTokens) GetStartSuffix() []byte {
@@ -2563,7 +2659,7 @@ type TokenPage struct {
 
 func (x *TokenPage) Reset() {
 	*x = TokenPage{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2671,7 @@ func (x *TokenPage) String() string {
 func (*TokenPage) ProtoMessage() {}
 
 func (x *TokenPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2684,7 @@ func (x *TokenPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenPage.ProtoReflect.Descriptor instead.
 func (*TokenPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TokenPage) GetRecords() []*TokenRecord {
@@ -2632,7 +2728,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2740,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2753,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Query) GetOperation() isQuery_Operation {
@@ -2821,7 +2917,7 @@ type CopyClaim struct {
 
 func (x *CopyClaim) Reset() {
 	*x = CopyClaim{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2929,7 @@ func (x *CopyClaim) String() string {
 func (*CopyClaim) ProtoMessage() {}
 
 func (x *CopyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2942,7 @@ func (x *CopyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyClaim.ProtoReflect.Descriptor instead.
 func (*CopyClaim) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CopyClaim) GetRequestId() []byte {
@@ -2882,7 +2978,7 @@ type CopyClaimResult struct {
 
 func (x *CopyClaimResult) Reset() {
 	*x = CopyClaimResult{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +2990,7 @@ func (x *CopyClaimResult) String() string {
 func (*CopyClaimResult) ProtoMessage() {}
 
 func (x *CopyClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3003,7 @@ func (x *CopyClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyClaimResult.ProtoReflect.Descriptor instead.
 func (*CopyClaimResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CopyClaimResult) GetError() *Error {
@@ -2942,7 +3038,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3050,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3063,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ByteRange) GetFirst() int64 {
@@ -3000,7 +3096,7 @@ type GetObject struct {
 
 func (x *GetObject) Reset() {
 	*x = GetObject{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3108,7 @@ func (x *GetObject) String() string {
 func (*GetObject) ProtoMessage() {}
 
 func (x *GetObject) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3121,7 @@ func (x *GetObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObject.ProtoReflect.Descriptor instead.
 func (*GetObject) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetObject) GetVersion() *VersionID {
@@ -3070,7 +3166,7 @@ type GetParts struct {
 
 func (x *GetParts) Reset() {
 	*x = GetParts{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3178,7 @@ func (x *GetParts) String() string {
 func (*GetParts) ProtoMessage() {}
 
 func (x *GetParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3191,7 @@ func (x *GetParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetParts.ProtoReflect.Descriptor instead.
 func (*GetParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetParts) GetContentId() []byte {
@@ -3137,7 +3233,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3245,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3258,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Upload) GetUploadId() []byte {
@@ -3202,7 +3298,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3310,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3323,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *List) GetKind() ListKind {
@@ -3295,7 +3391,7 @@ type ListEntry struct {
 
 func (x *ListEntry) Reset() {
 	*x = ListEntry{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3403,7 @@ func (x *ListEntry) String() string {
 func (*ListEntry) ProtoMessage() {}
 
 func (x *ListEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3416,7 @@ func (x *ListEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntry.ProtoReflect.Descriptor instead.
 func (*ListEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListEntry) GetKey() []byte {
@@ -3426,7 +3522,7 @@ type ListResult struct {
 
 func (x *ListResult) Reset() {
 	*x = ListResult{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3534,7 @@ func (x *ListResult) String() string {
 func (*ListResult) ProtoMessage() {}
 
 func (x *ListResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3547,7 @@ func (x *ListResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResult.ProtoReflect.Descriptor instead.
 func (*ListResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListResult) GetEntries() []*ListEntry {
@@ -3480,7 +3576,7 @@ type ChunkOwner struct {
 
 func (x *ChunkOwner) Reset() {
 	*x = ChunkOwner{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3588,7 @@ func (x *ChunkOwner) String() string {
 func (*ChunkOwner) ProtoMessage() {}
 
 func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3601,7 @@ func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkOwner.ProtoReflect.Descriptor instead.
 func (*ChunkOwner) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ChunkOwner) GetRangeKey() []byte {
@@ -3540,7 +3636,7 @@ type ChunkReference struct {
 
 func (x *ChunkReference) Reset() {
 	*x = ChunkReference{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3648,7 @@ func (x *ChunkReference) String() string {
 func (*ChunkReference) ProtoMessage() {}
 
 func (x *ChunkReference) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3661,7 @@ func (x *ChunkReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReference.ProtoReflect.Descriptor instead.
 func (*ChunkReference) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ChunkReference) GetOwner() *ChunkOwner {
@@ -3603,7 +3699,7 @@ type CheckChunks struct {
 
 func (x *CheckChunks) Reset() {
 	*x = CheckChunks{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3711,7 @@ func (x *CheckChunks) String() string {
 func (*CheckChunks) ProtoMessage() {}
 
 func (x *CheckChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3724,7 @@ func (x *CheckChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunks.ProtoReflect.Descriptor instead.
 func (*CheckChunks) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CheckChunks) GetVolumeId() uint64 {
@@ -3662,7 +3758,7 @@ type CheckGarbage struct {
 
 func (x *CheckGarbage) Reset() {
 	*x = CheckGarbage{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3770,7 @@ func (x *CheckGarbage) String() string {
 func (*CheckGarbage) ProtoMessage() {}
 
 func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3783,7 @@ func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckGarbage.ProtoReflect.Descriptor instead.
 func (*CheckGarbage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CheckGarbage) GetRecords() []*GarbageID {
@@ -3726,7 +3822,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3834,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3847,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{45}
+	return file_object_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *QueryResult) GetError() *Error {
@@ -3919,7 +4015,7 @@ const file_object_proto_rawDesc = "" +
 	"chunkSizes\"@\n" +
 	"\tVersionID\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
-	"\ais_null\x18\x02 \x01(\bR\x06isNull\"\xec\x02\n" +
+	"\ais_null\x18\x02 \x01(\bR\x06isNull\"\x95\x03\n" +
 	"\aVersion\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.rangestore.VersionIDR\x02id\x12(\n" +
 	"\x10is_delete_marker\x18\x02 \x01(\bR\x0eisDeleteMarker\x12\x12\n" +
@@ -3933,7 +4029,9 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"content_id\x18\b \x01(\fR\tcontentId\x12\x1d\n" +
 	"\n" +
-	"part_count\x18\t \x01(\rR\tpartCount\"\xac\x01\n" +
+	"part_count\x18\t \x01(\rR\tpartCount\x12'\n" +
+	"\x0freplaces_object\x18\n" +
+	" \x01(\bR\x0ereplacesObject\"\xac\x01\n" +
 	"\fRequestToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x1b\n" +
@@ -4040,7 +4138,7 @@ const file_object_proto_rawDesc = "" +
 	"floorLagUs\"?\n" +
 	"\x0eApplyLifecycle\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
-	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\"\xe5\x02\n" +
+	"\x06day_us\x18\x02 \x01(\x03R\x05dayUs\"\xaf\x03\n" +
 	"\aOutcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -4052,7 +4150,15 @@ const file_object_proto_rawDesc = "" +
 	"\x11source_version_id\x18\n" +
 	" \x01(\tR\x0fsourceVersionId\x12$\n" +
 	"\x04part\x18\v \x01(\v2\x10.rangestore.PartR\x04part\x127\n" +
-	"\brollback\x18G \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\"_\n" +
+	"\brollback\x18G \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12H\n" +
+	"\x11lifecycle_effects\x18\f \x03(\v2\x1b.rangestore.LifecycleEffectR\x10lifecycleEffects\"\xb4\x01\n" +
+	"\x0fLifecycleEffect\x12\x17\n" +
+	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x1b\n" +
+	"\trange_key\x18\x02 \x01(\fR\brangeKey\x12-\n" +
+	"\aversion\x18\x03 \x01(\v2\x13.rangestore.VersionR\aversion\x12\x1f\n" +
+	"\vadds_marker\x18\x04 \x01(\bR\n" +
+	"addsMarker\x12\x1b\n" +
+	"\tupload_id\x18\x05 \x01(\fR\buploadId\"_\n" +
 	"\vTokenRecord\x12\x1d\n" +
 	"\n" +
 	"object_key\x18\x01 \x01(\fR\tobjectKey\x12\x19\n" +
@@ -4223,7 +4329,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
 	(LegalHold)(0),           // 1: rangestore.LegalHold
@@ -4257,45 +4363,46 @@ var file_object_proto_goTypes = []any{
 	(*ExpireRecords)(nil),    // 29: rangestore.ExpireRecords
 	(*ApplyLifecycle)(nil),   // 30: rangestore.ApplyLifecycle
 	(*Outcome)(nil),          // 31: rangestore.Outcome
-	(*TokenRecord)(nil),      // 32: rangestore.TokenRecord
-	(*TokenRecords)(nil),     // 33: rangestore.TokenRecords
-	(*ScanTokens)(nil),       // 34: rangestore.ScanTokens
-	(*TokenPage)(nil),        // 35: rangestore.TokenPage
-	(*Query)(nil),            // 36: rangestore.Query
-	(*CopyClaim)(nil),        // 37: rangestore.CopyClaim
-	(*CopyClaimResult)(nil),  // 38: rangestore.CopyClaimResult
-	(*ByteRange)(nil),        // 39: rangestore.ByteRange
-	(*GetObject)(nil),        // 40: rangestore.GetObject
-	(*GetParts)(nil),         // 41: rangestore.GetParts
-	(*Upload)(nil),           // 42: rangestore.Upload
-	(*List)(nil),             // 43: rangestore.List
-	(*ListEntry)(nil),        // 44: rangestore.ListEntry
-	(*ListResult)(nil),       // 45: rangestore.ListResult
-	(*ChunkOwner)(nil),       // 46: rangestore.ChunkOwner
-	(*ChunkReference)(nil),   // 47: rangestore.ChunkReference
-	(*CheckChunks)(nil),      // 48: rangestore.CheckChunks
-	(*CheckGarbage)(nil),     // 49: rangestore.CheckGarbage
-	(*QueryResult)(nil),      // 50: rangestore.QueryResult
-	(RetentionMode)(0),       // 51: rangestore.RetentionMode
-	(*Attribute)(nil),        // 52: rangestore.Attribute
-	(*CommandTime)(nil),      // 53: rangestore.CommandTime
-	(*Empty)(nil),            // 54: rangestore.Empty
-	(*BucketConfig)(nil),     // 55: rangestore.BucketConfig
-	(*Error)(nil),            // 56: rangestore.Error
-	(*RollBackKeys)(nil),     // 57: rangestore.RollBackKeys
-	(*ResumeRange)(nil),      // 58: rangestore.ResumeRange
-	(Versioning)(0),          // 59: rangestore.Versioning
-	(*RollbackOutcome)(nil),  // 60: rangestore.RollbackOutcome
-	(*GetUsage)(nil),         // 61: rangestore.GetUsage
-	(*PlanRollback)(nil),     // 62: rangestore.PlanRollback
-	(*UsagePage)(nil),        // 63: rangestore.UsagePage
-	(*RollbackPlan)(nil),     // 64: rangestore.RollbackPlan
+	(*LifecycleEffect)(nil),  // 32: rangestore.LifecycleEffect
+	(*TokenRecord)(nil),      // 33: rangestore.TokenRecord
+	(*TokenRecords)(nil),     // 34: rangestore.TokenRecords
+	(*ScanTokens)(nil),       // 35: rangestore.ScanTokens
+	(*TokenPage)(nil),        // 36: rangestore.TokenPage
+	(*Query)(nil),            // 37: rangestore.Query
+	(*CopyClaim)(nil),        // 38: rangestore.CopyClaim
+	(*CopyClaimResult)(nil),  // 39: rangestore.CopyClaimResult
+	(*ByteRange)(nil),        // 40: rangestore.ByteRange
+	(*GetObject)(nil),        // 41: rangestore.GetObject
+	(*GetParts)(nil),         // 42: rangestore.GetParts
+	(*Upload)(nil),           // 43: rangestore.Upload
+	(*List)(nil),             // 44: rangestore.List
+	(*ListEntry)(nil),        // 45: rangestore.ListEntry
+	(*ListResult)(nil),       // 46: rangestore.ListResult
+	(*ChunkOwner)(nil),       // 47: rangestore.ChunkOwner
+	(*ChunkReference)(nil),   // 48: rangestore.ChunkReference
+	(*CheckChunks)(nil),      // 49: rangestore.CheckChunks
+	(*CheckGarbage)(nil),     // 50: rangestore.CheckGarbage
+	(*QueryResult)(nil),      // 51: rangestore.QueryResult
+	(RetentionMode)(0),       // 52: rangestore.RetentionMode
+	(*Attribute)(nil),        // 53: rangestore.Attribute
+	(*CommandTime)(nil),      // 54: rangestore.CommandTime
+	(*Empty)(nil),            // 55: rangestore.Empty
+	(*BucketConfig)(nil),     // 56: rangestore.BucketConfig
+	(*Error)(nil),            // 57: rangestore.Error
+	(*RollBackKeys)(nil),     // 58: rangestore.RollBackKeys
+	(*ResumeRange)(nil),      // 59: rangestore.ResumeRange
+	(Versioning)(0),          // 60: rangestore.Versioning
+	(*RollbackOutcome)(nil),  // 61: rangestore.RollbackOutcome
+	(*GetUsage)(nil),         // 62: rangestore.GetUsage
+	(*PlanRollback)(nil),     // 63: rangestore.PlanRollback
+	(*UsagePage)(nil),        // 64: rangestore.UsagePage
+	(*RollbackPlan)(nil),     // 65: rangestore.RollbackPlan
 }
 var file_object_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	51, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	52, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	52, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	52, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	53, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	53, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
 	7,  // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
 	1,  // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
 	5,  // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
@@ -4304,7 +4411,7 @@ var file_object_proto_depIdxs = []int32{
 	6,  // 9: rangestore.Version.etag:type_name -> rangestore.ETag
 	8,  // 10: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
 	5,  // 11: rangestore.Version.checksum:type_name -> rangestore.Checksum
-	53, // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
+	54, // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
 	12, // 13: rangestore.Command.token:type_name -> rangestore.RequestToken
 	13, // 14: rangestore.Command.precondition:type_name -> rangestore.Precondition
 	15, // 15: rangestore.Command.put_object:type_name -> rangestore.PutObject
@@ -4316,17 +4423,17 @@ var file_object_proto_depIdxs = []int32{
 	22, // 21: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
 	23, // 22: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
 	24, // 23: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	54, // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	55, // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	55, // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	56, // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
 	25, // 26: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
 	27, // 27: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
 	29, // 28: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
 	30, // 29: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	56, // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
-	33, // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	54, // 32: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
-	57, // 33: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
-	58, // 34: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	57, // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
+	34, // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
+	55, // 32: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
+	58, // 33: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
+	59, // 34: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
 	28, // 35: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
 	8,  // 36: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
 	9,  // 37: rangestore.PutObject.part:type_name -> rangestore.Part
@@ -4342,52 +4449,54 @@ var file_object_proto_depIdxs = []int32{
 	10, // 47: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
 	1,  // 48: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
 	10, // 49: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	52, // 50: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	53, // 50: rangestore.PutTags.tags:type_name -> rangestore.Attribute
 	26, // 51: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	47, // 52: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	56, // 53: rangestore.Outcome.error:type_name -> rangestore.Error
+	48, // 52: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	57, // 53: rangestore.Outcome.error:type_name -> rangestore.Error
 	11, // 54: rangestore.Outcome.version:type_name -> rangestore.Version
-	59, // 55: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	60, // 55: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
 	9,  // 56: rangestore.Outcome.part:type_name -> rangestore.Part
-	60, // 57: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	32, // 58: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	32, // 59: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	40, // 60: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	41, // 61: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	43, // 62: rangestore.Query.list:type_name -> rangestore.List
-	48, // 63: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	34, // 64: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	61, // 65: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	62, // 66: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	49, // 67: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	12, // 68: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	56, // 69: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	10, // 70: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	39, // 71: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	5,  // 72: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	3,  // 73: rangestore.List.kind:type_name -> rangestore.ListKind
-	10, // 74: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,  // 75: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	44, // 76: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	46, // 77: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	47, // 78: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	26, // 79: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	56, // 80: rangestore.QueryResult.error:type_name -> rangestore.Error
-	11, // 81: rangestore.QueryResult.version:type_name -> rangestore.Version
-	59, // 82: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	9,  // 83: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	42, // 84: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	45, // 85: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,  // 86: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	35, // 87: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	63, // 88: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	64, // 89: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	31, // 90: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	61, // 57: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	32, // 58: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	11, // 59: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	33, // 60: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	33, // 61: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	41, // 62: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	42, // 63: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	44, // 64: rangestore.Query.list:type_name -> rangestore.List
+	49, // 65: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	35, // 66: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	62, // 67: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	63, // 68: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	50, // 69: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	12, // 70: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	57, // 71: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	10, // 72: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	40, // 73: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	5,  // 74: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	3,  // 75: rangestore.List.kind:type_name -> rangestore.ListKind
+	10, // 76: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,  // 77: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	45, // 78: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	47, // 79: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	48, // 80: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	26, // 81: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	57, // 82: rangestore.QueryResult.error:type_name -> rangestore.Error
+	11, // 83: rangestore.QueryResult.version:type_name -> rangestore.Version
+	60, // 84: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	9,  // 85: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	43, // 86: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	46, // 87: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,  // 88: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	36, // 89: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	64, // 90: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	65, // 91: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	31, // 92: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -4424,7 +4533,7 @@ func file_object_proto_init() {
 		(*Command_MoveChunk)(nil),
 	}
 	file_object_proto_msgTypes[14].OneofWrappers = []any{}
-	file_object_proto_msgTypes[31].OneofWrappers = []any{
+	file_object_proto_msgTypes[32].OneofWrappers = []any{
 		(*Query_GetObject)(nil),
 		(*Query_GetParts)(nil),
 		(*Query_List)(nil),
@@ -4435,14 +4544,14 @@ func file_object_proto_init() {
 		(*Query_CheckGarbage)(nil),
 		(*Query_FindOutcome)(nil),
 	}
-	file_object_proto_msgTypes[34].OneofWrappers = []any{}
+	file_object_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

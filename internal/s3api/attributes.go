@@ -43,6 +43,9 @@ func (c *call) parseAttributes() (*pb.ObjectAttributes, error) {
 	if attributes.Retention, attributes.LegalHold, err = parseLockHeaders(c.Header); err != nil {
 		return nil, err
 	}
+	if hasLock(attributes) {
+		c.auditDetails = appendLock(nil, "", attributes)
+	}
 	if attributes.Tags != nil {
 		err = c.authorizeAction(auth.Tag, c.bucket, c.key)
 	}

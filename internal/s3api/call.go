@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -35,7 +34,11 @@ type call struct {
 	mayConfigureLock bool
 	// Context hides that of the request, which its connection reuses. Authorization adds values to it.
 	Context context.Context
-	// auditDetails holds further key-value pairs for the audit record.
+	// result is the version that the request has written or removed.
+	result       gateway.VersionResult
+	status       int
+	responseSize int64
+	// auditDetails, if set, holds further key-value pairs, and causes an audit record.
 	auditDetails                         []any
 	document                             xmlWriter
 	hasResponded, holdsLargeDocumentSlot bool
@@ -137,7 +140,7 @@ func (c *call) addOptionalHeader(name, value string) {
 
 func (c *call) sendHeader(status int, contentLength int64) {
 	c.releaseDocumentSlot()
-	c.hasResponded = true
+	c.hasResponded, c.status, c.responseSize = true, status, contentLength
 	c.writeHeader(status, contentLength)
 }
 
@@ -151,8 +154,13 @@ func (c *call) sendStatus(status int, err error) error {
 
 // sendVersionStatus is sendStatus for an operation that reports the version that it affected.
 func (c *call) sendVersionStatus(status int, result gateway.VersionResult, err error) error {
-	c.addOptionalHeader("x-amz-version-id", result.VersionID)
+	c.setResult(result)
 	return c.sendStatus(status, err)
+}
+
+func (c *call) setResult(result gateway.VersionResult) {
+	c.result = result
+	c.addOptionalHeader("x-amz-version-id", result.VersionID)
 }
 
 // sendDocument completes the document that c.document has started, and sends it with status 200.
@@ -174,16 +182,4 @@ func (c *call) sendDocumentWithStatus(status int) {
 	}
 	// A write fails only if the client is gone.
 	_, _ = c.response.Write(body)
-}
-
-// writeAuditRecord logs the outcome of the call for one object version, or for the bucket.
-func (c *call) writeAuditRecord(key, versionID string, err error) {
-	attributes := []any{
-		"request_id", c.requestID.String(), "access_key", c.identity.AccessKey.GetId(), "remote_address", c.RemoteAddress,
-		"bucket", c.bucket, "key", key, "version_id", versionID, "bypass_governance", c.bypassesGovernance, "result", getResultName(err),
-	}
-	if coded, ok := errors.AsType[*object.Error](err); ok {
-		attributes = append(attributes, "reason", coded.Message)
-	}
-	c.server.auditLogger.Info(c.operation.name, append(attributes, c.auditDetails...)...)
 }

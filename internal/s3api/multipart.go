@@ -117,7 +117,7 @@ func (c *call) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	c.addOptionalHeader("x-amz-version-id", result.VersionID)
+	c.setResult(result)
 	w := &c.document
 	w.startDocument("CompleteMultipartUploadResult")
 	w.writeText("Location", c.server.scheme+"://"+c.Header.Get("host")+c.Path)

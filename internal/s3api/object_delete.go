@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"errors"
 	"net/http"
 
 	"github.com/rangestore/rangestore/internal/auth"
@@ -42,9 +41,7 @@ func (c *call) deleteObjects() error {
 	c.document.startDocument("DeleteResult")
 	for index, result := range results {
 		item := &items[index]
-		if c.bypassesGovernance || errors.Is(result.Err, object.AccessDenied) {
-			c.writeAuditRecord(item.Key, item.VersionID, result.Err)
-		}
+		c.writeAuditRecord(item.Key, item.VersionID, result.VersionResult, result.Err)
 		if result.Err != nil || !isQuiet {
 			c.writeDeleteResult(item, result)
 		}

@@ -66,7 +66,7 @@ func (c *call) copyObject() error {
 }
 
 func (c *call) sendCopyResult(result gateway.CopyObjectResult) error {
-	c.addOptionalHeader("x-amz-version-id", result.VersionID)
+	c.setResult(result.VersionResult)
 	c.addOptionalHeader("x-amz-copy-source-version-id", result.SourceVersionID)
 	c.document.startDocument("CopyObjectResult")
 	c.document.writeTime("LastModified", result.Version.LastModifiedUs)

@@ -17,7 +17,7 @@ type operation struct {
 	handle func(*call) error
 	// parameters and headers list the query parameters and x-amz-* headers that handle implements.
 	parameters, headers []string
-	// An audited operation always writes an audit record; a deletion does when it is refused or bypasses a lock.
+	// An audited operation or a deletion always writes an audit record.
 	isAudited, isDeletion bool
 	// setsRetention means that the bucket's default and maximum retention apply to most keys.
 	setsRetention bool
@@ -105,7 +105,7 @@ func listBucketOperations() []*operation {
 		{name: "PutBucketLifecycleConfiguration", route: "PUT /bucket?lifecycle", action: auth.WriteBucketConfig, handle: (*call).putLifecycle, headers: []string{transitionSizeHeader}, isAudited: true},
 		{name: "PutBucketTagging", route: "PUT /bucket?tagging", action: auth.WriteBucketConfig, handle: (*call).putBucketTags},
 		{name: "PutBucketAcl", route: "PUT /bucket?acl", action: auth.WriteBucketConfig, handle: (*call).putBucketACL},
-		{name: "CreateBucket", route: "PUT /bucket", action: anyGrant, handle: (*call).createBucket, headers: []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}},
+		{name: "CreateBucket", route: "PUT /bucket", action: anyGrant, handle: (*call).createBucket, headers: []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}, isAudited: true},
 
 		{name: "DeleteBucketLifecycle", route: "DELETE /bucket?lifecycle", action: auth.WriteBucketConfig, handle: (*call).deleteLifecycle, isAudited: true},
 		{name: "DeleteBucketTagging", route: "DELETE /bucket?tagging", action: auth.WriteBucketConfig, handle: (*call).deleteBucketTags},

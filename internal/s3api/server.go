@@ -13,7 +13,6 @@ package s3api
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -25,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway"
@@ -50,8 +50,8 @@ type Options struct {
 	// CertificateFile and KeyFile enable HTTPS. They are read again when they change.
 	CertificateFile, KeyFile string
 	Timeouts                 httpserver.Timeouts
-	// AuditLogger receives lock changes and refused deletions. It defaults to Logger.
-	Logger, AuditLogger *slog.Logger
+	// AuditLogger receives locks, deletions and refusals, and defaults to Logger. AccessLogger, if set, receives every request.
+	Logger, AuditLogger, AccessLogger *slog.Logger
 	// Limiter is that of Gateway. It, Metrics and Admission may be nil.
 	Limiter   *admission.Limiter
 	Metrics   prometheus.Registerer
@@ -69,8 +69,9 @@ type Server struct {
 	http          *httpserver.Server
 	scheme        string
 	// domains is ordered by descending length, so the most specific one matches first.
-	domains             []string
-	logger, auditLogger *slog.Logger
+	domains                           []string
+	logger, auditLogger, accessLogger *slog.Logger
+	refusals                          auditlog.RefusalLimiter
 	// largeDocumentSlots bounds the memory of the received XML bodies above smallDocumentSize. No wait for a client holds one.
 	largeDocumentSlots *admission.Semaphore
 	// documentMemory counts the bodies and responses above maxUnchargedSize.
@@ -86,12 +87,13 @@ func NewServer(options Options) (*Server, error) {
 	s := &Server{
 		gateway: options.Gateway, limiter: options.Limiter,
 		cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster), scheme: "http", startedAt: time.Now(),
-		logger: options.Logger, auditLogger: options.AuditLogger, admissionMetrics: options.Admission,
+		logger: options.Logger, auditLogger: options.AuditLogger, accessLogger: options.AccessLogger, admissionMetrics: options.Admission,
 		largeDocumentSlots: admission.NewSemaphore(admission.CauseDocumentMemory, maxLargeDocumentCount, options.Admission),
 	}
 	if s.auditLogger == nil {
 		s.auditLogger = s.logger
 	}
+	s.refusals.Logger = s.auditLogger
 	s.calls.New = func() any { return new(call) }
 	for _, domain := range options.Domains {
 		s.domains = append(s.domains, strings.ToLower(strings.Trim(removePort(domain), ". ")))
@@ -123,7 +125,10 @@ func (s *Server) GetAuthenticator() *auth.Authenticator { return s.authenticator
 func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
 
 // Shutdown stops accepting requests, and waits for those in progress until ctx ends.
-func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.refusals.EndWindow()
+	return s.http.Shutdown(ctx)
+}
 
 func (s *Server) serveRequest(response httpserver.ResponseWriter, request *httpserver.Request) {
 	start := time.Since(s.startedAt)
@@ -136,10 +141,14 @@ func (s *Server) serveRequest(response httpserver.ResponseWriter, request *https
 	if err != nil {
 		c.sendError(err)
 	}
-	if c.operation.isAudited || c.operation.isDeletion && (c.bypassesGovernance || errors.Is(err, object.AccessDenied)) {
-		c.writeAuditRecord(c.key, c.Query.Get("versionId"), err)
+	if c.needsAuditRecord(err) {
+		c.writeAuditRecord(c.key, c.Query.Get("versionId"), c.result, err)
 	}
-	s.metrics.recordRequest(c.operation, err, time.Since(s.startedAt)-start-c.transfer.duration)
+	duration := time.Since(s.startedAt) - start
+	if s.accessLogger != nil {
+		c.writeAccessRecord(duration, err)
+	}
+	s.metrics.recordRequest(c.operation, err, duration-c.transfer.duration)
 }
 
 func (c *call) executeOperation() error {

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -242,7 +243,7 @@ func TestHostSelectsBucket(t *testing.T) {
 func TestRefusedDeletionIsAudited(t *testing.T) {
 	var log bytes.Buffer
 	server := startServer(t, Options{AuditLogger: slog.New(slog.NewTextHandler(&log, nil))})
-	server.sendRequest("ungranted", "GET /bucket/key", nil)
+	server.sendRequest("root", "GET /bucket?tagging", nil)
 	response := server.sendRequest("ungranted", "DELETE /bucket/line%0Abreak?versionId=7", nil)
 	require.NoError(t, server.Shutdown(t.Context()))
 	require.Regexp(t, `^[^\n]*msg=DeleteObject request_id=`+response.RequestId+
@@ -289,5 +290,39 @@ func TestUnreadableKeyFileNamesTheCause(t *testing.T) {
 		require.NoError(t, os.WriteFile(file, []byte(content), 0o600))
 		_, err := readKeyPair(file, file)
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestRefusalsAndAccessesNameTheirKey(t *testing.T) {
+	var auditLog, accessLog bytes.Buffer
+	server := startServer(t, Options{
+		AuditLogger: slog.New(slog.NewTextHandler(&auditLog, nil)), AccessLogger: slog.New(slog.NewTextHandler(&accessLog, nil)),
+	})
+	server.sendRequest("root", "GET /bucket?tagging", nil)
+	for range 150 {
+		server.sendRequest("ungranted", "GET /bucket/key", nil)
+	}
+	server.now = server.now.Add(time.Hour)
+	misplacedSecret := strings.Repeat("s", 40)
+	server.sendRequest("skewed", "GET /", nil)
+	server.sendRequest(misplacedSecret, "GET /", nil)
+	require.NoError(t, server.Shutdown(t.Context()))
+	require.Equal(t, 153, strings.Count(accessLog.String(), "\n"))
+	require.Regexp(t, `msg=GetBucketTagging .* access_key=root .* status=404 result=NoSuchBucket`, accessLog.String())
+	require.Regexp(t, `msg=GetObject .* access_key=ungranted authenticated=true .* result=AccessDenied`, auditLog.String())
+	require.Regexp(t, `access_key=skewed authenticated=false .* result=RequestTimeTooSkewed`, auditLog.String())
+	require.NotContains(t, auditLog.String()+accessLog.String(), misplacedSecret)
+}
+
+// BenchmarkAuditRecord measures the record of a locked upload.
+func BenchmarkAuditRecord(b *testing.B) {
+	writer := auditlog.NewWriter(io.Discard, slog.Default())
+	defer writer.Close()
+	c := &call{server: &Server{auditLogger: writer.NewLogger()}, operation: &operation{name: "CompleteMultipartUpload"}, bucket: "backups"}
+	c.Request.Request = &httpserver.Request{Method: http.MethodPost, RemoteAddress: "192.0.2.1:50000"}
+	retention := &pb.Retention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, RetainUntilUs: 2e15}
+	result := gateway.VersionResult{VersionID: "0000000000000001", Version: &pb.Version{Attributes: &pb.ObjectAttributes{Retention: retention}}}
+	for b.Loop() {
+		c.writeAuditRecord("hosts/17/2034-01-02/disk-0.image", "", result, nil)
 	}
 }

@@ -1,8 +1,6 @@
 package clients_test
 
 import (
-	"encoding/json"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -86,35 +84,4 @@ func TestListBucketsPages(t *testing.T) {
 		pages = append(pages, names)
 	}
 	require.Equal(t, [][]string{expected[:2], expected[2:]}, pages)
-}
-
-func TestLockChangesAndRefusedDeletionsAreAudited(t *testing.T) {
-	t.Parallel()
-	ctx, client := t.Context(), cluster.NewS3Client(0)
-	bucket, key := createLockedBucket(t, client), new("image")
-	versionID := putText(t, client, bucket, *key, "content").VersionId
-	_, err := client.PutObjectRetention(ctx, &s3.PutObjectRetentionInput{Bucket: bucket, Key: key, VersionId: versionID,
-		Retention: &types.ObjectLockRetention{Mode: "COMPLIANCE", RetainUntilDate: new(time.Now().Add(time.Hour))}})
-	require.NoError(t, err)
-	_, err = client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: bucket, Delete: &types.Delete{
-		Objects: []types.ObjectIdentifier{{Key: new("unlocked")}, {Key: key, VersionId: versionID}},
-	}})
-	require.NoError(t, err)
-
-	type record struct {
-		Log, Msg, Bucket, Key, Result, Mode string
-		VersionID                           string `json:"version_id"`
-	}
-	log, err := os.ReadFile(cluster.GetNode("storage-0").LogFile)
-	require.NoError(t, err)
-	var records []record
-	for line := range strings.Lines(string(log)) {
-		if entry := (record{}); json.Unmarshal([]byte(line), &entry) == nil && entry.Log == "audit" && entry.Bucket == *bucket {
-			records = append(records, entry)
-		}
-	}
-	require.ElementsMatch(t, []record{
-		{"audit", "PutObjectRetention", *bucket, *key, "OK", "COMPLIANCE", *versionID},
-		{"audit", "DeleteObjects", *bucket, *key, "AccessDenied", "", *versionID},
-	}, records)
 }

@@ -35,6 +35,12 @@ func (w *Worker) proposeCommand(ctx context.Context, key keys.RangeKey, command 
 		if err == nil {
 			err = outcome.UnmarshalVT(result)
 		}
+		// Here, so that a command that commits after the timeout is reported too.
+		for _, effect := range outcome.LifecycleEffects {
+			if w.options.OnLifecycleEffect != nil {
+				w.options.OnLifecycleEffect(effect)
+			}
+		}
 		failures <- errors.Join(err, object.DecodeError(outcome.Error))
 	})
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)

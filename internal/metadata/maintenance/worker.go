@@ -66,6 +66,8 @@ type Options struct {
 	Chunks   ChunkDeleter
 	Cluster  Cluster
 	Logger   *slog.Logger
+	// OnLifecycleEffect may be nil. It must not block.
+	OnLifecycleEffect func(*pb.LifecycleEffect)
 }
 
 // job is one kind of pass over a range.

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/rangestore/rangestore/internal/auditlog"
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/s3api"
+)
+
+func (n *Node) getAuditLogger() *slog.Logger {
+	return cmp.Or(n.options.AuditLogger, n.options.Logger).With("log", "audit")
+}
+
+// openAccessLog returns nil for an empty path.
+func (n *Node) openAccessLog(path string) (*slog.Logger, error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open the access log: %w", err)
+	}
+	writer := auditlog.NewWriter(file, n.options.Logger.With("file", path))
+	n.stopSteps = append(n.stopSteps, file.Close)
+	n.closeOnStop(writer.Close)
+	return writer.NewLogger().With("node", n.options.Name), nil
+}
+
+// makeLifecycleAuditor names a bucket by its ID, which is all that a range knows of it.
+func (n *Node) makeLifecycleAuditor() func(*pb.LifecycleEffect) {
+	logger := n.getAuditLogger()
+	return func(effect *pb.LifecycleEffect) {
+		bucketID, key, _ := keys.RangeKey(effect.RangeKey).ParseObjectKey()
+		details := []any{"rule_id", effect.RuleId, "bucket_id", fmt.Sprintf("%016x", bucketID), "key", string(key)}
+		if id := effect.Version.GetId(); id == nil {
+			details = append(details, "upload_id", string(gateway.AppendUploadID(nil, effect.UploadId)), "effect", "upload_aborted")
+		} else {
+			details = append(details, "version_id", string(gateway.AppendVersionID(nil, id.Sequence, id.IsNull)),
+				"effect", s3api.DescribeDeletion(effect.AddsMarker))
+		}
+		if effect.Version.GetReplacesObject() {
+			details = append(details, "replaced_version_id", "null")
+		}
+		logger.Info("Lifecycle", details...)
+	}
+}

@@ -1,0 +1,96 @@
+package s3api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// maxClaimedKeySize is below the size of a generated secret, which a client may send in place of the ID.
+	maxClaimedKeySize = 32
+	maxLoggedNameSize = 128
+)
+
+func hasLock(attributes *pb.ObjectAttributes) bool {
+	return attributes.GetRetention() != nil || attributes.GetLegalHold() == pb.LegalHold_LEGAL_HOLD_ON
+}
+
+func appendLock(details []any, prefix string, attributes *pb.ObjectAttributes) []any {
+	if retention := attributes.GetRetention(); retention != nil {
+		details = append(details, prefix+"mode", retentionModeNames[retention.Mode], prefix+"retain_until", formatRetentionTime(retention.RetainUntilUs))
+	}
+	if legalHold := attributes.GetLegalHold(); legalHold != pb.LegalHold_LEGAL_HOLD_UNSET {
+		details = append(details, prefix+"legal_hold", legalHoldNames[legalHold])
+	}
+	return details
+}
+
+func (c *call) needsAuditRecord(err error) bool {
+	switch operation, version := c.operation, c.result.Version; {
+	case operation.isAudited, c.auditDetails != nil:
+		return true
+	case operation.isDeletion:
+		// A batch that has run has a record for each entry.
+		return c.key != "" || err != nil
+	case err == nil:
+		return operation.setsRetention && (hasLock(version.GetAttributes()) || version.GetReplacesObject())
+	default:
+		return getStatus(getClientCode(err)) == http.StatusForbidden &&
+			c.server.refusals.AdmitRecord(c.getLoggedKeyID(), c.identity.AccessKey != nil)
+	}
+}
+
+func (c *call) getLoggedKeyID() string {
+	if c.identity.AccessKey == nil && len(c.identity.ClaimedKeyID) > maxClaimedKeySize {
+		return ""
+	}
+	return c.identity.ClaimedKeyID
+}
+
+func truncateText(text string, maxSize int) string { return text[:min(len(text), maxSize)] }
+
+// describeRequest returns the fields that audit and access records share. The query is left out, because it may hold a signature.
+func (c *call) describeRequest(key, versionID string) []any {
+	return append(make([]any, 0, 40), "request_id", c.requestID.String(), "access_key", c.getLoggedKeyID(),
+		"authenticated", c.identity.AccessKey != nil, "remote_address", c.RemoteAddress, "method", truncateText(c.Method, maxLoggedNameSize),
+		"bucket", truncateText(c.bucket, maxLoggedNameSize), "key", truncateText(key, object.MaxKeySize),
+		"version_id", truncateText(versionID, maxLoggedNameSize))
+}
+
+// writeAuditRecord logs the outcome of the call for one object version, or for the bucket. versionID is that of the request.
+func (c *call) writeAuditRecord(key, versionID string, result gateway.VersionResult, err error) {
+	details := append(c.describeRequest(key, cmp.Or(versionID, result.VersionID)),
+		"bypass_governance", c.bypassesGovernance, "result", getResultName(err))
+	if coded, ok := errors.AsType[*object.Error](err); ok {
+		details = append(details, "reason", truncateText(coded.Message, 2*object.MaxKeySize))
+	} else if version := result.Version; version != nil {
+		if c.operation.isDeletion {
+			details = append(details, "effect", DescribeDeletion(versionID == "" && version.IsDeleteMarker))
+		}
+		if version.ReplacesObject {
+			details = append(details, "replaced_version_id", "null")
+		}
+		details = appendLock(details, "stored_", version.Attributes)
+	}
+	c.server.auditLogger.Info(c.operation.name, append(details, c.auditDetails...)...)
+}
+
+// DescribeDeletion returns the effect in the audit record of a deletion that has changed something.
+func DescribeDeletion(addsMarker bool) string {
+	if addsMarker {
+		return "marker_added"
+	}
+	return "version_removed"
+}
+
+func (c *call) writeAccessRecord(duration time.Duration, err error) {
+	c.server.accessLogger.Info(c.operation.name, append(c.describeRequest(c.key, cmp.Or(c.Query.Get("versionId"), c.result.VersionID)),
+		"status", cmp.Or(c.status, http.StatusOK), "result", getResultName(err), "request_length", c.ContentLength,
+		"response_length", c.responseSize, "duration_us", duration.Microseconds())...)
+}
