@@ -17,6 +17,9 @@ const progressBarWidth = 30
 
 type verifyCommand struct {
 	Bucket     string `arg:"" help:"Name of the bucket."`
+	Prefix     string `type:"verbatim" help:"Verify only the keys with this prefix."`
+	Report     string `type:"path" placeholder:"FILE" help:"File ending in .csv or .json that gets each version with its checksum and lock."`
+	Checkpoint string `type:"path" placeholder:"FILE" help:"File that keeps the progress. Repeat the command to resume from it."`
 	adminFlags `embed:""`
 }
 
@@ -39,12 +42,14 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		ending, interval = "\r", 100*time.Millisecond
 	}
 	printedAt := time.Now()
-	result, err := client.VerifyBucket(ctx, c.Bucket, func(progress admin.Verification) {
+	options := admin.VerifyOptions{Bucket: c.Bucket, Prefix: c.Prefix, ReportFile: c.Report, CheckpointFile: c.Checkpoint}
+	options.OnProgress = func(progress admin.Verification) {
 		if time.Since(printedAt) >= interval {
 			printedAt = time.Now()
 			printVerificationProgress(progress, ending)
 		}
-	})
+	}
+	result, err := client.VerifyBucket(ctx, options)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,11 +25,14 @@ import (
 const (
 	verifyConcurrency = 16
 	maxListedFailures = 1000
+	// maxUnrecordedCount is how far the readers may run ahead of one large version.
+	maxUnrecordedCount = 1 << 16
+	checkpointInterval = 5 * time.Second
 )
 
 // Verification is the progress and the result of VerifyBucket.
 type Verification struct {
-	// TotalBytes is the size of the bucket when the verification began.
+	// TotalBytes is the size of the selected versions when the verification began.
 	TotalBytes   int64  `json:"total_bytes"`
 	CheckedBytes int64  `json:"checked_bytes"`
 	VersionCount uint64 `json:"version_count"`
@@ -43,18 +48,45 @@ type VerificationFailure struct {
 	Error     string `json:"error"`
 }
 
-type verifier struct {
-	bucket  string
-	objects *gateway.Gateway
-
-	mutex      sync.Mutex
-	result     Verification
-	onProgress func(Verification)
+// VerifyOptions select the versions to verify, and the files to write.
+type VerifyOptions struct {
+	Bucket, Prefix string
+	// ReportFile, unless empty, gets an entry for each version. Its name ends in .csv or .json.
+	ReportFile string
+	// CheckpointFile, unless empty, holds the progress until the verification ends. If it exists, the verification resumes.
+	CheckpointFile string
+	// OnProgress is not called concurrently.
+	OnProgress func(Verification)
 }
 
-// VerifyBucket reads every version of a bucket and compares each part with its recorded size and
-// MD5. It changes nothing. Calls of onProgress are not concurrent.
-func (c *Client) VerifyBucket(ctx context.Context, bucket string, onProgress func(Verification)) (Verification, error) {
+type verifier struct {
+	VerifyOptions
+	objects *gateway.Gateway
+	report  *verifyReport
+	// state covers the versions up to its markers, in listing order. Only the goroutine of VerifyBucket uses it.
+	state verifyCheckpoint
+
+	mutex sync.Mutex
+	// progress also counts the bytes of the versions that are being read.
+	progress Verification
+}
+
+// versionCheck is the verification of one version. Its other fields are final once done is closed.
+type versionCheck struct {
+	name gateway.VersionName
+	done chan struct{}
+	// version is nil if its record is unreadable, or without err if it has been deleted.
+	version      *pb.Version
+	checkedBytes int64
+	err          error
+}
+
+// VerifyBucket reads every selected version and compares each part with its recorded size and MD5. It changes nothing in the cluster.
+func (c *Client) VerifyBucket(ctx context.Context, options VerifyOptions) (Verification, error) {
+	bucket, err := c.GetBucket(ctx, options.Bucket)
+	if err != nil {
+		return Verification{}, err
+	}
 	key, err := c.getClusterKey(ctx)
 	if err != nil {
 		return Verification{}, err
@@ -62,21 +94,64 @@ func (c *Client) VerifyBucket(ctx context.Context, bucket string, onProgress fun
 	logger := slog.New(slog.DiscardHandler)
 	volumes := volume.NewClient(volume.Options{Client: c.Transport, Metadata: c.Metadata, Logger: logger})
 	defer volumes.Close()
-	v := &verifier{bucket: bucket, onProgress: onProgress, result: Verification{Failures: []VerificationFailure{}},
-		objects: gateway.New(gateway.Options{Metadata: c.Metadata, Volumes: volumes,
-			GetKey: func() *clusterkey.Key { return key }, Logger: logger})}
-	if err := v.visitVersions(ctx, func(entry *pb.ListEntry) { v.result.TotalBytes += entry.Size }); err != nil {
-		return v.result, err
+	v := &verifier{VerifyOptions: options, objects: gateway.New(gateway.Options{Metadata: c.Metadata, Volumes: volumes,
+		GetKey: func() *clusterkey.Key { return key }, Logger: logger})}
+	isResumed, err := v.loadCheckpoint(bucket.Id)
+	if err != nil {
+		return Verification{}, err
 	}
-	var workers errgroup.Group
-	workers.SetLimit(verifyConcurrency)
-	err = v.visitVersions(ctx, func(entry *pb.ListEntry) {
-		name := gateway.VersionName{ObjectName: gateway.ObjectName{Bucket: bucket, Key: string(entry.Key)},
-			VersionID: string(gateway.AppendVersionID(nil, entry.Sequence, entry.IsNull))}
-		workers.Go(func() error { v.recordVersion(name, v.verifyVersion(ctx, name)); return nil })
-	})
-	err = errors.Join(err, workers.Wait(), context.Cause(ctx))
-	return v.result, err
+	if v.report, err = openVerifyReport(v.ReportFile, v.state.ReportSize); err != nil {
+		return Verification{}, err
+	}
+	defer v.report.closeFile()
+	if !isResumed {
+		if err := v.visitVersions(ctx, v.makeListRequest(), func(entry *pb.ListEntry) { v.state.TotalBytes += entry.Size }); err != nil {
+			return Verification{}, err
+		}
+	}
+	v.progress = v.state.Verification
+	if err := v.checkVersions(ctx); err != nil {
+		return v.state.Verification, errors.Join(err, v.saveCheckpoint())
+	}
+	if err := v.report.finishReport(); err != nil {
+		return v.state.Verification, err
+	}
+	return v.state.Verification, v.removeCheckpoint()
+}
+
+// checkVersions reads versions concurrently, and records them in listing order.
+func (v *verifier) checkVersions(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	checks, request := make(chan *versionCheck, maxUnrecordedCount), v.makeListRequest()
+	var listingErr error
+	go func() {
+		defer close(checks)
+		var workers errgroup.Group
+		workers.SetLimit(verifyConcurrency)
+		listingErr = v.visitVersions(ctx, request, func(entry *pb.ListEntry) {
+			check := &versionCheck{done: make(chan struct{})}
+			check.name.ObjectName = gateway.ObjectName{Bucket: v.Bucket, Key: string(entry.Key)}
+			check.name.VersionID = string(gateway.AppendVersionID(nil, entry.Sequence, entry.IsNull))
+			workers.Go(func() error { check.err = v.verifyVersion(ctx, check); close(check.done); return nil })
+			checks <- check
+		})
+	}()
+	savedAt := time.Now()
+	for check := range checks {
+		// After a cancellation, a failure says nothing about the version.
+		if <-check.done; ctx.Err() != nil {
+			continue
+		}
+		err := v.recordVersion(check)
+		if err == nil && time.Since(savedAt) >= checkpointInterval {
+			savedAt, err = time.Now(), v.saveCheckpoint()
+		}
+		if err != nil {
+			cancel(err)
+		}
+	}
+	return cmp.Or(context.Cause(ctx), listingErr)
 }
 
 func (c *Client) getClusterKey(ctx context.Context) (*clusterkey.Key, error) {
@@ -88,8 +163,12 @@ func (c *Client) getClusterKey(ctx context.Context) (*clusterkey.Key, error) {
 	return c.Credentials.GetSecret().UnwrapKey(result.State.GetWrappedClusterKey())
 }
 
-func (v *verifier) visitVersions(ctx context.Context, visit func(*pb.ListEntry)) error {
-	request := &gateway.ListRequest{Bucket: v.bucket, MaxEntries: gateway.MaxPageSize}
+func (v *verifier) makeListRequest() *gateway.ListRequest {
+	return &gateway.ListRequest{Bucket: v.Bucket, Prefix: v.Prefix, KeyMarker: v.state.KeyMarker, IDMarker: v.state.IDMarker,
+		MaxEntries: gateway.MaxPageSize}
+}
+
+func (v *verifier) visitVersions(ctx context.Context, request *gateway.ListRequest, visit func(*pb.ListEntry)) error {
 	for {
 		page, err := v.objects.ListVersions(ctx, request)
 		for _, entry := range page.Entries {
@@ -104,46 +183,53 @@ func (v *verifier) visitVersions(ctx context.Context, visit func(*pb.ListEntry))
 	}
 }
 
-func (v *verifier) updateResult(change func(*Verification)) {
+func (v *verifier) updateProgress(change func(*Verification)) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	change(&v.result)
-	v.onProgress(v.result)
+	change(&v.progress)
+	v.OnProgress(v.progress)
 }
 
-func (v *verifier) recordVersion(name gateway.VersionName, err error) {
-	v.updateResult(func(result *Verification) {
-		if result.VersionCount++; err == nil {
-			return
+func (v *verifier) recordVersion(check *versionCheck) error {
+	if err := v.report.addEntry(check, v.state.VersionCount == 0); err != nil {
+		return err
+	}
+	state := &v.state
+	state.KeyMarker, state.IDMarker = check.name.Key, check.name.VersionID
+	state.VersionCount++
+	if state.CheckedBytes += check.checkedBytes; check.err != nil {
+		if state.FailureCount++; state.FailureCount <= maxListedFailures {
+			state.Failures = append(state.Failures, VerificationFailure{check.name.Key, check.name.VersionID, check.err.Error()})
 		}
-		if result.FailureCount++; result.FailureCount <= maxListedFailures {
-			result.Failures = append(result.Failures, VerificationFailure{name.Key, name.VersionID, err.Error()})
-		}
+	}
+	v.updateProgress(func(progress *Verification) {
+		progress.VersionCount, progress.FailureCount = state.VersionCount, state.FailureCount
 	})
+	return nil
 }
 
 // verifyVersion accepts a version that is deleted or replaced meanwhile.
-func (v *verifier) verifyVersion(ctx context.Context, name gateway.VersionName) error {
+func (v *verifier) verifyVersion(ctx context.Context, check *versionCheck) error {
 	var failure error
-	var verified *pb.Version
 	for {
-		head, err := v.objects.HeadObject(ctx, &gateway.GetObjectRequest{VersionName: name})
+		head, err := v.objects.HeadObject(ctx, &gateway.GetObjectRequest{VersionName: check.name})
 		switch {
 		case errors.Is(err, object.NoSuchVersion), errors.Is(err, object.MethodNotAllowed):
+			check.version = nil
 			return nil
 		case err != nil:
 			return err
-		case verified != nil && bytes.Equal(verified.ContentId, head.Version.ContentId):
+		case check.version != nil && bytes.Equal(check.version.ContentId, head.Version.ContentId):
 			return failure
 		}
-		verified = head.Version
-		if failure = v.verifyParts(ctx, name.ObjectName, &head); failure == nil {
+		check.version = head.Version
+		if failure = v.verifyParts(ctx, check, &head); failure == nil {
 			return nil
 		}
 	}
 }
 
-func (v *verifier) verifyParts(ctx context.Context, name gateway.ObjectName, head *gateway.ObjectResult) error {
+func (v *verifier) verifyParts(ctx context.Context, check *versionCheck, head *gateway.ObjectResult) error {
 	version := head.Version
 	var size int64
 	for afterNumber, hasMore := uint32(0), true; hasMore; {
@@ -152,7 +238,7 @@ func (v *verifier) verifyParts(ctx context.Context, name gateway.ObjectName, hea
 			return err
 		}
 		for _, part := range page.Parts {
-			if err := v.verifyPart(ctx, name, head, part); err != nil {
+			if err := v.verifyPart(ctx, check, head, part); err != nil {
 				return fmt.Errorf("part %d: %w", part.Number, err)
 			}
 			size, afterNumber = size+part.Size, part.Number
@@ -165,15 +251,16 @@ func (v *verifier) verifyParts(ctx context.Context, name gateway.ObjectName, hea
 	return nil
 }
 
-func (v *verifier) verifyPart(ctx context.Context, name gateway.ObjectName, head *gateway.ObjectResult, part *pb.Part) error {
-	digest, content := md5.New(), v.objects.OpenPart(ctx, name, head, part)
+func (v *verifier) verifyPart(ctx context.Context, check *versionCheck, head *gateway.ObjectResult, part *pb.Part) error {
+	digest, content := md5.New(), v.objects.OpenPart(ctx, check.name.ObjectName, head, part)
 	defer content.Close()
 	for remainingSize := part.Size; remainingSize > 0; remainingSize -= object.ChunkSize {
 		size, err := io.CopyN(digest, content, min(remainingSize, object.ChunkSize))
 		if err != nil {
 			return err
 		}
-		v.updateResult(func(result *Verification) { result.CheckedBytes += size })
+		check.checkedBytes += size
+		v.updateProgress(func(progress *Verification) { progress.CheckedBytes += size })
 	}
 	if actual := digest.Sum(nil); !bytes.Equal(actual, part.Md5) {
 		return fmt.Errorf("MD5 is %x, expected %x", actual, part.Md5)

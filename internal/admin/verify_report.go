@@ -1,0 +1,160 @@
+package admin
+
+import (
+	"bufio"
+	"encoding/base64"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// csvHeader has a byte-order mark, without which spreadsheets misread UTF-8.
+const csvHeader = "\ufeffkey,version_id,result,size,last_modified,etag,checksum_algorithm,checksum,retention_mode,retain_until,legal_hold,error\n"
+
+// ReportEntry describes one version in the report of VerifyBucket.
+type ReportEntry struct {
+	Key       string `json:"key"`
+	VersionID string `json:"version_id"`
+	// Result is intact, failed, or deleted during the verification.
+	Result            string `json:"result"`
+	Size              int64  `json:"size"`
+	LastModified      string `json:"last_modified"`
+	ETag              string `json:"etag"`
+	ChecksumAlgorithm string `json:"checksum_algorithm"`
+	Checksum          string `json:"checksum"`
+	RetentionMode     string `json:"retention_mode"`
+	RetainUntil       string `json:"retain_until"`
+	HasLegalHold      bool   `json:"legal_hold"`
+	Error             string `json:"error"`
+}
+
+func makeReportEntry(check *versionCheck) ReportEntry {
+	formatTime := func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano) }
+	entry, version := ReportEntry{Key: check.name.Key, VersionID: check.name.VersionID, Result: "deleted"}, check.version
+	if version != nil {
+		entry.Result, entry.Size, entry.LastModified = "intact", version.Size, formatTime(version.LastModifiedUs)
+		entry.ETag = string(object.AppendETag(nil, version.Etag.GetDigest(), version.Etag.GetPartCount()))
+		entry.HasLegalHold = version.Attributes.GetLegalHold() == pb.LegalHold_LEGAL_HOLD_ON
+	}
+	if checksum := version.GetChecksum(); len(checksum.GetValue()) > 0 {
+		entry.ChecksumAlgorithm = strings.TrimPrefix(checksum.Algorithm.String(), "CHECKSUM_ALGORITHM_")
+		if entry.Checksum = base64.StdEncoding.EncodeToString(checksum.Value); checksum.IsComposite {
+			entry.Checksum += fmt.Sprint("-", version.PartCount)
+		}
+	}
+	if retention := version.GetAttributes().GetRetention(); retention != nil {
+		entry.RetentionMode = strings.TrimPrefix(retention.Mode.String(), "RETENTION_MODE_")
+		entry.RetainUntil = formatTime(retention.RetainUntilUs)
+	}
+	if check.err != nil {
+		entry.Result, entry.Error = "failed", check.err.Error()
+	}
+	return entry
+}
+
+// markAsText keeps a spreadsheet from reading text as a formula, a number or a date.
+func markAsText(text string) string {
+	if text == "" {
+		return ""
+	}
+	return "'" + text
+}
+
+// verifyReport is a report file. A nil report discards its entries.
+type verifyReport struct {
+	file   *os.File
+	buffer *bufio.Writer
+	// table is nil for JSON.
+	table *csv.Writer
+}
+
+// openVerifyReport continues after the first keptSize bytes. It returns nil for an empty path.
+func openVerifyReport(path string, keptSize int64) (*verifyReport, error) {
+	if path == "" {
+		return nil, nil
+	}
+	extension := strings.ToLower(filepath.Ext(path))
+	if extension != ".csv" && extension != ".json" {
+		return nil, fmt.Errorf("the report is named %q, expected the extension .csv or .json", path)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil && size < keptSize {
+		err = fmt.Errorf("report %s has %d bytes, but the checkpoint covers %d; delete the checkpoint to start again", path, size, keptSize)
+	}
+	if err == nil {
+		err = file.Truncate(keptSize)
+	}
+	report, header := &verifyReport{file: file, buffer: bufio.NewWriter(file)}, "["
+	if err != nil {
+		report.closeFile()
+		return nil, err
+	}
+	if extension == ".csv" {
+		report.table, header = csv.NewWriter(report.buffer), csvHeader
+	}
+	if keptSize == 0 {
+		// The buffer keeps an error for its next call.
+		_, _ = report.buffer.WriteString(header)
+	}
+	return report, nil
+}
+
+func (r *verifyReport) addEntry(check *versionCheck, isFirst bool) error {
+	if r == nil {
+		return nil
+	}
+	entry := makeReportEntry(check)
+	if r.table != nil {
+		return r.table.Write([]string{markAsText(entry.Key), markAsText(entry.VersionID), entry.Result, strconv.FormatInt(entry.Size, 10),
+			entry.LastModified, markAsText(entry.ETag), entry.ChecksumAlgorithm, markAsText(entry.Checksum), entry.RetentionMode,
+			entry.RetainUntil, strconv.FormatBool(entry.HasLegalHold), markAsText(entry.Error)})
+	}
+	if !isFirst {
+		_ = r.buffer.WriteByte(',')
+	}
+	return json.NewEncoder(r.buffer).Encode(entry)
+}
+
+// syncReport makes the entries durable, and returns the size of the file.
+func (r *verifyReport) syncReport() (size int64, err error) {
+	if r == nil {
+		return 0, nil
+	}
+	if r.table != nil {
+		r.table.Flush()
+	}
+	if err := r.buffer.Flush(); err != nil {
+		return 0, err
+	}
+	if err := r.file.Sync(); err != nil {
+		return 0, err
+	}
+	return r.file.Seek(0, io.SeekEnd)
+}
+
+func (r *verifyReport) finishReport() error {
+	if r != nil && r.table == nil {
+		_, _ = r.buffer.WriteString("]\n")
+	}
+	_, err := r.syncReport()
+	return err
+}
+
+func (r *verifyReport) closeFile() {
+	if r != nil {
+		_ = r.file.Close()
+	}
+}
