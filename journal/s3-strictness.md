@@ -39,3 +39,14 @@ The first run of 220 selected tests (commit 8f0ae7b of the suite) had 5 failures
 | botocore failed before sending | 2 | Not the server: botocore signs with `awscrt` if that is installed, as it is beside the AWS CLI |
 
 After these changes 217 pass. Five measured locks ended 1.0 to 2.1 s after their dates.
+
+## Unknown query parameters
+
+Refusing every unknown parameter broke `mc` (`?metadata=true`, `?withUpdatedAt=true`) and presigned URLs with an application's own parameter. Ignoring all
+of them would turn `PUT /key?newSubresource` into an overwrite. Now a parameter is refused if S3 defines it, in any letter case, or if it has no value and
+the request names no subresource. Running the real `mc` found one more form that no list had: `x-amz-tagging-directive` on a GET.
+
+## Checksum algorithms in listings
+
+ListObjects reads only head records, which had no checksum. A lookup of each version would add a read to every entry, so heads have one more byte from
+cluster version 3, and older objects list without the optional elements. ListObjectVersions skips through the details without allocating.

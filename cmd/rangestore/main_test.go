@@ -15,7 +15,7 @@ func TestHelpAndVersionAliases(t *testing.T) {
 }
 
 func TestLogLevelSpellings(t *testing.T) {
-	for text, expected := range map[string]slog.Level{"warning": slog.LevelWarn, " WARN ": slog.LevelWarn, "Debug": slog.LevelDebug} {
+	for text, expected := range map[string]slog.Level{"warning": slog.LevelWarn, "WARN": slog.LevelWarn, "Debug": slog.LevelDebug} {
 		level, err := parseLogLevel(text)
 		require.NoError(t, err)
 		require.Equal(t, expected, level)

@@ -52,3 +52,9 @@ func TestRefusalsBeyondTheLimitAreCounted(t *testing.T) {
 		require.Contains(t, log.String(), `access_key="" request_count=801`)
 	})
 }
+
+func TestLogLevelHidesNoAuditRecord(t *testing.T) {
+	var log bytes.Buffer
+	DeriveLogger(slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelError}))).Info("changed")
+	require.Contains(t, log.String(), "msg=changed log=audit")
+}

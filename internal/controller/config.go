@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/object"
@@ -17,7 +18,7 @@ const distributionTimeout = 3 * membership.HeartbeatInterval
 
 // logAudit records a change that an operator asked for.
 func (t *term) logAudit(message string, attributes ...any) {
-	t.logger.With("log", "audit").Info(message, attributes...)
+	auditlog.DeriveLogger(t.logger).Info(message, attributes...)
 }
 
 func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*pb.ControlResponse, error) {

@@ -14,7 +14,7 @@ import (
 )
 
 func (n *Node) getAuditLogger() *slog.Logger {
-	return cmp.Or(n.options.AuditLogger, n.options.Logger).With("log", "audit")
+	return auditlog.DeriveLogger(cmp.Or(n.options.AuditLogger, n.options.Logger))
 }
 
 // openAccessLog returns nil for an empty path.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/controller"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/membership"
@@ -113,7 +114,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	control.NotifyLeadershipChange()
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger, Admission: n.admission,
 		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
-		AuditLogger: logger.With("log", "audit"), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
+		AuditLogger: auditlog.DeriveLogger(logger), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: store, GetBootObstacle: store.GetBoot().GetObstacle})
 	n.startWorker(witnessed.Run)
