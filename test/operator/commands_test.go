@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -40,8 +41,10 @@ func TestCommands(t *testing.T) {
 	metadataAddress := runJSON[[]admin.NodeStatus](t, cluster, "node", "list")[0].Address
 	requireAudit := func(t *testing.T, pattern string) {
 		t.Helper()
-		lines := slices.DeleteFunc(strings.Split(readLogs(t, cluster.Nodes), "\n"), func(line string) bool { return !strings.Contains(line, `"log":"audit"`) })
-		require.Regexp(t, pattern, strings.Join(lines, "\n"))
+		waitUntil(t, "an audit record matches "+pattern, func() bool {
+			lines := slices.DeleteFunc(strings.Split(readLogs(t, cluster.Nodes), "\n"), func(line string) bool { return !strings.Contains(line, `"log":"audit"`) })
+			return regexp.MustCompile(pattern).MatchString(strings.Join(lines, "\n"))
+		})
 	}
 
 	t.Run("status", func(t *testing.T) {
