@@ -37,6 +37,16 @@ func TestCommandsSurviveFailoverAndRestart(t *testing.T) {
 	c.waitForConvergence()
 }
 
+func TestDiskUsageIncludesUnflushedWrites(t *testing.T) {
+	t.Parallel()
+	const size = 64 << 10
+	c := startTestCluster(t, 1, 1)
+	c.appendToKey(makeTestKey(0), make([]byte, size))
+	store := c.nodes[0].getStore()
+	store.sampleLSM()
+	require.GreaterOrEqual(t, store.GetDiskUsage(), int64(size))
+}
+
 // A store that was down while its range split many times and truncated its log returns through snapshots.
 func TestRangesSplitBySizeWhileStoreIsDown(t *testing.T) {
 	t.Parallel()
