@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/keys"
@@ -70,7 +71,12 @@ func (c *Client) getOverview(ctx context.Context) overview {
 	if err != nil {
 		addresses := slices.Concat(c.joinAddresses, metadataclient.ListAddresses(c.Metadata.GetContacts()))
 		slices.Sort(addresses)
-		return overview{Status: diagnoseProbes(c.probeFrom(ctx, slices.Compact(addresses))), IsPartial: true}
+		status = diagnoseProbes(c.probeFrom(ctx, slices.Compact(addresses)))
+		for index := range status.Checks {
+			// The console has no command-line options.
+			status.Checks[index].Remedy = strings.TrimPrefix(status.Checks[index].Remedy, remedyCheckOptions)
+		}
+		return overview{Status: status, IsPartial: true}
 	}
 	result := overview{Status: status, Disks: status.ListDisks(), SlowNodes: []string{},
 		RangeRedundancy: status.Cluster.RangeRedundancy, VolumeRedundancy: status.Cluster.Volumes.GetRedundancy(),

@@ -16,8 +16,9 @@ import (
 const contactWindow = 3 * time.Second
 
 const (
-	remedyStartNodes = "Start or reconnect the named metadata nodes with their original data directories. Do not erase or restart the others."
-	remedyNewCluster = "A new cluster needs `rangestore init`. If these nodes have held a cluster, " +
+	remedyStartNodes   = "Start or reconnect the named metadata nodes with their original data directories. Do not erase or restart the others."
+	remedyCheckOptions = "Check --join and --secret-file. "
+	remedyNewCluster   = "A new cluster needs `rangestore init`. If these nodes have held a cluster, " +
 		"start them with their original data directories instead."
 	remedyConfirm = "Start the nodes that they wait for, with their original data directories. Only if one cannot return, " +
 		"and no metadata disk was restored from an image or a copy, run `rangestore node confirm-disk --all`."
@@ -107,7 +108,7 @@ func diagnoseProbes(probes []probe) *Status {
 	critical := formatEnum(pb.Severity_SEVERITY_CRITICAL)
 	status := &Status{Severity: critical, Progress: []NodeProgress{}}
 	unavailable := Check{Code: "controller_unavailable", Severity: critical, Count: 1,
-		Summary: "The system range has no leader that this command can reach", Remedy: "Check --join and --secret-file. " + remedyStartNodes}
+		Summary: "The system range has no leader that can be reached", Remedy: remedyCheckOptions + remedyStartNodes}
 	for _, result := range probes {
 		local := result.status
 		status.Nodes = append(status.Nodes, NodeStatus{Name: local.GetName(), Role: formatEnum(pb.NodeRole_NODE_ROLE_METADATA), State: "unknown",

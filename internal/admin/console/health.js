@@ -16,12 +16,12 @@ let answeredAt;
 const createUnknown = () => createText("muted", "unknown");
 const getFillTone = (fraction) => (fraction >= fullFraction ? "critical" : fraction >= fillingFraction ? "warning" : "");
 const findNodeName = (address) => knownNodes.find((node) => node.address === address)?.name;
-const describeStaleness = () => (answeredAt ? `The gray figures are from ${formatClockTime(answeredAt)}.` : "");
+const describeStaleness = () => (answeredAt ? `The last full status is from ${formatClockTime(answeredAt)}.` : "");
 
-// nameNodes replaces the addresses in text with node names, unless it has the name already.
-const nameNodes = (text) => text.replace(/[\w.:[\]-]+:\d+/g, (address) => {
+// nameNodes replaces the first occurrence of each address in text with its node name, unless text has that already.
+const nameNodes = (text) => text.replace(/[\w.:[\]-]+:\d+/g, (address, offset) => {
   const name = findNodeName(address);
-  return name && !text.includes(`${name} at ${address}`) ? name : address;
+  return name && text.indexOf(address) === offset && !text.includes(`${name} at ${address}`) ? name : address;
 });
 
 // formatRemedy sets the commands between backticks as code.
@@ -36,7 +36,8 @@ function renderHeadline(tone, text, ...summary) {
 
 function createCheck(check) {
   const details = (check.details ?? []).map((detail) => createParagraph("muted", nameNodes(detail)));
-  const hidden = details.splice(check.code.startsWith("ranges_") ? 1 : visibleDetailCount);
+  // The details of ranges repeat one cause.
+  const hidden = details.splice(check.details?.[0].startsWith("range ") ? 1 : visibleDetailCount);
   return createElement("div", { className: `card ${check.severity}` },
     createElement("h2", {}, `${check.summary}: ${formatCount(check.count)} `, createElement("code", {}, check.code)),
     ...details,
@@ -56,13 +57,13 @@ function renderCapacity({ capacity: { used_bytes: used, free_bytes: free }, disk
 
 function renderRedundancy(id, { role, noun, count, degradedCount, unavailableCount, redundancy }, ...notes) {
   const toleratedCount = redundancy?.tolerated_failure_count ?? 0;
-  let figure = createParagraph(degradedCount > 0 ? "figure warning" : "figure", `Survives ${formatQuantity(toleratedCount, `${role} node failure`)}`);
+  let figure = createParagraph(degradedCount > 0 ? "figure warning" : "figure", `Can lose ${formatQuantity(toleratedCount, `${role} node`)}`);
   if (unavailableCount > 0) figure = createParagraph("figure critical", `${formatQuantity(unavailableCount, noun)} unavailable`);
   else if (!redundancy) figure = createParagraph("figure muted", count > 0 ? "Failure tolerance unknown" : `No ${noun}s`);
-  else if (toleratedCount === 0) figure = createParagraph("figure warning", `Survives no ${role} node failure`);
+  else if (toleratedCount === 0) figure = createParagraph("figure warning", `Cannot lose a ${role} node`);
   renderInto(id, figure,
     createBar(["ok", 1 - degradedCount / count], ["warning", (degradedCount - unavailableCount) / count], ["critical", unavailableCount / count]),
-    createParagraph("muted", `${formatCount(count - degradedCount)} of ${formatQuantity(count, noun)} have full redundancy.`), ...notes);
+    createParagraph("muted", `${formatCount(count - degradedCount)} of ${formatQuantity(count, noun)} with full redundancy.`), ...notes);
 }
 
 function renderRepair({ volumes, progress, checks, range_count: rangeCount, range_redundancy: ranges, volume_redundancy: redundancy }) {

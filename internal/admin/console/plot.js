@@ -28,11 +28,19 @@ export function drawPlot(id, samples, current, { series, formatValue, minLimit, 
   const limit = roundUp(Math.max(minLimit, ...series.flatMap(([, , property]) => samples.map((sample) => sample[property]))), base);
   const getX = (time) => (left + ((time - start) / (end - start)) * (right - left)).toFixed(1);
   const getY = (value) => bottom - (value / limit) * (bottom - top);
-  const tracePath = (property) => samples.map((sample, index) => {
-    if (sample[property] === null) return "";
-    const point = `${getX(sample.time)},${getY(sample[property]).toFixed(1)}`;
-    return sample.followsGap || (samples[index - 1]?.[property] ?? null) === null ? `M${point}h0` : `L${point}`;
-  }).join("");
+  const createPaths = ([, tone, property]) => {
+    const segments = [];
+    for (const [index, sample] of samples.entries()) {
+      if (sample[property] === null) continue;
+      if (index === 0 || sample.followsGap || samples[index - 1][property] === null) segments.push([]);
+      segments.at(-1).push(`${getX(sample.time)},${getY(sample[property]).toFixed(1)}`);
+    }
+    const isolated = segments.filter((points) => points.length === 1);
+    return [
+      createShape("path", { class: tone, d: segments.map((points) => `M${points.join("L")}`).join("") }),
+      createShape("path", { class: `${tone} points`, d: isolated.map(([point]) => `M${point}h0`).join("") }),
+    ];
+  };
   renderInto(id,
     createParagraph("legend", ...series.map(([label, tone, property]) =>
       createText(tone, `${label}: ${!current ? "unknown" : current[property] === null ? "none" : formatValue(current[property])}`))),
@@ -43,5 +51,5 @@ export function drawPlot(id, samples, current, { series, formatValue, minLimit, 
       ]),
       ...[[start, "start"], [(start + end) / 2, "middle"], [end, "end"]].map(([time, anchor]) =>
         createShape("text", { x: getX(time), y: bottom + 16, "text-anchor": anchor }, formatClockTime(time))),
-      ...series.toReversed().map(([, tone, property]) => createShape("path", { class: tone, d: tracePath(property) }))));
+      ...series.flatMap(createPaths)));
 }

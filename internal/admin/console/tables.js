@@ -51,7 +51,7 @@ function renderBuckets() {
     ["Versions", "number", getUsageCell(formatCount, "version_count")],
     ["Open uploads", "number", getUsageCell(formatBytes, "upload_bytes")],
     buckets.some((bucket) => bucket.tenant !== bucket.name) && ["Tenant", "", (bucket) => bucket.tenant],
-    ["Range and leader", "", describeRanges],
+    ["Range and leader", "live-only", describeRanges],
   ], buckets.toSorted(bucketOrders[getElement("bucket-order").value]), (bucket) => [bucket.name, bucket.tenant]);
 }
 

@@ -1,7 +1,7 @@
 // Rates, latencies and errors, from the differences between the gateways' counters. The browser stores the history.
 
 import { createElement, createParagraph, createRows, renderInto } from "./dom.js";
-import { formatBytes, formatCount, formatPercent, formatRate, formatSeconds } from "./format.js";
+import { formatBytes, formatCount, formatPercent, formatQuantity, formatRate, formatSeconds } from "./format.js";
 import { drawPlot } from "./plot.js";
 
 const storageKey = "traffic-1";
@@ -74,7 +74,7 @@ function renderErrors() {
   const countErrors = (list) => sumValues(list.map((error) => error.count));
   const requestCount = Math.max(sumValues(recent.map((sample) => sample.requestCount)), countErrors(errors));
   renderInto("errors", errors.length === 0
-    ? createParagraph("muted", recent.length > 0 ? `None in ${formatCount(requestCount)} requests` : "Unknown")
+    ? createParagraph("muted", current ? `None in ${formatQuantity(requestCount, "request")}` : "Unknown")
     : createElement("table", {}, ...createRows([
       ["Code", "", (error) => error.code], ["Count", "number", (error) => formatCount(error.count)],
     ], errors.slice(0, maxErrorRowCount))));
