@@ -43,3 +43,11 @@ from loss is rebuilt at once. The test now has no spare node.
 
 Replacing the tables every 2 s lost the selection and the focus. A framework would be a dependency; a 20-line function that changes only
 the nodes that differ is enough. Search fields are static markup, outside of what is updated.
+
+The first screenshots of a lost quorum grayed out the last figures. "Survives 2 storage node failures" and a dead leader then stood
+directly below a diagnosis that said otherwise, so those parts are now hidden until a controller answers.
+
+## The size of a metadata node
+
+It stayed at 3 KiB under load, because Pebble's `DiskSpaceUsage` counts the current WAL with its size at opening. The logical size of the WAL
+now counts where it is larger.

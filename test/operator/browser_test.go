@@ -36,15 +36,15 @@ func startBrowser(t *testing.T) context.Context {
 	return page
 }
 
-// consolePage is a browser tab with the console of one node.
+// consolePage is a browser tab with the console of storage-0.
 type consolePage struct {
 	t   *testing.T
 	tab context.Context
 }
 
-func openConsole(t *testing.T, cluster *devtest.Cluster, nodeName string) consolePage {
+func openConsole(t *testing.T, cluster *devtest.Cluster) consolePage {
 	page := consolePage{t, startBrowser(t)}
-	url := strings.Replace(cluster.GetNode(nodeName).AdminURL, "//", "//operator:"+cluster.Admin.Credentials.GetAdminToken()+"@", 1)
+	url := strings.Replace(cluster.GetNode("storage-0").AdminURL, "//", "//operator:"+cluster.Admin.Credentials.GetAdminToken()+"@", 1)
 	page.runActions(chromedp.EmulateViewport(desktopWidth, windowHeight), chromedp.Navigate(url))
 	page.waitForText("#health", "^Healthy")
 	return page

@@ -8,9 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -38,7 +40,7 @@ func TestConsoleShowsTrafficAndBuckets(t *testing.T) {
 	require.NoError(t, putObject(t.Context(), client, markup, "content"))
 	_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("customer-42"), Key: new("large"), Body: bytes.NewReader(make([]byte, 20<<20))})
 	require.NoError(t, err)
-	page := openConsole(t, cluster, "storage-0")
+	page := openConsole(t, cluster)
 
 	page.waitForText("#buckets", `^Name\tSize\tLast write.*\ncustomer-42\t20.0 MiB\t.* min ago\t1\t1\t0 B`)
 	page.waitForText("#bucket-count", "^10 of 71 buckets")
@@ -97,7 +99,7 @@ func TestConsoleSeparatesTransferTimeFromLatency(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
 	client := cluster.NewS3Client(0)
 	createBucket(t, client)
-	page := openConsole(t, cluster, "storage-0")
+	page := openConsole(t, cluster)
 	presigned, err := s3.NewPresignClient(client).PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("slow")})
 	require.NoError(t, err)
 	body, sender := io.Pipe()
@@ -105,7 +107,7 @@ func TestConsoleSeparatesTransferTimeFromLatency(t *testing.T) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, presigned.URL, body)
 	require.NoError(t, err)
 	request.ContentLength = 8 << 20
-	finished := make(chan struct{})
+	startedAt, finished := time.Now(), make(chan struct{})
 	go func() {
 		defer close(finished)
 		if response, err := http.DefaultClient.Do(request); assert.NoError(t, err) {
@@ -125,6 +127,14 @@ func TestConsoleSeparatesTransferTimeFromLatency(t *testing.T) {
 	require.NoError(t, sender.Close())
 	<-finished
 	page.waitForText("#transfer-plot", `p50: [0-9.]+ s`)
+	getSeconds := func(series string) float64 {
+		_, metrics := getPage(cluster.GetNode("storage-0").AdminURL + "/metrics")
+		seconds, err := strconv.ParseFloat(regexp.MustCompile(regexp.QuoteMeta(series) + ` (.*)`).FindStringSubmatch(metrics)[1], 64)
+		require.NoError(t, err)
+		return seconds
+	}
+	totalSeconds := getSeconds(`request_duration_seconds_sum{operation="PutObject"}`) + getSeconds("transfer_duration_seconds_sum")
+	require.Less(t, totalSeconds, time.Since(startedAt).Seconds(), "the latency includes the transfer")
 
 	content, err := getObject(t.Context(), client, "slow")
 	require.NoError(t, err)
@@ -142,7 +152,7 @@ func TestConsoleSeparatesTransferTimeFromLatency(t *testing.T) {
 func TestConsoleShowsHungNodesAndLostQuorum(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{})
 	createBucket(t, cluster.NewS3Client(0))
-	page := openConsole(t, cluster, "storage-0")
+	page := openConsole(t, cluster)
 	page.waitForText("#range-redundancy", "^Can lose 1 metadata node")
 	page.waitForText("#request-plot", "all: 0")
 
@@ -183,7 +193,7 @@ func TestConsoleShowsFailedDiskAndFailingWrites(t *testing.T) {
 	client := cluster.NewS3Client(0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
 	createBucket(t, client)
 	require.NoError(t, putObject(t.Context(), client, "key", strings.Repeat("x", 4<<20)))
-	page := openConsole(t, cluster, "storage-0")
+	page := openConsole(t, cluster)
 	page.waitForText("#volume-redundancy", "^Can lose 2 storage nodes")
 
 	directory := cluster.GetNode("storage-2").DataDirectory
@@ -208,7 +218,7 @@ func TestConsoleShowsFullDisk(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3})
 	node := cluster.GetNode("storage-1")
 	moveToSmallFileSystem(t, node, "1g")
-	page := openConsole(t, cluster, "storage-0")
+	page := openConsole(t, cluster)
 	fillFileSystem(t, filepath.Join(node.DataDirectory, "filler"), 30<<20)
 	page.waitForText("#health", "^Critical: writes fail because the storage disks are full")
 	page.waitForText("#checks", `(?s)disks_full.*storage-1: .* is 97% full.*Add disks`)
