@@ -231,6 +231,24 @@ func TestAbsentWitnessesAreExcusedByAMarkOrExplicitly(t *testing.T) {
 	}))
 }
 
+// The 4 absent witnesses would later prove the image of the previous boot by themselves.
+func TestConfirmationDoesNotExcuseWitnessesThatSufficeForAProof(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		image := s.nodes[0].stopCleanly()
+		s.setWitnessesDown(0, 1, 2, 3)
+		s.nodes[0].restartFrom(image)
+		s.nodes[0].confirmDisk()
+		hasVoted, obstacle := s.tryWriteAmong(key, 0, 1), s.nodes[0].boot.GetObstacle()
+
+		s.setWitnessesDown(4)
+		s.nodes[0].host, s.inFlight = simulatedHost{}, nil
+		s.nodes[0].restartFrom(image)
+		require.True(t, s.tryWriteAmong(key, 0, 2))
+		require.False(t, hasVoted)
+		require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, obstacle)
+	}))
+}
+
 func TestAcceptedLossSupersedesTheMarks(t *testing.T) {
 	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
 		images := s.takeImages(s.listAll()...)

@@ -6,6 +6,7 @@
 // Invariants:
 //
 //  1. The successor of a numbered boot votes only after a majority of that boot's witnesses has synced a higher number.
+//     A confirmation lowers that only so far that the others cannot prove an image, unless the operator skips them.
 //  2. A boot changes no evidence before it is numbered. Starting an old disk that cannot recover thus harms no newer one.
 //  3. Evidence needs no objection, and two confirmations in every majority of its witnesses, so that one may be restored.
 //  4. A record names other witnesses only after a majority of the former ones points to them.
@@ -166,8 +167,19 @@ func (t *Tracker) hasLocalEvidence() bool { return (t.hasMark || t.isClosed) && 
 
 func (t *Tracker) isProven() bool {
 	addresses := t.Previous.GetWitnessAddresses()
-	requiredCount := min(len(addresses), len(addresses)-getMajority(addresses)+2)
-	return t.hasLocalEvidence() && (countMembers(addresses, t.confirmed) >= requiredCount || t.hasMark && t.override.IsConfirmed)
+	return t.hasLocalEvidence() && (countMembers(addresses, t.confirmed) >= getProofCount(addresses) || t.hasMark && t.override.IsConfirmed)
+}
+
+// getProofCount returns how many of addresses must confirm a boot.
+func getProofCount(addresses []string) int {
+	return min(len(addresses), len(addresses)-getMajority(addresses)+2)
+}
+
+// canAbsentWitnessesProve reports whether the witnesses that lack this boot suffice to prove an image of an earlier one.
+func (t *Tracker) canAbsentWitnessesProve() bool {
+	return slices.ContainsFunc(t.requiredSets, func(addresses []string) bool {
+		return len(addresses)-countMembers(addresses, t.acknowledged) >= getProofCount(addresses)
+	})
 }
 
 func getMajority(addresses []string) int { return len(addresses)/2 + 1 }
@@ -294,7 +306,7 @@ func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootRespons
 	case t.entry.Number <= t.highestNumber || !slices.Equal(t.entry.WitnessAddresses, t.getTarget()):
 	case t.hasMajorities(t.acknowledged):
 		t.isRegistered, t.namedAddresses, t.requiredSets = true, t.entry.WitnessAddresses, [][]string{t.entry.WitnessAddresses}
-	case isExcused:
+	case isExcused && (t.override.SkipsAbsentWitnesses || !t.canAbsentWitnessesProve()):
 		t.isRegistered = true
 	}
 }
