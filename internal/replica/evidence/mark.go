@@ -22,7 +22,7 @@ type Mark struct{ BootID, Number, Sequence uint64 }
 // plain stores, which cannot fail. The methods of a nil Page do nothing.
 type Page struct {
 	words *pageWords
-	// mapping is nil for a page on the heap.
+	// mapping is nil for a page on the heap. It holds the file's lock.
 	mapping []byte
 }
 
@@ -33,7 +33,7 @@ type pageWords struct{ kernelBootID, bootID, number, sequence atomic.Uint64 }
 func NewHeapPage() *Page { return &Page{words: &pageWords{}} }
 
 // OpenPage maps the file of storeID in directory, and creates it if necessary. It fails unless directory is on a tmpfs,
-// because any other file system can be restored together with the store.
+// because any other file system can be restored together with the store. It also fails while the page is open elsewhere.
 func OpenPage(directory string, storeID uint64) (*Page, error) {
 	kernelBootID, err := os.ReadFile(kernelBootIDPath)
 	if err != nil {
@@ -52,6 +52,10 @@ func OpenPage(directory string, storeID uint64) (*Page, error) {
 	// The directory is usually writable by every user.
 	if info, err := file.Stat(); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
 		return nil, errors.Join(fmt.Errorf("file %q does not belong to user %d", file.Name(), os.Geteuid()), err)
+	}
+	// The mapping references the open file description, so the lock outlives the descriptor.
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, fmt.Errorf("lock %q, which a copy of the store may be using: %w", file.Name(), err)
 	}
 	size := int(unsafe.Sizeof(pageWords{}))
 	// A store to an unallocated page of a full tmpfs would raise SIGBUS.
@@ -96,5 +100,7 @@ func (p *Page) Close() error {
 	if p == nil || p.mapping == nil {
 		return nil
 	}
-	return unix.Munmap(p.mapping)
+	mapping := p.mapping
+	p.mapping = nil
+	return unix.Munmap(mapping)
 }

@@ -27,11 +27,22 @@ func TestMarkOutlivesItsMappingButNotTheKernel(t *testing.T) {
 	page := openTestPage(t, directory, 1)
 	require.Zero(t, page.ReadMark())
 	page.WriteMark(mark)
-	require.Equal(t, mark, openTestPage(t, directory, 1).ReadMark())
+	require.NoError(t, page.Close())
+	page = openTestPage(t, directory, 1)
+	require.Equal(t, mark, page.ReadMark())
 	require.Zero(t, openTestPage(t, directory, 2).ReadMark())
 
 	page.words.kernelBootID.Add(1)
+	require.NoError(t, page.Close())
 	require.Zero(t, openTestPage(t, directory, 1).ReadMark())
+}
+
+// Two writers could leave the boot ID of one with the lower sequence of the other.
+func TestCopyOfARunningStoreGetsNoPage(t *testing.T) {
+	directory := makeTmpfsDirectory(t)
+	openTestPage(t, directory, 1)
+	_, err := OpenPage(directory, 1)
+	require.ErrorContains(t, err, "a copy of the store")
 }
 
 func TestPageIsRefusedOutsideATmpfsAndBehindALink(t *testing.T) {
