@@ -46,7 +46,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 		c.MinPartSize = cmp.Or(c.MinPartSize, new(byteSize(demoPartSize)))
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Options{Executable: executable, Directory: c.Dir, MetadataNodeCount: c.MetadataNodes,
-		StorageNodeCount: c.StorageNodes, BasePort: c.BasePort, UsesTLS: c.TLS, ChangeSettings: c.applyFlags})
+		StorageNodeCount: c.StorageNodes, BasePort: c.BasePort, UsesTLS: c.TLS, ChangeSettings: c.applyFlags, IsTemporary: c.Demo})
 	if err != nil {
 		return err
 	}

@@ -49,6 +49,8 @@ type Options struct {
 	MetadataNodeCount, StorageNodeCount int
 	BasePort                            int
 	UsesTLS                             bool
+	// IsTemporary makes Stop remove the marks that the metadata nodes keep in host memory.
+	IsTemporary bool
 	// ChangeSettings is applied to the defaults, or to the settings of a reopened cluster.
 	ChangeSettings func(*pb.Settings)
 }
@@ -71,6 +73,8 @@ type Cluster struct {
 	// Admin is open until Stop.
 	Admin *admin.Client
 	lock  *os.File
+	// tmpfsDirectory is "" unless the cluster is temporary.
+	tmpfsDirectory string
 }
 
 // Connect returns an admin client for the cluster in directory.
@@ -109,6 +113,9 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	}
 	if cluster.Admin, err = Connect(options.Directory); err != nil {
 		return nil, err
+	}
+	if options.IsTemporary {
+		cluster.tmpfsDirectory = MakeTmpfsDirectory()
 	}
 	if err := cluster.startCluster(ctx, options, nodes); err != nil {
 		cluster.Stop()
@@ -159,6 +166,9 @@ func (c *Cluster) describeNode(options Options, nodes *layout, index int) *Node 
 		for _, advertised := range slices.Sorted(maps.Keys(addresses)) {
 			node.Arguments = append(node.Arguments, "--address-map", advertised+"="+addresses[advertised])
 		}
+	}
+	if role == roleMetadata && c.tmpfsDirectory != "" {
+		node.environment = []string{TmpfsVariable + "=" + c.tmpfsDirectory}
 	}
 	if role == roleStorage {
 		scheme, address := "http://", nodes.getAddress(index, s3PortOffset)
@@ -242,7 +252,7 @@ func (c *Cluster) Stop() {
 	for _, role := range []string{roleStorage, roleMetadata} {
 		stopNodes(slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return node.Role != role }))
 	}
-	_ = c.lock.Close()
+	_, _ = os.RemoveAll(c.tmpfsDirectory), c.lock.Close()
 }
 
 func waitUntil(ctx context.Context, condition func() bool) error {

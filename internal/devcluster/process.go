@@ -22,8 +22,10 @@ type Node struct {
 	AdminURL      string   `json:"admin_url"`
 	LogFile       string   `json:"log_file"`
 
-	process *os.Process
-	exited  chan struct{}
+	// environment is added to that of this process.
+	environment []string
+	process     *os.Process
+	exited      chan struct{}
 }
 
 // Start runs the node's arguments as a child process, which is killed if this process dies.
@@ -34,7 +36,7 @@ func (n *Node) Start() error {
 	}
 	defer logFile.Close()
 	command := exec.Command(n.Arguments[0], n.Arguments[1:]...)
-	command.Stdout, command.Stderr = logFile, logFile
+	command.Stdout, command.Stderr, command.Env = logFile, logFile, append(os.Environ(), n.environment...)
 	// In its own process group, a node does not receive the terminal's interrupt.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {

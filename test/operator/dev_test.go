@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -141,4 +142,14 @@ func TestDemoPassesAndRemovesItsDirectory(t *testing.T) {
 	entries, err := os.ReadDir(temporaryDirectory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+func TestTemporaryClusterRemovesItsMarks(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
+	mappings := readFile(t, fmt.Sprintf("/proc/%d/maps", cluster.GetNode("metadata-0").PID))
+	path := string(regexp.MustCompile(`/dev/shm/\S+\.mark`).Find(mappings))
+	require.FileExists(t, path)
+	cluster.Stop()
+	require.NoFileExists(t, path)
 }

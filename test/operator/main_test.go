@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,6 +41,11 @@ func startProcess(t *testing.T, arguments ...string) *process {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*testTimeout)
 	p := &process{Cmd: exec.CommandContext(ctx, executable, arguments...)}
 	p.Stdout, p.Stderr = &p.output, &p.diagnostics
+	if len(arguments) > 0 && (arguments[0] == "dev" && !slices.Contains(arguments, "--demo") || arguments[0] == "metadata") {
+		tmpfsDirectory := devcluster.MakeTmpfsDirectory()
+		t.Cleanup(func() { _ = os.RemoveAll(tmpfsDirectory) })
+		p.Env = append(os.Environ(), devcluster.TmpfsVariable+"="+tmpfsDirectory)
+	}
 	require.NoError(t, p.Start())
 	t.Cleanup(func() { cancel(); _ = p.Wait() })
 	return p

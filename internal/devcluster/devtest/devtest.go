@@ -98,7 +98,7 @@ func StartShared(options Options) (_ *Cluster, err error) {
 	if err == nil {
 		cluster.Cluster, err = devcluster.Start(context.Background(), devcluster.Options{
 			Executable: cluster.Executable, Directory: cmp.Or(options.Directory, temporaryDirectory), BasePort: basePort, UsesTLS: options.UsesTLS,
-			MetadataNodeCount: cmp.Or(options.MetadataNodeCount, 3), StorageNodeCount: cmp.Or(options.StorageNodeCount, 4),
+			MetadataNodeCount: cmp.Or(options.MetadataNodeCount, 3), StorageNodeCount: cmp.Or(options.StorageNodeCount, 4), IsTemporary: true,
 			ChangeSettings: func(settings *pb.Settings) {
 				if settings.MinPartSize = 1 << 10; options.ChangeSettings != nil {
 					options.ChangeSettings(settings)

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+
+	"github.com/rangestore/rangestore/internal/devcluster"
 )
 
 // Ports come from below the ephemeral range, so that no outgoing connection
@@ -63,11 +65,13 @@ type Cluster struct {
 	addedCounts map[Role]int
 	lastPort    int
 	joinFlags   []string
+	// tmpfsDirectory holds the marks of the metadata nodes until Close.
+	tmpfsDirectory string
 }
 
 // Start starts and initializes a cluster. The caller must call Close, also after an error.
 func (c *Cluster) Start(options Options) error {
-	c.options, c.addedCounts = options, map[Role]int{}
+	c.options, c.addedCounts, c.tmpfsDirectory = options, map[Role]int{}, devcluster.MakeTmpfsDirectory()
 	if err := c.reservePorts(); err != nil {
 		return err
 	}
@@ -131,7 +135,9 @@ func (c *Cluster) addNode(role Role) *Node {
 	if role != Gateway {
 		node.arguments = append(node.arguments, "--listen", node.listenAddress, "--advertise", node.proxyAddress, "--data-dir", node.getDataDirectory())
 	}
-	if role != Metadata {
+	if role == Metadata {
+		node.environment = []string{devcluster.TmpfsVariable + "=" + c.tmpfsDirectory}
+	} else {
 		node.s3Address = c.allocateAddress()
 		node.arguments = append(node.arguments, "--s3-listen", node.s3Address)
 	}
@@ -167,6 +173,7 @@ func (c *Cluster) CheckProcesses() (err error) {
 // Close kills all processes and releases the ports. Logs and data stay on disk.
 func (c *Cluster) Close() {
 	Kill(c.nodes...)
+	_ = os.RemoveAll(c.tmpfsDirectory)
 	if c.Network != nil {
 		c.Network.closeProxies()
 	}

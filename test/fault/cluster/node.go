@@ -27,7 +27,7 @@ type Node struct {
 	FailureDomain string
 
 	binary, pathPrefix          string
-	arguments                   []string
+	arguments, environment      []string
 	listenAddress, proxyAddress string
 	adminAddress, s3Address     string
 
@@ -64,6 +64,7 @@ func (n *Node) Start() error {
 	}
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxThreadCount)))
+	command.Env = append(command.Env, n.environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
