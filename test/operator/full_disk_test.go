@@ -106,6 +106,31 @@ func TestFullMetadataDiskRefusesWritesThenStopsAndRecovers(t *testing.T) {
 	require.NoError(t, putObject(t.Context(), client, "accepted", "content"))
 }
 
+func TestRemedyForFullStorageDisks(t *testing.T) {
+	o := &outage{T: t, cluster: devtest.Start(t, devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3})}
+	o.client = o.cluster.NewS3Client(0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
+	createBucket(t, o.client)
+	o.putObject("old")
+	for _, name := range storageNames[:3] {
+		node := o.cluster.GetNode(name)
+		moveToSmallFileSystem(t, node, "256m")
+		fillFileSystem(t, filepath.Join(node.DataDirectory, "filler"), 4<<20)
+	}
+	require.Contains(t, o.waitForRemedy("disks_full"), "Add disks")
+	waitUntil(t, "writes are refused", func() bool {
+		return strings.Contains(fmt.Sprint(putObject(t.Context(), o.client, "refused", "content")), "InsufficientStorage")
+	})
+
+	for _, name := range storageNames[:3] {
+		node := o.cluster.GetNode(name)
+		node.Kill()
+		mountSmallFileSystem(t, node.DataDirectory+"-added", "1g")
+		node.Arguments = append(node.Arguments, "--data-dir", node.DataDirectory+"-added")
+		startNodes(t, o.cluster, name)
+	}
+	o.requireService("old")
+}
+
 func TestFullStorageDiskReportsDamageAndDeletionFreesSpace(t *testing.T) {
 	options := devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3}
 	options.ChangeSettings = func(settings *pb.Settings) {

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -141,8 +140,7 @@ func TestClusterResumesWithoutOneNodeOfEachTierAfterACrash(t *testing.T) {
 func TestCleanRestartNeedsNoMarkInHostMemory(t *testing.T) {
 	o := startOutage(t)
 	killNodes(o.cluster, "metadata-0")
-	o.cluster.GetNode("metadata-1").SendSignal(syscall.SIGTERM)
-	o.cluster.GetNode("metadata-1").WaitForExit()
+	o.stopCleanly("metadata-1")
 	eraseHostMemory(o.cluster, "metadata-1")
 	startNodes(t, o.cluster, "metadata-1")
 	o.requireService("old")
@@ -179,6 +177,61 @@ func TestRemediesForAbsentWitnesses(t *testing.T) {
 	startNodes(t, o.cluster, "metadata-0", "metadata-1")
 	o.runLastCommand("ranges_awaiting_witnesses")
 	o.requireService("old")
+}
+
+// Half of the storage nodes are lost for good, and the metadata nodes then restart one at a time.
+func TestRemedyForARestartWithoutWitnessesInAServingCluster(t *testing.T) {
+	o := startOutage(t)
+	killNodes(o.cluster, "storage-0", "storage-1", "metadata-0")
+	startNodes(t, o.cluster, "metadata-0")
+	o.waitForRemedy("replicas_awaiting_witnesses")
+	o.requireService("old")
+	require.NotContains(t, o.getStatus().Description, "await the storage nodes")
+	o.runLastCommand("replicas_awaiting_witnesses")
+	waitUntil(t, "metadata-0 votes", func() bool { return findCheck(o.getStatus(), "replicas_awaiting_witnesses") == nil })
+	killNodes(o.cluster, "metadata-1")
+	o.requireService("old")
+	mayVote := o.startWatchedNode("metadata-1")
+
+	// Once they are replaced and decommissioned, no restart needs an operator.
+	for _, name := range storageNames[:2] {
+		o.addReplacementNode(name)
+	}
+	for _, name := range storageNames[:2] {
+		waitUntil(t, name+" is being decommissioned", func() bool {
+			return startProcess(t, "node", "decommission", name, "--no-wait", "--dir", o.cluster.Directory).waitForExitCode() == 0
+		})
+	}
+	waitUntil(t, "metadata-1 may vote", mayVote)
+	for _, name := range metadataNames {
+		killNodes(o.cluster, name)
+		waitUntil(t, name+" may vote", o.startWatchedNode(name))
+		o.requireService("old")
+	}
+	killNodes(o.cluster, metadataNames...)
+	startNodes(t, o.cluster, metadataNames...)
+	o.requireService("old")
+}
+
+// startWatchedNode starts a metadata node, and returns a function that reports whether this boot may vote.
+func (o *outage) startWatchedNode(name string) func() bool {
+	logFile := o.cluster.GetNode(name).LogFile
+	logSize := len(readFile(o.T, logFile))
+	startNodes(o.T, o.cluster, name)
+	return func() bool { return strings.Contains(string(readFile(o.T, logFile)[logSize:]), `"may_vote":true`) }
+}
+
+// addReplacementNode starts an empty storage node with another name and other addresses than the stopped one.
+func (o *outage) addReplacementNode(name string) {
+	node, port := *o.cluster.GetNode(name), reservePorts(o.T)
+	node.Name, node.LogFile, node.Arguments = name+"-new", node.LogFile+".new", slices.Clone(node.Arguments)
+	getAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", port+offset) }
+	for flag, value := range map[string]string{"--name": node.Name, "--data-dir": node.DataDirectory + "-new",
+		"--listen": getAddress(0), "--admin-listen": getAddress(1), "--s3-listen": getAddress(2)} {
+		node.Arguments[slices.Index(node.Arguments, flag)+1] = value
+	}
+	require.NoError(o, node.Start())
+	o.Cleanup(node.Kill)
 }
 
 func TestRemedyForAStaleDiskBesideALostOne(t *testing.T) {
@@ -234,8 +287,7 @@ func TestRemediesForALateWitness(t *testing.T) {
 			o.copyDisks(restored...)
 			o.putObject("lost")
 			o.cluster.WaitUntilHealthy(t)
-			o.cluster.GetNode("storage-3").SendSignal(syscall.SIGTERM)
-			o.cluster.GetNode("storage-3").WaitForExit()
+			o.stopCleanly("storage-3")
 			killNodes(o.cluster, restored...)
 			o.swapDisks(restored...)
 			startNodes(t, o.cluster, restored...)
@@ -257,8 +309,7 @@ func TestRemedyForADivergedDisk(t *testing.T) {
 	restartWithOtherDisks := func(swapped ...string) {
 		o.cluster.WaitUntilHealthy(t)
 		for _, name := range allNames {
-			o.cluster.GetNode(name).SendSignal(syscall.SIGTERM)
-			o.cluster.GetNode(name).WaitForExit()
+			o.stopCleanly(name)
 		}
 		o.swapDisks(swapped...)
 		startNodes(t, o.cluster, allNames...)

@@ -1,0 +1,56 @@
+package operator
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (o *outage) stopCleanly(name string) {
+	o.cluster.GetNode(name).SendSignal(syscall.SIGTERM)
+	o.cluster.GetNode(name).WaitForExit()
+}
+
+// The object "new" is only on metadata-0, which is down, and on the disk of metadata-1 that a cleanly stopped image replaces.
+func TestRestoredDiskDoesNotFormAMajorityWithALaggingOne(t *testing.T) {
+	const name = "metadata-1"
+	for history, restore := range map[string]func(*outage){
+		"under the running process": func(o *outage) {
+			o.swapDisks(name)
+			o.stopCleanly(name)
+		},
+		"on another host": func(o *outage) {
+			killNodes(o.cluster, name)
+			o.swapDisks(name)
+			eraseHostMemory(o.cluster, name)
+		},
+	} {
+		t.Run(history, func(t *testing.T) {
+			o := startOutage(t)
+			o.stopCleanly(name)
+			directory := o.cluster.GetNode(name).DataDirectory
+			require.NoError(t, os.CopyFS(directory+".copy", os.DirFS(directory)))
+			startNodes(t, o.cluster, name)
+			o.cluster.WaitUntilHealthy(t)
+			killNodes(o.cluster, "metadata-2")
+			o.putObject("new")
+			killNodes(o.cluster, "metadata-0")
+			restore(o)
+
+			startNodes(t, o.cluster, name, "metadata-2")
+			for range 2 {
+				waitUntil(t, "status reports the restored disk", func() bool {
+					status := o.getStatus()
+					return findCheck(status, "disks_stale") != nil || findCheck(status, "ranges_rolled_back") != nil
+				})
+				requireFailure(t, "no disk was confirmed", "node", "confirm-disk", "--all", "--dir", o.cluster.Directory)
+				o.stopCleanly(name)
+				startNodes(t, o.cluster, name)
+			}
+			startNodes(t, o.cluster, "metadata-0")
+			o.requireService("old", "new")
+		})
+	}
+}
