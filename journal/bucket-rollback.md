@@ -42,3 +42,10 @@ key whose restored version outlives its source is not reported as lost by a seco
 Traces were first meant for the token column, whose expiry exists. But that column is scanned every 10 minutes, and 30 days of traces would
 dominate it. They have their own column, with the same expiry command every 12 hours. Buckets without versioning write none, so each range
 records when versioning began, and when it reached format 3, and a rollback to an earlier time is refused by default.
+
+## Measurement
+
+One run of `scaletest rollback`: 10 million locked keys of empty objects, split into 16 ranges beforehand, 3 metadata nodes on 16 cores that other work shared
+(load average 76 to 212 on 32 cores). The attack overwrote 90% and deleted 10% of the keys, at 30,000 a second. The rollback took 243 s, or
+**41,000 keys a second**, and a listing of every key then matched. The aim was 100,000; no run on a quiet machine has shown whether the design reaches it.
+Each span has one command in flight, and spans are not divided again when their ranges split. `bucket usage` took 64 ms for the 30 million versions and markers.
