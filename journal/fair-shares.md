@@ -52,7 +52,39 @@ at 1.4 s, just under the threshold, and the rest of it moved to the two buffer q
 
 Immediate refusals are limited to one per unit of served cost, and the others wait 1 s. Without that, clients that retry at once would spin.
 
+### Still missed: everything on one core
+
+18,000 clients offer 50,000 parts of 4 KiB per second, with a timeout of 2 s. The peak is about 7,800. No key lease expired.
+
+| Pacing of new connections | Parts/s |
+|---|---|
+| Before this work | 3,670 |
+| Only at a median scheduling delay of 10 ms | 1,250 |
+| Always on a storage node (kept) | 2,580; 3,410 |
+| The same, also while an overloaded queue is empty | 2,480 |
+
+A process's scheduling delay does not show that it takes CPU time from its neighbors. Most clients time out while their sockets wait for intake, where
+the tenant is unknown, so the other customer's p99 is 3 s in every row. At 20,000 arrivals from 8,000 clients, goodput stayed at 98% of the peak.
+
+## Other customers
+
+Servers on 8 cores, 6 s of load. Each p99 is the slowest of about 60 probe requests, in ms. None failed beside Rangestore. MinIO's aggressor had one bucket.
+
+| Aggressor (buckets) | Listing | Worst operation | MinIO: listing | Worst operation |
+|---|---|---|---|---|
+| 8 MiB parts (128) | 34 | 226 | 858 | 2,813 |
+| Copies (400) | 14 | **335** | 2,473 | 5,619 |
+| DeleteObjects (1,000) | 37 | 104 | 7,525 | 15,203; 52 errors |
+| 8,000 clients of 4 KiB parts (1,000) | **193** | 249 | Did not finish | |
+| Downloads (100) | **115** | **312** | 7,870 | 7,870 |
+| Listings (100) | **331** | **454** | 15,151 | 15,151 |
+| 1,000 slow uploads (1,000), 84 s | 8 | 23 | | |
+| 1,000 slow downloads (100), 56 s | 8 | **380** | | |
+
+The first six rows ran beside tests on the other cores. With one bucket and 240 to 300 samples, listings gave 26 and 64 ms (35 and 65 before this work), and
+downloads 86 and 255 ms (84 and 257). We did not trace the misses. The main job gave 50,600 parts/s at 134 µs, against 49,300 at 137.
+
 ## The starvation meter
 
 It slept for 100 ms, the usual period of a CPU quota. A throttled process woke at the start of each period, and measured no delay. The intervals now step
-through 0 to 100 ms by the golden section, and the window has twice the samples.
+through 0 to 100 ms by the golden section, and the window has twice the samples. A gateway that was stopped for 90 of every 100 ms under 4,000 clients then measured 0.67 s, and kept its key lease.
