@@ -76,6 +76,26 @@ func TestUploads(t *testing.T) {
 	s.verifyAfterRestart()
 }
 
+// The sweeper examines the chunks of open uploads after splits, faults and a snapshot.
+func TestLongUploads(t *testing.T) {
+	t.Parallel()
+	s := startSmallCluster(t, "--range-max-size=1MiB")
+	uploads := workload.NewLongUploads(s.getWorkloadConfig())
+	s.setUpWorkloads(uploads)
+	s.startLoad()
+	for _, key := range []string{"agent-48/", "agent-24/", "agent-72/"} {
+		require.NoError(t, s.cluster.SplitRange(uploads.GetBucket(), key))
+		s.injectFaults(listAllFaults(), func() *cluster.Node { return s.findLeader(uploads.GetBucket(), key) }, 2, selectSize(0, time.Minute))
+	}
+	// Under load a part log is written out before the commit floor passes its parts. An idle one keeps them.
+	s.stopLoad()
+	s.eraseDisks(func() {}, s.findLeader(uploads.GetBucket(), "agent-48/"))
+	require.NoError(t, s.cluster.WaitUntilHealthy())
+	require.NoError(t, s.cluster.SplitRange(uploads.GetBucket(), "agent-12/"))
+	time.Sleep(3 * commitFloor)
+	s.verifyAfterRestart()
+}
+
 // waitForReclaiming waits until the storage nodes use at most 10% more than
 // requiredBytes, both by their own account and by that of the file system.
 func (s *scenario) waitForReclaiming(requiredBytes int64) error {

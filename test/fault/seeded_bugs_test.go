@@ -44,6 +44,11 @@ func listSeededBugs() []seededBug {
 		replacement: "upload := t.getUpload(key, uploadID)\n\tif upload == nil { t.addGarbage(key, identifier(uploadID), nil)",
 		scenario:    "TestUploads", expected: checker.LostVersion,
 	}, {
+		name: "queries ignore the part log", path: "internal/objectstate/part_store.go",
+		original:    " || r.partLog != nil || r.hasRecord(keys.ColumnUpload, key, contentID[:])",
+		replacement: "",
+		scenario:    "TestLongUploads", expected: checker.LostVersion,
+	}, {
 		name: "no retention check", path: "internal/objectstate/lock.go",
 		original:    "return checkRetentionReleased(details, now, bypassGovernance)",
 		replacement: "return nil",
