@@ -75,7 +75,7 @@ type Boot struct {
 	recovered map[uint64]*pb.RecoveredRecord
 	// isVersionReached is set once the cluster is known to have version 3.
 	isVersionReached atomic.Bool
-	// loggedCount belongs to FinishRound.
+	// loggedCount belongs to advanceRegistration.
 	loggedCount    int
 	hasDivergedLog atomic.Bool
 
@@ -201,7 +201,7 @@ func (b *Boot) PlanRound() (*BootRound, error) {
 			s.failStore(fmt.Errorf("record the boot: %w", err))
 			return nil, err
 		}
-		b.updateTracker(func(tracker *evidence.Tracker) { tracker.SetSyncedRecord(record) })
+		b.advanceRegistration(func(tracker *evidence.Tracker) { tracker.SetSyncedRecord(record) })
 	}
 	if round == nil {
 		return nil, nil
@@ -217,9 +217,14 @@ func (b *Boot) PlanRound() (*BootRound, error) {
 
 // FinishRound takes the responses to round, by address.
 func (b *Boot) FinishRound(round *BootRound, answers map[string]*pb.BootResponse) {
+	b.advanceRegistration(func(tracker *evidence.Tracker) { tracker.RecordAnswers(round.Round, answers) })
+}
+
+// advanceRegistration runs change, and logs a rise in the number of witnesses that the next boot can count.
+func (b *Boot) advanceRegistration(change func(*evidence.Tracker)) {
 	var acknowledgedCount int
 	b.updateTracker(func(tracker *evidence.Tracker) {
-		tracker.RecordAnswers(round.Round, answers)
+		change(tracker)
 		acknowledgedCount = tracker.GetAcknowledgedCount()
 	})
 	if acknowledgedCount > b.loggedCount {

@@ -337,8 +337,10 @@ func (t *Tracker) recordEntry(address string, stored *pb.BootEntry) {
 	}
 }
 
-// GetAcknowledgedCount returns how many of the boot's witnesses have synced its current number.
-func (t *Tracker) GetAcknowledgedCount() int { return countMembers(t.namedAddresses, t.acknowledged) }
+// GetAcknowledgedCount returns how many of the witnesses that the synced record names have synced the boot's current number.
+func (t *Tracker) GetAcknowledgedCount() int {
+	return countMembers(t.record.GetWitnessAddresses(), t.acknowledged)
+}
 
 // GetVerdict returns the current verdict.
 func (t *Tracker) GetVerdict() *Verdict {

@@ -30,3 +30,29 @@ func TestMarkIsComparedWithTheDisk(t *testing.T) {
 		require.False(t, verdict.MayVote, name)
 	}
 }
+
+// Until the record names the added witness, the next boot needs a confirmation from all three former ones.
+func TestAddedWitnessCountsOnceTheRecordNamesIt(t *testing.T) {
+	tracker := NewTracker(Start{BootID: 9, IsFormatted: true})
+	for _, addresses := range [][]string{{"a", "b", "c"}, {"a", "b", "c", "d"}} {
+		tracker.SetWitnesses(addresses)
+		for {
+			record, round := tracker.PlanRound(Progress{})
+			if record != nil {
+				tracker.SetSyncedRecord(record)
+			}
+			if round == nil {
+				break
+			}
+			answers := map[string]*pb.BootResponse{}
+			for _, address := range round.Addresses {
+				if answers[address] = (&pb.BootResponse{}); !round.IsReadOnly {
+					answers[address].Entry = round.Entry
+				}
+			}
+			tracker.RecordAnswers(round, answers)
+			require.LessOrEqual(t, tracker.GetAcknowledgedCount(), 3)
+		}
+		require.Equal(t, len(addresses), tracker.GetAcknowledgedCount())
+	}
+}
