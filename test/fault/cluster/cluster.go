@@ -13,8 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-
-	"github.com/rangestore/rangestore/internal/devcluster"
 )
 
 // Ports come from below the ephemeral range, so that no outgoing connection
@@ -71,7 +69,8 @@ type Cluster struct {
 
 // Start starts and initializes a cluster. The caller must call Close, also after an error.
 func (c *Cluster) Start(options Options) error {
-	c.options, c.addedCounts, c.tmpfsDirectory = options, map[Role]int{}, devcluster.MakeTmpfsDirectory()
+	c.options, c.addedCounts = options, map[Role]int{}
+	c.tmpfsDirectory, _ = os.MkdirTemp("/dev/shm", "rangestore-") // Without one, the nodes use their default.
 	if err := c.reservePorts(); err != nil {
 		return err
 	}
@@ -136,7 +135,7 @@ func (c *Cluster) addNode(role Role) *Node {
 		node.arguments = append(node.arguments, "--listen", node.listenAddress, "--advertise", node.proxyAddress, "--data-dir", node.getDataDirectory())
 	}
 	if role == Metadata {
-		node.environment = []string{devcluster.TmpfsVariable + "=" + c.tmpfsDirectory}
+		node.environment = []string{"RANGESTORE_TMPFS_DIR=" + c.tmpfsDirectory}
 	} else {
 		node.s3Address = c.allocateAddress()
 		node.arguments = append(node.arguments, "--s3-listen", node.s3Address)
