@@ -6,7 +6,7 @@
 
 | Fault | How it was found | Fix |
 |---|---|---|
-| A plain `confirm-disk` let a boot with a mark vote however many witnesses were absent. If 4 of 5 were, they later proved an image of the previous boot by themselves, and one restored disk lost a committed write. | The earlier entry lists the late numbering as not covered, without its consequence. A script ended in "replicas applied different entries". | A confirmation excuses witnesses only while they are too few for a proof. Half of them always are, from 4 on. |
+| A plain `confirm-disk` let a boot with a mark vote however many witnesses were absent. If 4 of 5 were, they later proved an image of the previous boot by themselves, and one restored disk lost a committed write. | The earlier entry lists the late numbering as not covered, without its consequence. A script ended in "replicas applied different entries". | A confirmation excuses witnesses only while they are too few for a proof. Half of them always are. |
 | Two copies of a store on one host wrote the same page. The original could then look stale, and interleaved stores could pair its boot ID with the copy's lower sequence. | Reading | The mapping holds a lock, and the second copy runs without a mark. |
 | With half of the storage nodes down and one metadata node restarted, `status` said that reads and writes fail, while the other two replicas served. | Reading the headline's table | The controller reports `replicas_awaiting_witnesses`, a warning. The first name, `nodes_...`, would have let quarantined stores be pruned, which goes by the prefix. |
 | The test of a crash without one node of each tier had failed once. | See below | The log line that it waits for follows the synced record. |
