@@ -1,6 +1,6 @@
 # In-process simulation and hazard audit
 
-[docs/simulation.md](../docs/simulation.md) describes the test, and [docs/hazards.md](../docs/hazards.md) maps hazards to tests.
+[docs/fault-testing.md](../docs/fault-testing.md#simulation) describes the test, and [hazards.md](hazards.md) maps hazards to tests.
 
 ## Design
 
@@ -87,11 +87,11 @@ To check that a hazard's test exercises it, the rule was removed with `go build 
 
 | Gap | Test |
 |---|---|
-| A split could drop the range's state (H4, H5). | `TestBothSidesOfSplitKeepRangeState` |
-| A recovering replica need not raise its own term (H20). | `TestRestoredDiskDoesNotCompleteQuorumOfDeposedLeader` |
-| Peers need not be fenced, because a campaign in the test raised their terms anyway (H21). | `TestLeaderCannotUseForgottenAcknowledgment`, without the campaign |
-| No test interleaved a commit with the reclaimer's view (H10). | `TestChunkThatCommitsAfterTheViewIsNotReclaimable`, `TestViewStateIsNeverNewerThanItsRecords` |
-| No test started a whole cluster with empty metadata disks (H3). | `TestEmptyMetadataNodesReclaimNothing` |
+| A split could drop the range's state. | `TestBothSidesOfSplitKeepRangeState` |
+| A recovering replica need not raise its own term. | `TestRestoredDiskDoesNotCompleteQuorumOfDeposedLeader` |
+| Peers need not be fenced, because a campaign in the test raised their terms anyway. | `TestLeaderCannotUseForgottenAcknowledgment`, without the campaign |
+| No test interleaved a commit with the reclaimer's view. | `TestChunkThatCommitsAfterTheViewIsNotReclaimable`, `TestViewStateIsNeverNewerThanItsRecords` |
+| No test started a whole cluster with empty metadata disks. | `TestEmptyMetadataNodesReclaimNothing` |
 
 ## Open
 

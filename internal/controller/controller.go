@@ -1,15 +1,3 @@
-// Package controller runs on the leader of the system range, off the request path. It tracks nodes
-// and ranges, commits the cluster time, carries out bucket changes, runs the range and volume
-// planners, and answers the operator.
-//
-// Invariants:
-//
-//  1. A controller acts within a term. The term begins with a committed begin_term, and the system
-//     range refuses its commands after the next one.
-//  2. All state that a successor needs is replicated or arrives in heartbeats.
-//  3. Uptime advances only by the raw monotonic time that has passed since begin_term was applied.
-//     The verified wall time advances only by raw monotonic time too; see timerules.go.
-//  4. A heartbeat is answered from a linearizable read that began after the heartbeat arrived.
 package controller
 
 import (

@@ -45,7 +45,7 @@ func TestCodecDecodesAnyRangeFromAnyPieces(t *testing.T) {
 	}
 }
 
-// The expected digest comes from an independent implementation of docs/storage.md.
+// The expected digest comes from an independent implementation of the package comment.
 func TestStoredFormIsStable(t *testing.T) {
 	secret, err := clusterkey.ParseSecret([]byte("the secret of the test cluster"))
 	require.NoError(t, err)

@@ -25,5 +25,94 @@
 //  12. Versions share a content only within one key, and it becomes garbage only with the last of them. A rollback
 //     removes no version and changes no lock.
 //
-// docs/metadata-format.md describes the records.
+// The rest describes format version 3. The protobuf values are in proto/object_record.proto, and docs/metadata-format.md has
+// the lifetimes and sizes of the records.
+//
+// # Record keys
+//
+//	record key = column (1 byte) | escaped range key | 00 01 | suffix
+//	range key  = 03 | bucket ID (8 bytes, big-endian) | object key
+//
+// Escaping writes each zero byte as 00 ff. Records therefore sort by object key first, for any bytes, and a range is one
+// contiguous span in each column.
+//
+// The columns, in hexadecimal:
+//   - 12 bucket. Suffix: none; the range key is the bucket's first key in this range. Value: BucketConfig; it holds the
+//     lifecycle only if format 1 wrote it.
+//   - 12 bucket. Suffix: index of the rule (4 bytes). Value: LifecycleRule.
+//   - 13 live. Suffix: none. Value: Head record, while the current version is an object.
+//   - 14 version. Suffix: bitwise complement of the sequence (8 bytes), so the newest is first. Value: Version record.
+//   - 15 upload. Suffix: upload ID: sequence (8 bytes), nonce (8 bytes). Value: UploadRecord.
+//   - 16 part. Suffix: content ID (16 bytes), part number (2 bytes). Value: Part record or pack; number 0 is the offset index.
+//   - 17 token. Suffix: 01, token ID. Value: OutcomeRecord of a request token.
+//   - 17 token. Suffix: 02, write ID. Value: OutcomeRecord of a fence.
+//   - 18 etag. Suffix: none. Value: Head record, while the key has a current delete marker or only consumed ETags.
+//   - 18 etag. Suffix: digest (16 bytes), part count (2 bytes). Value: Empty: an If-Match write has consumed this ETag.
+//   - 19 garbage. Suffix: content ID, write ID, or digest of a moved chunk's former address. Value: GarbageRecord.
+//   - 1a part log. Suffix: none; the range key is the range's first. Value: Sequence of the first segment.
+//   - 1a part log. Suffix: sequence (8 bytes). Value: Segment.
+//   - 1b usage. Suffix: none; the range key is the bucket's first key in this range. Value: Usage: this range's signed term of
+//     the bucket's usage.
+//   - 1c usage log. Suffix: index (2 bytes); the range key is the range's first. Value: UsageSegment: changes that the terms do
+//     not include yet.
+//   - 1d share. Suffix: content ID. Value: Varint: the versions with this content, less one; absent for 0.
+//   - 1e trace. Suffix: as for a version. Value: VersionTrace of a version that was removed from a bucket with versioning.
+//
+// The content ID is the write ID of a PutObject, or the upload ID of a multipart upload. A write ID is its start uptime in
+// milliseconds (6 bytes) and 10 random bytes.
+//
+// # Packed values
+//
+// Integers are unsigned varints, and times are milliseconds.
+//
+//   - Summary: Flags (1 byte: 1 null version, 2 delete marker, 4 unique ETag, 8 key has consumed ETags), last modified. Unless
+//     a marker: size, ETag part count, ETag digest (16 bytes).
+//   - Head: Summary of the current version; with flag 16 the date of a removed version; with flag 32 a byte with twice the
+//     checksum algorithm, plus 1 if composite; its sequence (0 for none), and the sequence of the null version unless that is
+//     the current one.
+//   - Version: Summary, creation uptime. Unless a marker: part count (0 for a PutObject), content ID. Then VersionDetails:
+//     headers, tags, checksum, retention, legal hold.
+//   - Part: 128 + checksum algorithm (1 byte), flags (1: has a sequence, 2: encrypted, 4: has chunk sizes; version 1 has
+//     neither the 128 nor flags), size, write ID, MD5, checksum, chunk sizes, one volume ID per chunk. Chunks have 8 MiB unless
+//     the sizes list all but the last: their count, and for each one byte with its number of 32 KiB blocks less 1. For a
+//     PutObject also the sequence of its version.
+//   - Pack: 64 (1 byte), then for each part its number and its record with the length. It holds up to 64 consecutive numbers,
+//     under the next multiple of 64.
+//   - Segment: Items that start with slot << 2 | kind. 0: a part as in a pack. 1: assigns the slot an upload ID and a range key
+//     with its length. 2: closes it.
+//   - Offset index: Sequence of the version, then runs of parts with consecutive numbers and one size: size << 1, or size << 1
+//     | 1 with the count of skipped part numbers and the part count.
+//
+// A part record has no timestamp: ListParts shows when the write began, which its write ID holds.
+//
+// # Part log
+//
+// An upload created from cluster version 3 is packed. Each Raft entry stores its parts as one segment, which supersedes the
+// packs. Complete and Abort move an upload's parts to packs. All move at a split, or once the log exceeds 8 KiB per open
+// upload, within 64 KiB to 4 MiB. The log is replicated like any record, but does not count toward the range's size.
+//
+// # Range state
+//
+// ObjectRangeState is stored with each batch, and both sides of a split inherit it. It holds the format version, the sequence
+// counter, the commit floor, the quarantined write IDs, the newest time sample with the sequence at its arrival, and three
+// write counters from which the leader sees new maintenance work.
+//
+// # Maintenance
+//
+// The leader of each range checks its range state once a second, scans only when something can be due, and proposes only when
+// something is due. An idle range stays quiescent.
+//
+//   - Reclaim. At most once per: --reclaim-delay / 8. Work per command: 512 garbage records, with one delete request per
+//     volume.
+//   - Lifecycle. At most once per: --lifecycle-day / 4. Work per command: 512 versions or uploads.
+//   - Expiry of tokens and fences. At most once per: 10 minutes, or --commit-floor / 2 if less. Work per command: 4,096
+//     records, once a third of them have expired.
+//
+// A volume with an unreachable member delays only the garbage that has a chunk in it. It is retried after 2 to 30 seconds.
+//
+// # Tombstones
+//
+// A deleted record leaves an LSM tombstone that a listing has to step over. After 2,048 to 65,536 deletes in a column, each
+// replica walks the span that they touched, in bounded steps between batches. It replaces each run that has at least 8 dead
+// entries per live record by one range tombstone and the live records. This changes no logical content and is not replicated.
 package objectstate

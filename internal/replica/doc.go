@@ -1,5 +1,5 @@
 // Package replica replicates many ranges per node: one etcd Raft group per range, over one Pebble
-// instance, behind statemachine.Machine. docs/replication.md describes the protocols and the format.
+// instance, behind statemachine.Machine. docs/replication.md is the overview; the sections below have the details.
 //
 // Invariants:
 //
@@ -28,4 +28,206 @@
 //
 // All work runs in functions that do one step and return (runTick, processInbox, flushWrites, ...).
 // Store.startWorkers calls them from goroutines; the model check calls them in a seeded order.
+//
+// # Requests
+//
+//   - Command: The leader puts up to 192 queued commands of a range into one log entry, and keeps at most 8 entries in flight.
+//     While 192 commands are queued, it waits until a majority has at most 16 entries left to apply. It answers once a
+//     majority, itself included, has synced the entry and it has applied it.
+//   - Command during a backlog: While its processors are busy and 16 bulk commands arrive per sync of the log, a store works in
+//     rounds of up to two sync times or 8 ms. Each has one sync, and one entry per range. The system and volume ranges do not
+//     wait.
+//   - Read: The leader asks the voters for their terms, on connections that carry no entries. When a majority is still in its
+//     term, the bounds are checked and an iterator is opened on the applied state in one step. During a split or membership
+//     change, after a refusal or 300 ms, and below cluster version 3, it uses Raft's ReadIndex instead. No clock or lease is
+//     involved.
+//   - Read of a key that conditional writers compete for: It waits, for 100 ms at most, until the current writer has committed,
+//     and so returns the ETag that the next writer needs.
+//
+// A range sends each follower at most 2 MiB per round trip. A follower too distant for its range's write rate falls behind,
+// status reports the range as under-replicated, and a failure of another replica stalls the range until that follower has
+// caught up.
+//
+// A store that does not lead answers with a redirect that names the leader. During an election it first holds the request for
+// up to 300 ms. A redirect after a command means that the outcome is unknown. A range takes 16,384 waiting requests and a store
+// 96 MiB of them; the rest get SlowDown.
+//
+// # Failover
+//
+// Stores that share a range exchange one heartbeat every 100 ms. Each echoes the other's counter, so a link that works in one
+// direction only counts as broken. Idle ranges send nothing of their own.
+//
+//   - The leader's store is silent for 600 ms: Its ranges elect new leaders, busy ones first.
+//   - A request reaches a follower after 400 ms of silence, or after the connections to the leader were reset: That range
+//     elects at once.
+//   - The leader's log write takes over 1 s: Its heartbeats announce the stall and its ranges fail over, unless a majority is
+//     stalled too.
+//   - A follower's store is silent, or returns: Nothing wakes, except the ranges in which it lags.
+//   - A process resumes from a pause: Nothing: timeouts count its own ticks.
+//   - A node shuts down: It transfers its leaderships first.
+//
+// # Overload
+//
+//   - Goroutines wait over 50 ms for a CPU: The node's ticks slow down in proportion. It announces the delay, and its peers and
+//     the controller wait up to 5 times as long for it.
+//   - Many ranges have entries to apply: Two workers stay free for Raft messages. The system range, volume ranges and ranges
+//     between two leaders apply without waiting.
+//   - A follower is over 16 entries behind in apply: A burst of 192 or more commands advances by one entry for every two that
+//     it applies.
+//   - That follower is a minority, and is excluded as slow or applies less than a quarter of the leader's peak rate: It holds
+//     nothing, and counts as lagging from 256 entries.
+//   - L0 has 12 sublevels: Apply leaves half of the cores to compactions.
+//
+// # Splits
+//
+// A split is one log entry and moves no data. It falls between two object keys, and the right side elects a leader at once. The
+// system range never splits, and ranges never merge.
+//
+//   - Size: Each replica adds up the bytes written. Above --range-max-size the leader scans the range, and splits it in the
+//     middle if it really exceeds 3/4 of the limit. A range that is one huge key stays whole, and is scanned again only when it
+//     has doubled.
+//   - Load: After 16,000 commands beyond 8,000 per second (8 reads count as one), and at least 2 s, the leader splits. It
+//     samples keys in windows of 200 ms, and splits at the median of one window if that has a quarter of the next window's
+//     requests on each side, so never for one hot key or for ascending keys.
+//
+// # Moves
+//
+// A new replica starts as a learner and receives a snapshot. Joint consensus then promotes it and demotes the old voter to a
+// learner, which is removed last. Each step follows from the descriptor and the goal alone, so the next request finishes or
+// reverts an interrupted move. Leadership goes only to a replica that has applied the log.
+//
+// Snapshots stream in 2 MiB chunks, 4 at a time and at 128 MiB/s per store, and are installed atomically. A follower needs one
+// when the log has been truncated past it: beyond 32 MiB or 50,000 entries if it is down, and 4 times that if it is slow.
+//
+// A removed replica leaves a tombstone. A replica that missed its removal learns of it by asking its peers for newer
+// descriptors: when they return, when an election fails, and once a minute. If none of them remains, the controller answers its
+// node's heartbeat with the current descriptor. A leader gives up a move at the timeout in the controller's request.
+//
+// # Empty, corrupt and restored disks
+//
+//   - Empty: The store gets a new ID. Its old replicas count as dead, and new ones arrive as learners.
+//   - Corrupt: Replicas are repaired in place, or the store is quarantined and starts empty; see docs/metadata-damage.md.
+//   - Restored from an image: Every replica recovers after a restart, unless the store has evidence.
+//
+// A recovering replica ignores Raft traffic and takes two rounds among the other voters:
+//
+//  1. It collects their terms. The highest is T.
+//  2. They persist term T + 2, which stops every leader and candidate that counts on something it may have forgotten, and
+//     report the end of their logs.
+//
+// It then never votes in that term, nor for any log behind the best reported one, and has recovered once its own log is not
+// behind. A replica whose ID was created during the current boot, by a split or a move, has nothing to forget and skips this.
+//
+// Replicas that have not recovered do not vouch for each other. In each half of a joint configuration, a round needs:
+//
+//   - with 3 replicas, both others.
+//   - with 5, 3 others that have recovered, or else all 4. One whose address has a new store, after an erased or corrupt
+//     disk, is not awaited.
+//
+// A round that counts a replica that has not recovered is repeated until it meets no new boot of one.
+//
+// This tolerates a minority of restored or erased disks at once, in every configuration since the images were taken. It costs
+// one election per range, and can wait for an absent node.
+//
+// # Rolled-back majorities
+//
+// Recovery cannot notice that most replicas were restored, but the witnesses can. A range counts its command entries, splits
+// and moves. Its leader sends that progress and its log position to the first 7 live witnesses, and every 10 s to the others.
+// No request waits for this, and an idle range sends nothing.
+//
+// A restarted replica votes for no log behind the witnessed position. So restored disks elect nobody, and the newest log wins
+// when it returns.
+//
+// A range also records the boots of its stores. If a majority is still in those boots, as after a failover or a rolling
+// restart, a new leader serves at once. Otherwise it first needs answers from a majority of the 31, or else of all storage
+// nodes:
+//
+//   - If they do not answer, the range waits: ranges_awaiting_witnesses.
+//   - If they know progress that it lacks, now or later, it refuses reads, writes, reclaiming, splits and moves:
+//     ranges_rolled_back. If the system range is waiting too, so does the whole cluster. Accepting the loss supersedes all
+//     marks.
+//   - Otherwise it begins a new era with a random ID, which tells two continuations of one copy apart, and serves.
+//
+// A rollback of a majority goes unnoticed if it loses only writes that no answering witness has recorded. That lag is up to 1.3
+// s for the 7 witnesses, and 12.3 s for the others, besides one message and one disk write. It has no bound while a leader
+// cannot reach them or their disks hang.
+//
+// That looks like a power loss, so every new era allows for it, unless a majority has evidence. It skips 2^24 version and
+// upload IDs, and every volume ID that a storage node has seen. It also quarantines the unreferenced chunks of writes that
+// began between the settled uptime and 7 s after the stop: they are never swept, and status shows their size. The settled
+// uptime is about 10 s before the start of the oldest write in progress. It stands still while a range is unavailable or a node
+// with a gateway is down, and counts for at most one commit-floor. Beyond 4 such intervals, a range joins the oldest two. Other
+// lost commands, such as a completion or a lock extension, stay undone.
+//
+// # Detection of damage
+//
+//   - At startup: pebble/INVENTORY lists the unflushed WALs, the synced size of the MANIFEST and a fingerprint of each table,
+//     and the files must match it. Every WAL but the last must be complete, and sequence numbers must be continuous; with a
+//     missing or outdated inventory, exactly so. A lost tail of the last WAL is a rollback, which restart recovery covers.
+//   - On every read: Block checksums, and the fingerprint if the table was opened or modified since.
+//   - Once per scrub-interval: The scrubber opens every table, the MANIFEST and the WAL by name, and rereads them with direct
+//     I/O: at 8 MiB/s, or fast enough to finish in half the interval. It resumes after a restart.
+//   - Once per scrub-interval, at a different time for each range, and when replicas disagree on bytes to delete: The leader
+//     logs a checksum entry. Each replica computes the SHA-256 of the range's records and state at that index, at 64 MiB/s per
+//     store, and sends it to the others.
+//
+// # Repair of damage
+//
+//   - A table of range records: The replicas that it overlaps hand over leadership. Once another voter can restore each, the
+//     store drops the table's keys, and snapshots replace those replicas in place. A sole intact voter first has to read all of
+//     its records.
+//   - A read fails in apply: The replica stops serving, and retries every 5 s until a snapshot has replaced it.
+//   - A checksum differs from the majority's: The replica stops serving, and a snapshot replaces it.
+//   - Checksums differ, and no majority agrees: replicas_diverged. The replicas are unconfirmed.
+//   - The WAL of a running store: It is flushed.
+//   - The MANIFEST or a table of local records, while the store runs: The store is quarantined once all its peers are live, or
+//     at once if it needs the damaged log entry.
+//   - A gap, a missing table or an unreadable local record at startup: The store is quarantined.
+//
+// A replica that awaits repair is reported as replicas_damaged. It keeps its log and its vote, so it costs no quorum. Stores
+// take turns to discard data, and answer what they can read until then.
+//
+// # On-disk format
+//
+// The format version is 2, in the store record. Pebble's format is pinned to FormatTableFormatV6. A store with a newer version
+// of either is refused and left untouched.
+//
+//   - LOCK: Excludes a second process.
+//   - pebble/: All records and logs, and INVENTORY: a CRC-32C and an InventoryRecord.
+//   - corrupt-<time>/: A quarantined store.
+//   - snapshots/: Tables of snapshots in transit; emptied at startup.
+//
+// Keys from 0x10 are the ranges' records. The others are local to the store, with big-endian IDs and the messages of
+// proto/replica.proto:
+//
+//   - 01: StoreRecord: format version, store ID, cluster ID, address, bootstrap plan.
+//   - 01 01: ScrubRecord: the position of the scrubber.
+//   - 01 08, 01 09: BootRecord and SequenceRecord, of proto/evidence.proto.
+//   - 02 range ID: TombstoneRecord.
+//   - 03 range ID: LogRecord with the term promised for a replica that does not exist yet.
+//   - 04 range ID: RangeRecord: the descriptor.
+//   - 05 range ID: AppliedRecord: applied and truncated index, size, range state, progress and eras.
+//   - 06 range ID: LogRecord: term, vote, commit index, last entry.
+//   - 07 range ID, index: Varint term, varint entry type, entry data.
+//   - 08 range ID: RecoveredRecord.
+//
+// The data of a normal entry is empty, or 01, a varint proposal ID and length-prefixed keys and commands, or 02 and a
+// RangeControl for a split or a size correction, or 03 and the varint time of a checksum entry, or 10 and a HistoryChange. A
+// membership change is a Raft ConfChangeV2 with a RangeControl as its context.
+//
+// The last level has 16 KiB blocks with Zstandard; the others have 8 KiB blocks, a faster codec and Bloom filters. Memory is
+// the block cache plus at most 256 MiB of memtables, 96 MiB of cached entries, 96 MiB of waiting requests, 128 MiB of unwritten
+// entries and 16 MiB of unsent messages per peer.
+//
+// # Tests
+//
+//	go test ./internal/replica
+//	go test ./internal/replica -run ModelCheck -v -timeout 0 -replica.schedules 100000
+//	go test ./internal/replica -run Linearizable -v -timeout 0 -replica.faults 500 -replica.seed 7
+//	go test ./internal/replica -run '^$' -bench .
+//
+// The model check steps real stores from one seeded thread, through elections, splits, moves, snapshots, crashes, absent
+// witnesses and restored or erased disks. The schedules must fail when a rule of recovery, of the witnesses or of the evidence
+// is removed; scripts cover the rarer rules. The linearizability test uses goroutines, RPC with delayed, dropped and duplicated
+// messages, and power losses.
 package replica

@@ -1,14 +1,3 @@
-// Package storage serves the volume members on a node's disks.
-//
-// Invariants:
-//
-//  1. A disk has a random ID, belongs to one cluster and keeps its node's address for life. An empty
-//     or unidentifiable directory becomes a new disk, unless the file system of its last disk is not mounted.
-//  2. A member accepts client writes only in the boot that the controller named when it opened it. A disk
-//     that joins a running node has a boot ID of its own, so the cluster treats it as restarted.
-//  3. object.NoSuchDisk means that the disk is absent or has failed, never that the node is starting
-//     or stopping. A failed disk serves nothing, and does not affect the others.
-//  4. Clients come before repair, and repair before scrubbing and rewriting, but none starves.
 package storage
 
 import (

@@ -104,7 +104,7 @@ func TestIdentitySurvivesOneDamagedCopy(t *testing.T) {
 	require.Contains(t, names, "000000000001-0.member", "the former disk's members are kept")
 }
 
-// A restarted node may have an old disk (H6), so it must take no part in later client writes, even
+// A restarted node may have an old disk, so it must take no part in later client writes, even
 // if a delayed request to open a member arrives.
 func TestRestartEndsClientWrites(t *testing.T) {
 	fileSystem := volumefile.NewMemoryFS()

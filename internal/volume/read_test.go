@@ -85,7 +85,7 @@ func TestReadSurvivesAStoppedAPausedAndACorruptMember(t *testing.T) {
 	})
 }
 
-// Repair must not take an unreachable member for one that lacks the chunk (H6).
+// Repair must not take an unreachable member for one that lacks the chunk.
 func TestRebuildTellsUnreachableFromMissing(t *testing.T) {
 	t.Parallel()
 	runInSimulatedTime(t, 3, func(t *testing.T, cluster *testCluster) {
@@ -178,7 +178,7 @@ func TestShardOfAnotherSlotIsRefused(t *testing.T) {
 	})
 }
 
-// After a restore, volume IDs and file offsets can repeat (H19). The cache must not serve one chunk's
+// After a restore, volume IDs and file offsets can repeat. The cache must not serve one chunk's
 // bytes for another that differs in any part of the address.
 func TestCacheIsKeyedByTheWholeAddress(t *testing.T) {
 	t.Parallel()

@@ -105,7 +105,7 @@ func TestListingMergesFooterAndLaterChanges(t *testing.T) {
 	}
 }
 
-// Repair lists a member right after sealing it (H7). A write that was accepted before must be in
+// Repair lists a member right after sealing it. A write that was accepted before must be in
 // that list, and no later write may succeed.
 func TestSealWaitsForAcceptedWrites(t *testing.T) {
 	fileSystem := NewMemoryFS()

@@ -250,7 +250,7 @@ func listLastFlush(f file) []extent {
 	return slices.DeleteFunc(selectLogRecords(-1)(f), func(e extent) bool { return f.content[e.start+headerSize] != logNumberTag })
 }
 
-// The layout of member records is described in docs/storage.md.
+// The layout of member records is described in package volumefile.
 const (
 	kindShard, kindDeletion, kindFooter = 1, 2, 4
 	fixedHeaderSize, trailerSize        = 14, 46

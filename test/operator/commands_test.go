@@ -266,7 +266,7 @@ func TestVerifyFindsDamagedBytes(t *testing.T) {
 }
 
 // damageShard changes the first payload byte of the record that has the stored size of content, and reports whether the
-// member file has one. The file must not have content itself. docs/storage.md describes the layout.
+// member file has one. The file must not have content itself. Package volumefile describes the layout.
 func damageShard(t *testing.T, path, content string) bool {
 	const kindShard, fixedHeaderSize, checksumSize = 1, 14, 4
 	stored := readFile(t, path)

@@ -1,17 +1,3 @@
-// Package rangeplanner decides which range replicas and leaderships move where. It does no I/O and
-// keeps nothing that a new Planner cannot do without.
-//
-// Invariants:
-//
-//  1. A change never leaves a range with fewer voters than it had or than it requires, whichever is
-//     less. A replica that cannot be replaced stays.
-//  2. A range has at most one running change, which names the generation that it was planned for.
-//  3. Repairs come before balancing, and only ranges whose replicas are all current are balanced.
-//  4. Balancing moves only from a store to one that has less, by less than the difference, and never
-//     spreads a range over fewer failure domains. With constant load it therefore ends.
-//  5. Balancing gives no leadership to a store that has recently refused transfers, and neither
-//     leadership nor replicas to one with a full disk.
-//  6. A misplaced range (see package failuredomain) is spread before it is balanced.
 package rangeplanner
 
 import (

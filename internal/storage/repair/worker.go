@@ -1,24 +1,3 @@
-// Package repair runs the volume planner's tasks on a storage node: it completes members, drops
-// stale ones, sweeps unreferenced chunks and re-encodes copies. It reaches every disk, its own too, through RPC.
-//
-// Invariants:
-//
-//  1. A member is listed for repair only after it is sealed and drained, so a chunk that it lacks
-//     can never be acknowledged afterward.
-//  2. A disk enters a record only when it holds every chunk that the members that answer can supply. If
-//     none of them is known to be complete, or a chunk could not be rebuilt, the member that it replaces
-//     stays in the record as unchecked, until its chunks have been compared.
-//  3. A chunk is deleted only after its owner range has answered that it is reclaimable. An index entry
-//     whose header no member can read has no owner: it is deleted if a complete member or a majority lacks
-//     it. A member is dropped only after its shards have been compared with the recorded members; an error keeps it.
-//  4. Only a node's own worker puts its disks into an existing record or drops their members, under
-//     one lock per volume. It raises the record's generation before a drop, so no swap that is still
-//     in flight can name the dropped member.
-//  5. A re-encoded chunk is written as a client would write it, so a sealed member refuses it. Its move is proposed only
-//     after every member has synced its shard, and its copies are left to the owner range.
-//
-// A task trusts its request only for what to try, and for facts about named boots, which stay true: a
-// stale or repeated request is harmless.
 package repair
 
 import (

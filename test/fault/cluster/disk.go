@@ -86,7 +86,7 @@ func (n *Node) FlipRandomBits(random *rand.Rand, count int) error {
 	})
 }
 
-// VisitShards calls visit for each shard record in the node's member files, whose layout docs/storage.md describes.
+// VisitShards calls visit for each shard record in the node's member files, whose layout internal/volumefile/doc.go describes.
 func (n *Node) VisitShards(visit func(descriptor, payload []byte)) error {
 	const marker, kindShard, fixedHeaderSize = "\xb7\x5e", 1, 14
 	const checksumBlockSize, minAlignedSize, alignment = 32 << 10, 256 << 10, 4096

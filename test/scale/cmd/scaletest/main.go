@@ -1,5 +1,3 @@
-// Command scaletest loads very large buckets and measures a cluster that holds them. Results go to
-// standard output as JSON, and progress to standard error. See docs/scale-testing.md.
 package main
 
 import (

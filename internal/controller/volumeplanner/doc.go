@@ -1,0 +1,46 @@
+// Package volumeplanner opens and seals volumes, and schedules their repair, movement, sweeping and re-encoding.
+//
+// Invariants:
+//
+//  1. The volume records are the truth and change only by compare-and-set. The planner's copy may be
+//     stale, and two planners may run at once: either costs a conflict and a reload, never data.
+//  2. A record is created after all its members exist, on distinct nodes, at least two of them.
+//  3. A member counts toward redundancy only if its disk is online and undamaged, and it was opened,
+//     rebuilt or compared with its peers during its current boot.
+//  4. A volume is degraded while its record lists an unchecked member. The planner removes that entry
+//     only if the disk is lost or its node is decommissioned.
+//  5. The planner deletes nothing. Package repair verifies each task against the current record.
+//  6. A misplaced volume (see package failuredomain) counts as degraded, and is sealed and spread. No move
+//     adds a member to a domain at its limit unless the nodes allow nothing else, so spreading ends.
+//  7. A new volume has a vacant slot only if every reachable node holds a member or has failed to create one.
+//  8. No gateway gets a volume with a re-encoding uptime, and every later record of it has the same one.
+//
+// Periodic work is proportional to the disks and open volumes. A sealed volume is evaluated only
+// when one of its disks changes, its task ends or its timer expires.
+//
+// # Placement and sealing
+//
+//   - If the live, active nodes with free space cannot hold the code, or, with 3 or more declared failure domains, not so that
+//     it survives the loss of one, new volumes get fewer data shards and the same parity: 3+3 while one of three racks is away.
+//     A stored code with 1 parity shard gets 2.
+//   - Members go first to the failure domain with the fewest members of the volume, then by free space. A node gets at most
+//     twice the mean weight, so a new node is not flooded.
+//   - A draining node gets a member only if the volume would otherwise lack a copy or depend on one failure domain.
+//   - Disks that are draining or 95% full get no members, the latter until they are under 94%. If full disks leave too few for
+//     all copies, writes fail with InsufficientStorage. So do large chunks if they leave too few for a code, unless their
+//     copies fit on disks under 85% and no disk has filled for 10 s.
+//   - A gateway writes to at most 8 volumes of each kind that have a member on its own node. It also holds, for every node, a
+//     volume without that node, so one failure needs no controller. (It has to ask if every safe placement needs that node, as
+//     with 3 nodes.)
+//   - A gateway that cannot reach some nodes gets volumes without them, opened on demand.
+//
+// A volume is sealed when a member is full, fails, restarts or reports damage, or when a drained member or one in an overfull
+// domain can go elsewhere. It is also sealed once it is 10 s old and a member has a tenth of its disk's stored bytes (at least
+// 1 MiB), so that a young cluster has pieces small enough to balance. Open volumes survive a controller failover.
+//
+// # Order of repairs
+//
+// Volumes with the fewest spare members go first. A node runs 4 rebuilds per disk at a time, with at most 64 MiB of chunks in
+// progress. Fill is stored bytes per capacity. A rebuild takes any node as a last resort, a decommissioning one too. A move
+// waits for a node that keeps the volume safe from the loss of a domain, if there is one that is not yet past the repair delay.
+package volumeplanner

@@ -1,0 +1,77 @@
+// Package repair runs the volume planner's tasks on a storage node: it completes members, drops
+// stale ones, sweeps unreferenced chunks and re-encodes copies. It reaches every disk, its own too, through RPC.
+//
+// Invariants:
+//
+//  1. A member is listed for repair only after it is sealed and drained, so a chunk that it lacks
+//     can never be acknowledged afterward.
+//  2. A disk enters a record only when it holds every chunk that the members that answer can supply. If
+//     none of them is known to be complete, or a chunk could not be rebuilt, the member that it replaces
+//     stays in the record as unchecked, until its chunks have been compared.
+//  3. A chunk is deleted only after its owner range has answered that it is reclaimable. An index entry
+//     whose header no member can read has no owner: it is deleted if a complete member or a majority lacks
+//     it. A member is dropped only after its shards have been compared with the recorded members; an error keeps it.
+//  4. Only a node's own worker puts its disks into an existing record or drops their members, under
+//     one lock per volume. It raises the record's generation before a drop, so no swap that is still
+//     in flight can name the dropped member.
+//  5. A re-encoded chunk is written as a client would write it, so a sealed member refuses it. Its move is proposed only
+//     after every member has synced its shard, and its copies are left to the owner range.
+//
+// A task trusts its request only for what to try, and for facts about named boots, which stay true: a
+// stale or repeated request is harmless.
+//
+// # How a member is rebuilt
+//
+// The node that receives the member does all of it:
+//
+//  1. It seals every member that it can reach. From then on, a chunk that one of them lacks can never be acknowledged.
+//  2. It merges their inventories, and copies or reconstructs each shard that its own disk lacks.
+//  3. It asks the owner ranges about chunks with too few intact shards, and reads their damaged shards again.
+//  4. It swaps the member in the record, unless too few members answer to rebuild anything.
+//
+// In step 3, the new member does not need a chunk that is:
+//   - reclaimable or quarantined;
+//   - undecided, if a complete member lacks it, or it would have too few shards even if every member returned;
+//   - without a readable header on any member, if a complete member or a majority lacks it. Its index entry is deleted.
+//
+// Any other such chunk is skipped. Skipped chunks do not stop the swap. They keep the volume degraded, and one member tries
+// them again at least every 30 s. After a skip, a majority that lacks a chunk proves nothing.
+//
+// A member is known to be complete if, since its node last started, it was opened, or was compared with all other members or
+// with a complete one. If no member is, all that answer may be old disk images, and an unreachable one may have the only copy
+// of a chunk. It is replaced all the same, but the record keeps it as unchecked, like a member whose replacement skipped a
+// chunk. The volume is degraded until that member has returned and been compared, its node reports the disk as failed or
+// missing, or the node is decommissioned. This happens when a node stays down after a restart of the whole cluster, and not
+// when nodes of a healthy cluster fail.
+//
+// A member that no record names is dropped only when every member that the record does name answers, and has each of its
+// referenced chunks; shards that they lack are copied back first. Otherwise the node logs keeping a stale volume member: that
+// file may hold the last copy, even if it is damaged now. A member that has shards and no record at all is kept, and so is one
+// that cannot be listed, for example because the node has too many open files or the file has a newer format. If the target
+// disk of a repair still has a member of another slot, that member is dropped once the members that answer have or can rebuild
+// its intact shards.
+//
+// # Sweeping
+//
+// Crashed gateways and abandoned writes leave chunks that nothing references. Once --commit-floor has passed a chunk, one
+// member's node lists all members, checks the chunks with their owner ranges in batches, and deletes the reclaimable ones. An
+// orphan is gone between one and about two commit floors after its write began. A sealed volume whose chunks are all decided is
+// marked in its record, and is swept again only after a repair or a move. An open volume that has not changed costs one request
+// per member per commit floor.
+//
+// No single replica's records delete bytes. For sweeping, repair and garbage records, a majority of the owner range answers,
+// each replica from its own records. If any that answers disagrees, the chunk stays. A difference at one log index also logs
+// replicas disagree, and starts a comparison of checksums. Repair and the planner likewise read only volume records that a
+// majority has. Orphans of the writes that a restart of a majority has interrupted are quarantined instead of swept.
+//
+// # Re-encoding
+//
+// Large chunks that were stored as copies, during an outage or with fewer than 8 nodes, move to the erasure code at the
+// priority of repair. This starts once no storage node is offline within the repair delay, no repair runs, and no copies have
+// been written for 5 s. Gateways report such volumes, and sweeping finds the rest. Volumes that were swept before upgrade
+// finalize may keep their copies, and narrower codes stay.
+//
+// A worker writes the stored bytes to a new volume, and then has the owner range change the chunk's volume ID. Versions and
+// locks do not change. The copies are deleted after --reclaim-delay. status and rangestore_cluster_volumes_reencoding count the
+// remaining volumes.
+package repair
