@@ -34,6 +34,8 @@ interrupted writes stayed quarantined.
 
 ## Known and left
 
+This is the list at the end of these checks. The wrong 304, the spool timeout and the refusal after a false confirmation have been fixed since.
+
 - `init` with two erased `join` nodes and one survivor waits for its whole timeout before it fails.
 - `confirm-disk --all` does not ask the witnesses first. After a false confirmation the range refuses, also once the newest replica is back.
 - `status` calls a node with a quarantined store empty.

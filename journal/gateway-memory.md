@@ -27,7 +27,7 @@ pool lends nothing to a busy one.
 
 The first version gave a read one chunk (8 MiB) and let it read ahead up to 32 MiB whenever nobody was waiting. But a read
 runs at its client's pace for hours, and a stalled one returns nothing. With a 256 MiB budget, three stalled restores would
-hold the whole pool, and at most ten could run at all. `TestStalledReadsLeaveMemoryForMoreReads` reproduced it: the second
+hold the whole pool, and at most ten could run at all. A test reproduced it: the second
 read got SlowDown. Reads now fetch 1 MiB at a time, hold 1 MiB, and grow (to 16 MiB) only while half of the pool stays free:
 40 to 80 concurrent restores at that budget. The effect on GET throughput was not measured on a quiet machine.
 

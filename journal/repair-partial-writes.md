@@ -11,7 +11,7 @@ the commit floor. For that long, every committed chunk in the volume would have 
 | Option | Verdict |
 |---|---|
 | Advance the floor early | Aborts every slow upload in the range. |
-| Skip any chunk that is unreferenced now | Unsafe. One member has an old disk, three are paused, and the chunk's commit is still in flight: it looks partial, the paused members are replaced, and then it commits. `TestCodedChunkThatLooksPartialBlocksTheSwapOfAPausedMember` holds this case. |
+| Skip any chunk that is unreferenced now | Unsafe. One member has an old disk, three are paused, and the chunk's commit is still in flight: it looks partial, the paused members are replaced, and then it commits. `TestCodedChunkThatLooksPartialIsRestoredFromTheReplacedMembers` holds this case. |
 | Skip if a sealed member lacks it | Unsafe for the same reason: that member may be the old disk. |
 | Swap, and keep the former members in the record | Safe, but reads, deletions and drops would all need a second member list. |
 | **Skip on either of two proofs** | Chosen. |

@@ -1,15 +1,3 @@
-// Package admission decides which client work runs, which waits, and which is refused. A gateway's
-// Limiter keeps the backlog in one place, so that the queues below it stay short. Those only order
-// work by its Label, and bound their memory.
-//
-// Invariants:
-//
-//  1. Backlogged flows, each one class of one tenant, share a queue by cost in the ratio of their
-//     classes' weights. So no flow starves, and one that is within its share waits for no backlog.
-//     On a gateway, the buckets of a tenant share each of its flows equally.
-//  2. A permit covers only time in which the cluster works, never a wait for a client.
-//  3. Overload refuses only requests that have not yet moved a chunk or proposed a command.
-//  4. Admission affects when work runs, never its result.
 package admission
 
 import (
