@@ -95,6 +95,8 @@ To check that a hazard's test exercises it, the rule was removed with `go build 
 
 ## Open
 
+This was the list when the simulation was written. [cluster-time-without-steps.md](cluster-time-without-steps.md) has since closed the second item.
+
 - The congestion collapse above.
 - A lock is shorter than intended if the cluster's wall clock and the request's signed date are both ahead when it is set.
 - A healthy status tolerates followers that are 256 entries behind.

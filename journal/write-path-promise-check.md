@@ -34,7 +34,7 @@ reclaim delay 0 and the range size 1 MiB. The machine was overloaded by other wo
 | 053944b | 7 + 4 | As in the first run, and then 70 s idle with open uploads | 20 steps; 22 splits | 235,000 |
 | 1a5c041 to 053944b | 4 + 4 | Long uploads, registers, and 5 uploads of 10,000 shuffled parts, 2 of them created before the upgrade; ListParts after every 500 parts | A rolling upgrade; 13 on the leaders; splits | 80,000 and those parts |
 | 1a5c041 to dfe290b | 4 + 4 | The same, and then 70 s idle with open uploads | A rolling upgrade; 14 on the leaders; splits | 126,000 and those parts |
-| dfe290b | 5 + 4 | `s3bench nightly`, 3,000 agents, 6,600 parts/s | 16 on metadata nodes | 9,300 images, no wrong answer |
+| dfe290b | 5 + 4 | Nightly backup, 3,000 agents, 6,600 parts/s | 16 on metadata nodes | 9,300 images, no wrong answer |
 
 `TestErasureCoding` also passed with the `-race` binary, and `FuzzNewPartPath` passed 242,000 inputs.
 
