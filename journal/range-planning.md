@@ -92,6 +92,9 @@ rising from zero, and kept stale averages of ranges that had become idle. With b
 **Splits.** A fixed 10 s of load per split would take 30 s to divide a range by 8. The leader instead sums the load above the limit, capped per window:
 2 s at twice the limit, 10 s at 1.2 times. The first attempt capped the sum after subtracting the idle time, so bursts never decayed; its test caught that.
 
+Later splits cost a load that lasts only seconds. With 128 clients on one new bucket, in phases of 2 s, DELETE did 22,200, 24,200 and 18,500 a second against 31,300,
+33,000 and 27,700 for 1a5c041, and 35,000, 28,200 and 25,400 with immediate splits. So the sum was lowered to the least that a burst of 1 s cannot reach: 1.4 s at twice the limit.
+
 **Ranges before the load.** `init` knows only three stores, so 15 nodes began with 12 object ranges, and the first seconds of load went to
 splits and the replica moves that follow them. The controller now halves wide ranges at once, which gives 48. With that the split limit rose from 5,000 to 8,000
 commands per second, because smaller entries cost packets. Neither change was measured alone. 48 initial ranges at the old limit gave no higher

@@ -18,9 +18,9 @@ const (
 	windowsPerSecond = int(ticksPerSecond / loadWindowTicks)
 	// hotWindowLoad is the load of one window at loadSplitRate.
 	hotWindowLoad = loadSplitRate / windowsPerSecond
-	// Ranges never merge, so a split needs this much load above loadSplitRate: 2 s at twice that rate, or 10 s at 1.2 times.
+	// Ranges never merge, so a split needs this much load above loadSplitRate: 1.4 s at twice that rate, or 7 s at 1.2 times.
 	// A window adds at most hotWindowLoad, so no shorter burst is enough.
-	splitExcessLoad = 2 * loadSplitRate
+	splitExcessLoad = 7 * hotWindowLoad
 )
 
 // loadState measures a leader's request rate in short windows, and looks for a split key.
