@@ -44,6 +44,9 @@ Parts of 256 KiB, a timeout of 2 s, the cluster on one core and the gateway on t
 | A refusal closes the connection if over 64 KiB are unread | | 920 |
 | A trimmed backlog is refused at 256 requests per tick | 1,200 (104% of the peak) | 960 (81%) |
 
+The last result is not robust. While other work loaded the host and the peak was 345 to 841 parts/s, two runs gave 106% at 3 times the capacity, but 43% and 40% at 10 times.
+A refusal costs the gateway about 0.25 ms, so its three cores are nearly saturated even on a quiet host.
+
 The wrong guess was that a queue sees its clients give up. A FIN travels behind the body, and the body of a waiting upload is unread, so the gateway
 served requests whose clients had gone, and counted them as successes.
 
