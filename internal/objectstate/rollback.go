@@ -7,7 +7,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// rollBackKeys only adds versions. A duplicate of the command adds none, because its keys have other current versions.
+// rollBackKeys only adds versions. A duplicate of the command adds none, because each of its keys has a later version or its trace.
 func (t *transaction) rollBackKeys(request *pb.RollBackKeys) *pb.Outcome {
 	bucket := t.getBucket()
 	if err := checkRollbackAllowed(bucket); err != nil {
@@ -30,7 +30,7 @@ func (t *transaction) rollBackKeys(request *pb.RollBackKeys) *pb.Outcome {
 // rollBackKey reports whether the key is in the state that action asks for afterward.
 func (t *transaction) rollBackKey(bucket *pb.BucketConfig, key keys.RangeKey, action *pb.RollbackAction) bool {
 	h := t.getHead(key)
-	isUnchanged := h.current.sequence == action.CurrentSequence
+	isUnchanged := h.current.sequence == action.CurrentSequence && !t.hasTraceAfter(key, action.PlanSequence)
 	if action.SourceSequence == 0 {
 		return !h.hasObject() || isUnchanged && t.addVersion(bucket, &h, &version{summary: summary{isDeleteMarker: true}}, false) == nil
 	}

@@ -105,7 +105,7 @@ func (v *version) getContentID() []byte {
 }
 
 // planKey adds what one key needs to plan. An absent version or trace is the zero value.
-func planKey(plan *pb.RollbackPlan, key keys.RangeKey, current, target *version, trace keyTrace) {
+func (r *reader) planKey(plan *pb.RollbackPlan, key keys.RangeKey, current, target *version, trace keyTrace) {
 	_, objectKey, _ := key.ParseObjectKey()
 	contentID, isRemoved := target.getContentID(), trace.sequence > target.sequence
 	if isRemoved {
@@ -113,12 +113,13 @@ func planKey(plan *pb.RollbackPlan, key keys.RangeKey, current, target *version,
 	}
 	switch plan.ScannedKeyCount++; {
 	case bytes.Equal(contentID, current.getContentID()):
-	case len(contentID) == 0:
-		plan.Actions = append(plan.Actions, &pb.RollbackAction{ObjectKey: objectKey, CurrentSequence: current.sequence})
-	case isRemoved:
+	case isRemoved && len(contentID) > 0:
 		plan.LostKeys = append(plan.LostKeys, objectKey)
 	default:
-		action := &pb.RollbackAction{ObjectKey: objectKey, CurrentSequence: current.sequence, SourceSequence: target.sequence}
+		action := &pb.RollbackAction{ObjectKey: objectKey, CurrentSequence: current.sequence, PlanSequence: r.state.Sequence}
+		if len(contentID) > 0 {
+			action.SourceSequence = target.sequence
+		}
 		plan.Actions = append(plan.Actions, action)
 	}
 }
@@ -136,7 +137,7 @@ func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, r
 		key, current, target := r.findVersionsAt(lower, upper, request.TimeUs)
 		// These keys have no version any more.
 		for ; len(traces) > 0 && (key == nil || bytes.Compare(traces[0].key, key) < 0); traces = traces[1:] {
-			planKey(plan, traces[0].key, &version{}, &version{}, traces[0])
+			r.planKey(plan, traces[0].key, &version{}, &version{}, traces[0])
 		}
 		if key == nil {
 			plan.NextKey = span.End
@@ -150,7 +151,7 @@ func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, r
 		if len(traces) > 0 && bytes.Equal(traces[0].key, key) {
 			trace, traces = traces[0], traces[1:]
 		}
-		planKey(plan, key, &current, &target, trace)
+		r.planKey(plan, key, &current, &target, trace)
 		_, lower = getKeyBounds(keys.ColumnVersion, key)
 	}
 }

@@ -233,3 +233,27 @@ func TestHistoryStartsWithVersioningAndClusterVersion3(t *testing.T) {
 		require.Equal(t, startWall+3*hour, getHistoryStart(store))
 	}
 }
+
+// The deletion of the version that a rollback has added makes the version that the action expects current again.
+func TestDelayedRollbackDuplicateAddsNothingAfterADeletion(t *testing.T) {
+	store := newVersionedStore(t)
+	applySuccessfully(t, store, "restored", newPutAt(0))
+	names := []string{"marked", "restored"}
+	for _, name := range names {
+		applySuccessfully(t, store, name, newPutAt(2*hour))
+		applySuccessfully(t, store, name, newDeleteAt(2*hour, applySuccessfully(t, store, name, newPutAt(2*hour)).Version.Id))
+	}
+	// A new plan is not refused because of earlier deletions.
+	for range 2 {
+		_, commands, _ := planRollback(t, store, testBucketID, startWall+hour, makeTime(3*hour))
+		outcome := store.ApplyRequest(commands[0]).Rollback
+		require.True(t, outcome.EqualVT(&pb.RollbackOutcome{RestoredCount: 1, DeletedCount: 1}), "outcome %v", outcome)
+		for _, name := range names {
+			added := store.RunQuery(makeKey(name), makeGetQuery(&pb.GetObject{})).Version.Id
+			applySuccessfully(t, store, name, newDeleteAt(3*hour, added))
+		}
+		versions := store.DumpRecords(keys.ColumnVersion)
+		require.Zero(t, store.ApplyRequest(commands[0]).Rollback.SizeVT())
+		require.Equal(t, versions, store.DumpRecords(keys.ColumnVersion))
+	}
+}

@@ -48,3 +48,12 @@ func (t *transaction) addTrace(key keys.RangeKey, v *version) {
 	t.setMessage(keys.ColumnTrace, key, suffix[:], trace)
 	t.state.TraceWriteCount++
 }
+
+// hasTraceAfter reports whether a version of key with a higher sequence has been removed.
+func (t *transaction) hasTraceAfter(key keys.RangeKey, sequence uint64) bool {
+	if t.state.TraceWriteCount == 0 {
+		return false
+	}
+	suffix := makeVersionSuffix(sequence)
+	return t.findFirstRecordKey(makeRecordKey(keys.ColumnTrace, key, nil), makeRecordKey(keys.ColumnTrace, key, suffix[:])) != nil
+}

@@ -162,8 +162,10 @@ type RollbackAction struct {
 	CurrentSequence uint64 `protobuf:"varint,2,opt,name=current_sequence,json=currentSequence,proto3" json:"current_sequence,omitempty"`
 	// The version whose content becomes current, or 0 for a delete marker.
 	SourceSequence uint64 `protobuf:"varint,3,opt,name=source_sequence,json=sourceSequence,proto3" json:"source_sequence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The range's last sequence when it planned the action, which does not apply once the key has had a later version.
+	PlanSequence  uint64 `protobuf:"varint,4,opt,name=plan_sequence,json=planSequence,proto3" json:"plan_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RollbackAction) Reset() {
@@ -213,6 +215,13 @@ func (x *RollbackAction) GetCurrentSequence() uint64 {
 func (x *RollbackAction) GetSourceSequence() uint64 {
 	if x != nil {
 		return x.SourceSequence
+	}
+	return 0
+}
+
+func (x *RollbackAction) GetPlanSequence() uint64 {
+	if x != nil {
+		return x.PlanSequence
 	}
 	return 0
 }
@@ -470,12 +479,13 @@ const file_rollback_proto_rawDesc = "" +
 	"\tlost_keys\x18\x02 \x03(\fR\blostKeys\x12*\n" +
 	"\x11scanned_key_count\x18\x03 \x01(\rR\x0fscannedKeyCount\x12\x19\n" +
 	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12(\n" +
-	"\x10history_start_us\x18\x05 \x01(\x03R\x0ehistoryStartUs\"\x83\x01\n" +
+	"\x10history_start_us\x18\x05 \x01(\x03R\x0ehistoryStartUs\"\xa8\x01\n" +
 	"\x0eRollbackAction\x12\x1d\n" +
 	"\n" +
 	"object_key\x18\x01 \x01(\fR\tobjectKey\x12)\n" +
 	"\x10current_sequence\x18\x02 \x01(\x04R\x0fcurrentSequence\x12'\n" +
-	"\x0fsource_sequence\x18\x03 \x01(\x04R\x0esourceSequence\"D\n" +
+	"\x0fsource_sequence\x18\x03 \x01(\x04R\x0esourceSequence\x12#\n" +
+	"\rplan_sequence\x18\x04 \x01(\x04R\fplanSequence\"D\n" +
 	"\fRollBackKeys\x124\n" +
 	"\aactions\x18\x01 \x03(\v2\x1a.rangestore.RollbackActionR\aactions\"]\n" +
 	"\x0fRollbackOutcome\x12%\n" +

@@ -87,6 +87,7 @@ func (m *RollbackAction) CloneVT() *RollbackAction {
 	r := new(RollbackAction)
 	r.CurrentSequence = m.CurrentSequence
 	r.SourceSequence = m.SourceSequence
+	r.PlanSequence = m.PlanSequence
 	if rhs := m.ObjectKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -274,6 +275,9 @@ func (this *RollbackAction) EqualVT(that *RollbackAction) bool {
 		return false
 	}
 	if this.SourceSequence != that.SourceSequence {
+		return false
+	}
+	if this.PlanSequence != that.PlanSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -542,6 +546,11 @@ func (m *RollbackAction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PlanSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlanSequence))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.SourceSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceSequence))
@@ -830,6 +839,9 @@ func (m *RollbackAction) SizeVT() (n int) {
 	}
 	if m.SourceSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceSequence))
+	}
+	if m.PlanSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlanSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1304,6 +1316,25 @@ func (m *RollbackAction) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanSequence", wireType)
+			}
+			m.PlanSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlanSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
