@@ -3,6 +3,7 @@ package objectstate_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,7 @@ func TestChunkMovesMatchModel(t *testing.T) {
 			for range propertyStepCount {
 				switch choice := s.random.IntN(20); {
 				case choice < 3:
-					s.startMove()
+					s.startMove(s.chunks)
 				case choice < 6 && len(s.moves) > 0:
 					s.deliverMove(s.moves[len(s.moves)-1-s.random.IntN(min(len(s.moves), pickOne(s.random, 3, 40)))])
 				case choice < 7:
@@ -33,15 +34,79 @@ func TestChunkMovesMatchModel(t *testing.T) {
 				}
 				s.runStep()
 			}
-			s.verifyFinalState()
-			s.sweepMoves()
-			require.Greater(t, len(s.isVacated), 10)
-			for _, m := range s.moves {
-				_, volumeID := m.findPart()
-				require.NotEqual(t, volumeID == m.TargetVolumeId, s.isDeleted[makeAddress(m.TargetVolumeId, m.Chunk)], "target of %v", m.MoveChunk)
-				require.True(t, !m.isApplied || s.isDeleted[makeAddress(m.SourceVolumeId, m.Chunk)], "source of %v", m.MoveChunk)
-			}
+			s.verifyFinalMoves()
 		})
+	}
+}
+
+// TestMovesOfSharedContentMatchModel concentrates writes, rollbacks, moves and deletions on two keys of a versioned bucket.
+func TestMovesOfSharedContentMatchModel(t *testing.T) {
+	for seed := range uint64(propertySeedCount / 4) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(t, 200+seed)
+			bucket, hasSharedMove := s.buckets[1], false
+			for range propertyStepCount {
+				name := pickOne(s.random, "a", "a/b")
+				switch choice := s.random.IntN(20); {
+				case choice < 7:
+					s.deliverAttempt(s.addAttempt(bucket, name, s.generateCommand(bucket.getKey(name))))
+				case choice < 9:
+					s.deleteRandomVersion(bucket, name)
+				case choice < 11:
+					s.advanceTime(hour)
+					s.rollBackBucket(bucket)
+					s.startMove(s.listSharedChunks(bucket.getKey(name)))
+				case choice < 14:
+					s.startMove(s.chunks)
+				case choice < 16 && len(s.moves) > 0:
+					s.deliverMove(s.moves[len(s.moves)-1-s.random.IntN(min(len(s.moves), 20))])
+				case choice < 17:
+					s.reclaimChunks()
+					s.sweepMoves()
+					s.verifyUsage()
+					hasSharedMove = hasSharedMove || slices.ContainsFunc(s.moves, func(m *move) bool {
+						return m.isApplied && m.bucket.getKey(m.name).isShared(m.Chunk)
+					})
+				case choice < 18:
+					s.changeConfig(bucket)
+				default:
+					s.runStep()
+				}
+			}
+			require.True(t, hasSharedMove)
+			s.verifyFinalUsage()
+			s.verifyFinalMoves()
+		})
+	}
+}
+
+func (s *simulation) deleteRandomVersion(bucket *modelBucket, name string) {
+	if versions := bucket.getKey(name).versions; len(versions) > 0 {
+		command := newDeleteAt(s.elapsed, &pb.VersionID{Sequence: pickOne(s.random, versions...).sequence})
+		command.Token = &pb.RequestToken{Id: s.generateTokenID(), WindowUs: tokenWindow}
+		s.deliverAttempt(s.addAttempt(bucket, name, command))
+	}
+}
+
+// isShared reports whether several versions reference chunk.
+func (k *modelKey) isShared(chunk *pb.ChunkReference) bool {
+	return len(slices.DeleteFunc(k.listParts(), func(part *pb.Part) bool { return !bytes.Equal(part.WriteId, chunk.WriteId) })) > 1
+}
+
+func (s *simulation) listSharedChunks(k *modelKey) []*pb.ChunkReference {
+	return slices.DeleteFunc(slices.Clone(s.chunks), func(chunk *pb.ChunkReference) bool { return !k.isShared(chunk) })
+}
+
+func (s *simulation) verifyFinalMoves() {
+	t := s.t
+	s.verifyFinalState()
+	s.sweepMoves()
+	require.Greater(t, len(s.isVacated), 10)
+	for _, m := range s.moves {
+		_, volumeID := m.findPart()
+		require.NotEqual(t, volumeID == m.TargetVolumeId, s.isDeleted[makeAddress(m.TargetVolumeId, m.Chunk)], "target of %v", m.MoveChunk)
+		require.True(t, !m.isApplied || s.isDeleted[makeAddress(m.SourceVolumeId, m.Chunk)], "source of %v", m.MoveChunk)
 	}
 }
 
@@ -78,11 +143,11 @@ func (m *move) findPart() (*pb.Part, uint64) {
 }
 
 // startMove picks a chunk of any age, which need not be referenced. Target IDs have varints of several lengths.
-func (s *simulation) startMove() {
-	if len(s.chunks) == 0 {
+func (s *simulation) startMove(chunks []*pb.ChunkReference) {
+	if len(chunks) == 0 {
 		return
 	}
-	chunk := s.chunks[len(s.chunks)-1-s.random.IntN(min(len(s.chunks), pickOne(s.random, 3, 30, 300)))].CloneVT()
+	chunk := chunks[len(chunks)-1-s.random.IntN(min(len(chunks), pickOne(s.random, 3, 30, 300)))].CloneVT()
 	chunk.ChunkIndex = pickOne[uint32](s.random, 0, 0, 1)
 	m := &move{MoveChunk: &pb.MoveChunk{
 		Chunk: chunk, SourceVolumeId: testVolumeID, TargetVolumeId: uint64(100 + len(s.moves)), ReencodingUptimeUs: startUptime + s.elapsed,

@@ -405,8 +405,7 @@ func (s *simulation) generateCommand(k *modelKey) *pb.Command {
 	default:
 		command = s.generateComplete(pickOne(random, k.uploads...))
 	}
-	// A token ID begins with the uptime of its first attempt.
-	tokenID := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(startUptime+s.elapsed)), random.Uint64())
+	tokenID := s.generateTokenID()
 	command.Token, command.Precondition = &pb.RequestToken{Id: tokenID, WindowUs: tokenWindow, IsGenerated: random.IntN(2) == 0}, precondition
 	command.IsRetentionBounded, command.KeepsNullVersion = random.IntN(2) == 0, random.IntN(2) == 0
 	if getPart(command) != nil && !command.Token.IsGenerated {
@@ -417,6 +416,11 @@ func (s *simulation) generateCommand(k *modelKey) *pb.Command {
 		binary.BigEndian.PutUint64(tokenID, uint64((startUptime+s.elapsed)/1000)<<16)
 	}
 	return command
+}
+
+// generateTokenID returns an ID that begins with the uptime of its first attempt.
+func (s *simulation) generateTokenID() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(startUptime+s.elapsed)), s.random.Uint64())
 }
 
 func (s *simulation) reclaimChunks() {

@@ -77,19 +77,20 @@ func (s *attackScenario) waitForClusterTime(start time.Time) time.Time {
 	return status.Time
 }
 
-// Each round attacks every key, rolls the bucket back during a fault, and deletes one of the two versions that then share
-// the key's bytes. The other must stay readable after the reclaimer and the sweeper have run.
-func TestBucketRollback(t *testing.T) {
-	t.Parallel()
-	s := &attackScenario{scenario: startSmallCluster(t)}
-	s.client = client.New(s.getWorkloadConfig().Client)
-	defer s.client.Close()
-	s.sendWrite(history.Request{Kind: history.CreateBucket})
-	s.sendWrite(history.Request{Kind: history.EnableVersioning})
-	var liveBytes int64
-	for index := range selectSize(60, 600) {
-		key := &attackedKey{name: fmt.Sprintf("key-%03d", index), content: history.Content{ID: uint64(index + 1), Size: 100 << 10}}
-		s.keys, liveBytes = append(s.keys, key), liveBytes+int64(key.content.Size)
+// waitForRollbackTime returns a time after every earlier write, and before every later one.
+func (s *attackScenario) waitForRollbackTime() time.Time {
+	// A reported time and the LastModified of a concurrent write differ by less than this.
+	const maxSampleAge = 3 * time.Second
+	rollbackTime := s.waitForClusterTime(time.Time{}).Add(maxSampleAge)
+	s.waitForClusterTime(rollbackTime)
+	return rollbackTime
+}
+
+// writeKeys uses multipart uploads for the keys with even indexes.
+func (s *attackScenario) writeKeys(keyCount, objectSize int) {
+	for index := range keyCount {
+		content := history.Content{ID: uint64(index + 1), Size: objectSize}
+		s.keys = append(s.keys, &attackedKey{name: fmt.Sprintf("key-%03d", index), content: content})
 	}
 	s.visitKeys(func(index int, key *attackedKey) {
 		request := history.Request{Kind: history.PutObject, Key: key.name, Content: key.content}
@@ -101,6 +102,20 @@ func TestBucketRollback(t *testing.T) {
 		}
 		key.versionID = s.sendWrite(request).VersionID
 	})
+}
+
+// Each round attacks every key, rolls the bucket back during a fault, and deletes one of the two versions that then share
+// the key's bytes. The other must stay readable after the reclaimer and the sweeper have run.
+func TestBucketRollback(t *testing.T) {
+	t.Parallel()
+	s := &attackScenario{scenario: startSmallCluster(t)}
+	s.client = client.New(s.getWorkloadConfig().Client)
+	defer s.client.Close()
+	s.sendWrite(history.Request{Kind: history.CreateBucket})
+	s.sendWrite(history.Request{Kind: history.EnableVersioning})
+	const objectSize = 100 << 10
+	s.writeKeys(selectSize(60, 600), objectSize)
+	liveBytes := int64(len(s.keys) * objectSize)
 	faults := listProcessAndNetworkFaults()
 	s.random.Shuffle(len(faults), func(left, right int) { faults[left], faults[right] = faults[right], faults[left] })
 	for roundIndex, current := range faults[:selectSize(3, len(faults))] {
@@ -129,10 +144,7 @@ func TestBucketRollback(t *testing.T) {
 }
 
 func (s *attackScenario) runAttackRound(roundIndex int, current fault) {
-	// A reported time and the LastModified of a concurrent write differ by less than this.
-	const maxSampleAge = 3 * time.Second
-	rollbackTime := s.waitForClusterTime(time.Time{}).Add(maxSampleAge)
-	s.waitForClusterTime(rollbackTime)
+	rollbackTime := s.waitForRollbackTime()
 	attackIDs := make([]string, len(s.keys))
 	s.visitKeys(func(index int, key *attackedKey) {
 		request := history.Request{Kind: history.PutObject, Key: key.name, Content: history.Content{Size: key.content.Size}}
