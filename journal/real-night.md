@@ -39,6 +39,10 @@ further machine that sent 8 MB/s. One run each; no error, `SlowDown` or wrong an
 Under that cap, a storage node with 7.5 GiB was erased, and the cluster was healthy about 45 s later. A cap adds no seek time, and the data was recent enough to be in the page cache.
 [slow-nodes.md](slow-nodes.md) has the runs with one sick machine, and [admission.md](admission.md) those with overload on one core.
 
+At dd798b0, 3,004 agents sent 8 MiB parts at 1 MB/s for 25 s, and reached 2,749 MB/s, or 91%, with no error, `SlowDown` or wrong answer. The gates were 75 / **134** / 143 on the machine that sent
+8 MB/s, and at worst 59 / 89 / 207 on the 14 loaded ones. The agents started together, so the cluster completed up to 885 parts in one second and 3 in another; the mean offered is 358. It is one short run on
+a new cluster. The lower rate and the restore miss were not traced.
+
 ## The main job, 083dc37 against ad138ec
 
 The same kind of machine, servers on 8 cores, 20 s, alternately. No run had a wrong answer or a failed request. ad138ec encrypts.

@@ -91,7 +91,18 @@ alternately, on 16 cores that other work kept at a load average of 75 to 110:
 | Commit on 3 | 6,098, 4,764, 9,916, 4,987, 9,873 |
 | Apply on 4 | 7,550, 8,198, 5,414, 9,075, 7,209 |
 
-The noise is twenty times the 5% that the rule may cost, so this neither supports the design nor rules it out. Not measured: separate machines, a slow or absent replica, and
+The noise is twenty times the 5% that the rule may cost, so this neither supports the design nor rules it out.
+
+A second prototype ran on 60 + 15 machines of 4 cores, with 3,000 agents. While four followers were replicating, the leader passed Raft their acknowledgments only up to the index
+that three had reached, so reads waited too. The rule was [switched on and off within one load](scale.md#settings-that-change-once-a-second):
+
+| Pairs of 1 s | Commit on 3, requests/s | Commit on 4 | Cost, with standard error |
+|---|---|---|---|
+| 16 | 111,100 | 105,000 | 5.5 ± 1.3% |
+| 14, on a new cluster | 102,100 | 96,900 | 5.2 ± 1.2% |
+| 5 pairs of 4 s, on another, counting completed images | 2,329 images/s | 2,148 | 7.7 ± 3.2% |
+
+**The trade-off is rejected:** no estimate is under 5%, although the error includes that limit, and this is only the cheaper half. Not measured: the gates, a slow or absent replica, and
 the synced witnesses, whose hard disks would be in every commit while two replicas are slow.
 
 Nothing of it is model-checked, and on paper it needs more than the acknowledgments. Reads must not show an entry that only 3 have. And the absent replica may lead a term in

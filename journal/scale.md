@@ -221,3 +221,32 @@ storage machines had disappeared before it, so it is invalid too.
 
 Not tried: zeros ahead of small volume batches (an append's sync takes 2 ms here), replica sets that share their nodes so that Raft packets merge, and
 leaders that avoid slow machines. Not measured: the rebalancing that the uneven fill causes once a small-object cluster is older than 10 minutes.
+
+## Settings that change once a second
+
+Separate runs cannot resolve 5%, because the rate of one run drifts between 72,000 and 120,000 requests/s. A temporary build of dd798b0 therefore reread its settings every 100 ms,
+and all nodes changed them once a second, in shuffled rounds, under one continuous load of 3,000 agents on 60 + 15 machines. The gateways counted their
+requests in the last 0.75 s of each second. Figures are relative to the unchanged settings, with the standard error over the rounds. Effects that need over a second do not show.
+
+| Setting | 16 rounds, from 111,100 requests/s | 14 rounds on a new cluster, from 102,100 |
+|---|---|---|
+| A gateway's batch starts at once while under 64 writes are being stored | -4.0 ± 1.0% | |
+| It starts at half of the writes being stored, instead of a quarter | | +2.2 ± 1.0% |
+| It starts at as many as are being stored | +4.3 ± 1.0% | +0.5 ± 1.0% |
+| The same, with metadata rounds of 3 ms at all times | | +3.1 ± 1.5% |
+| The same, with 4 entries in flight instead of 8 | | +1.9 ± 1.5% |
+| No metadata rounds | +1.3 ± 1.3% | |
+| Rounds of 3 ms at all times | +3.3 ± 1.2% | |
+| 32 entries in flight | -3.0 ± 0.9% | |
+| A bulk command's result does not wait 2 ms for the others of its batch | +0.1 ± 0.9% | |
+| [Commit on 4 of 5](restart-evidence.md#resuming-with-4-of-5-after-a-power-loss-not-built) | -5.5 ± 1.3% | -5.2 ± 1.2% |
+
+- **We had guessed the wrong sign.** Although the agents wait for latency and the servers are only 59% busy, removing a wait gains nothing or loses, and adding one gains a little. Presumably
+  more packets lengthen every round trip through the tunnels. That may not hold on a real network.
+- Rounds were active in 0 to 35% of a metadata node's ticks, with a median of 1.5%.
+- A commit index does not delay the answer: the leader applies and answers without writing it, and apply takes 0.4 ms.
+- A first attempt counted completed images in slots of 4 s. Its standard errors were 2 to 4%.
+
+Nothing was changed. The largest gain did not repeat, permanent rounds would delay an idle cluster, and no setting approaches the 20% that the aim lacks.
+On one shared machine, "as many" against "a quarter" gave 24,800 : 26,800 parts/s with 3,000 agents, 8,100 : 6,100 with 300, and 1,400 : 1,340 with 32, in single runs of 6 s.
+A comparison with 600 agents on 60 + 15 machines was invalid, because not all machines had finished when it was read.

@@ -50,3 +50,25 @@ paused storage node, as behind a load balancer. No request failed.
 - With 8 MiB parts, a disk at 30 operations/s was excluded after 2 s. That run has no valid rate: the cluster ran out of space.
 
 A disk that is slow only for reads is not detected. Hedged reads bound its effect.
+
+## Three slow nodes of 75
+
+60 + 15 machines of 4 cores, dd798b0, 3,000 agents. The three faults began within 0.5 s and lasted 27 s. Figures cover 15 s that begin about 10 s after them. The gates are the worst p99
+of 15 drivers that ran 150 of the agents for only those seconds. The rate is the gateways' requests, against about 10 s before the faults. No client used the gateway of the delayed or paused storage node.
+
+| Disk at 30 operations/s | 150 ms of delay, 3% loss | Pause | Rate | Gates in ms | Median driver |
+|---|---|---|---|---|---|
+| Storage | Metadata | Storage | 106% | 64 / 87 / 191 | 47 / 56 / 109 |
+| Metadata | Storage | Metadata | **77%** | **122 / 143** / 446 | 90 / 103 / 280 |
+| The same nodes, in a new cluster | | | 104% | 59 / 63 / 162 | 45 / 52 / 118 |
+| Metadata | Metadata | Metadata | **84%** | **104 / 108 / 669** | 50 / 61 / 119 |
+
+`status` named all three nodes within 5 s each time. No request failed, no answer was wrong, and the slowest request took 2.3 s.
+
+- In the second row, the hosts took 56%, 26% and 25% of the CPU time of three other metadata machines; in the third, at most 12%. The last status that we read
+  did not list these as slow. A range that has lost two replicas needs all three others, so it cannot avoid such a node. The sampled driver's median latency fell, and its p99 doubled.
+- In the last row, a range with a replica on each of the three nodes has no majority without a slow one. Random placement gives 0.9 such ranges among 42, which fits the
+  normal median driver and the slowest request of 656 ms. We did not confirm that one existed.
+- Without any fault, the rate also varies by 20% within a minute. The first seconds of one load missed the gates too, at 80 / 122 / 1,780.
+
+Neither miss comes from late detection, so nothing was changed. Not built: replacing a slow replica in a range that lacks a fast majority, and excluding a node for its scheduling delay.
