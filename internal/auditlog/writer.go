@@ -12,6 +12,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const (
@@ -54,10 +56,7 @@ func (w *Writer) Write(record []byte) (int, error) {
 	} else {
 		w.pending = append(w.pending, record...)
 	}
-	select {
-	case w.wakeup <- struct{}{}:
-	default:
-	}
+	wakeup.NotifyWaiter(w.wakeup)
 	return len(record), nil
 }
 

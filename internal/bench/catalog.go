@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const (
@@ -44,10 +46,7 @@ func (c *customer) enqueueImage() {
 	c.mutex.Lock()
 	c.backlog = append(c.backlog, time.Now())
 	c.mutex.Unlock()
-	select {
-	case c.hasBacklog <- struct{}{}:
-	default:
-	}
+	wakeup.NotifyWaiter(c.hasBacklog)
 }
 
 func (c *customer) takeBacklog() (commitTimes []time.Time) {

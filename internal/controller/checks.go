@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -225,7 +226,7 @@ func (l *checkList) checkVolumes(volumes *pb.VolumeStatus) {
 }
 
 func (l *checkList) addDeadNode(node *pb.NodeStatus) {
-	name, silence := node.Report.Name, toDuration(node.SilenceUs).Truncate(time.Second)
+	name, silence := node.Report.Name, clock.ConvertMicroseconds(node.SilenceUs).Truncate(time.Second)
 	l.addFinding(checkNodesDead, 1, "%s at %s: silent for at least %v", name, node.Report.Address, silence)
 	if len(l.deadNodeNames) < maxDetailCount {
 		l.deadNodeNames = append(l.deadNodeNames, name)
@@ -246,7 +247,7 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 		l.addFinding(checkControllerStarting, 1, "%s has not reported", report.Name)
 		return
 	}
-	if skew := toDuration(node.ClockSkewUs); skew.Abs() > maxClockSkew {
+	if skew := clock.ConvertMicroseconds(node.ClockSkewUs); skew.Abs() > maxClockSkew {
 		l.addFinding(checkClockSkew, 1, "%s: %v", report.Name, skew.Round(time.Second))
 	}
 	if !l.checkBoot(report) && report.RecoveringCount > 0 {

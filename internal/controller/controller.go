@@ -17,6 +17,7 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/starvation"
 	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/wakeup"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -99,7 +100,7 @@ func New(options Options) *Controller {
 }
 
 // NotifyLeadershipChange makes Run check who leads the system range. It never blocks.
-func (c *Controller) NotifyLeadershipChange() { sendSignal(c.leadershipChanged) }
+func (c *Controller) NotifyLeadershipChange() { wakeup.NotifyWaiter(c.leadershipChanged) }
 
 // Run begins a term whenever the store leads the system range, until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
@@ -219,11 +220,4 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 		err = object.NewError(object.NotImplemented, "the controller does not know operation %T", operation)
 	}
 	return response, err
-}
-
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

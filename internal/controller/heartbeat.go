@@ -10,6 +10,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/systemstate"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 // minReadInterval caps the linearizable reads of the system range at 200 a second, however many
@@ -44,7 +45,7 @@ func (t *term) confirmState(ctx context.Context) (*confirmedState, error) {
 	t.reads.mutex.Lock()
 	if t.reads.next == nil {
 		t.reads.next = &readRound{done: make(chan struct{})}
-		sendSignal(t.reads.requested)
+		wakeup.NotifyWaiter(t.reads.requested)
 	}
 	round := t.reads.next
 	t.reads.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const (
@@ -30,7 +31,7 @@ func (t *term) runRangePlanner() {
 		for _, change := range t.ranges.PlanChanges(topology, t.clock.GetMonotonic(), len(findGaps(topology.Ranges)) == 0) {
 			t.startTask(func() {
 				t.runRangeChange(change)
-				sendSignal(changeFinished)
+				wakeup.NotifyWaiter(changeFinished)
 			})
 		}
 		t.sleepFor(max(minPlanInterval, min(planIdleFactor*time.Since(startedAt), 4*planInterval)))

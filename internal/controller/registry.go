@@ -224,7 +224,7 @@ func (r *registry) getNode(name string) (*pb.NodeStatus, error) {
 // getStatus does not count the time in which the controller itself was starved or paused against the node.
 func (n *node) getStatus(now, lostTime time.Duration) *pb.NodeStatus {
 	silence, controllerLostTime := now-n.receivedAt, lostTime-n.lostTime
-	timeout := min(starvation.ExtendTimeout(livenessTimeout, toDuration(n.report.SchedulingDelayUs)), maxLivenessTimeout)
+	timeout := min(starvation.ExtendTimeout(livenessTimeout, clock.ConvertMicroseconds(n.report.SchedulingDelayUs)), maxLivenessTimeout)
 	return &pb.NodeStatus{
 		Report: n.report, State: n.state, HasReported: n.hasReported, DrainingDiskIds: n.drainingDiskIDs,
 		IsLive:    silence-controllerLostTime < timeout && !n.isChallenged,

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -29,7 +30,7 @@ func (s *settlement) observeCluster(nodes []*pb.NodeStatus, topology *rangeplann
 	oldestWrite, bootIDs, silences := int64(math.MaxInt64), []uint64(nil), map[uint64]time.Duration{}
 	for _, node := range nodes {
 		if report := node.Report; report.Role == pb.NodeRole_NODE_ROLE_METADATA {
-			bootIDs, silences[report.StoreId] = append(bootIDs, report.BootId), toDuration(node.SilenceUs)
+			bootIDs, silences[report.StoreId] = append(bootIDs, report.BootId), clock.ConvertMicroseconds(node.SilenceUs)
 		} else if node.IsLive || node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
 			// A silent node may only be paused, so its last report holds.
 			oldestWrite = min(oldestWrite, report.OldestWriteUptimeUs)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slownode"
@@ -46,7 +47,7 @@ func (t *term) logExclusions(previous, current *slownode.Verdict) {
 		for _, exclusion := range exclusions {
 			if !slices.Contains(previous.Exclusions[name], exclusion) {
 				t.logger.Warn("slow node excluded", "name", name, "cause", exclusion.Cause.String(), "disk_id", formatID(exclusion.DiskId),
-					"latency", toDuration(exclusion.LatencyUs), "baseline", toDuration(exclusion.BaselineUs))
+					"latency", clock.ConvertMicroseconds(exclusion.LatencyUs), "baseline", clock.ConvertMicroseconds(exclusion.BaselineUs))
 			}
 		}
 	}
@@ -82,7 +83,8 @@ func (l *checkList) checkExclusions(node *pb.NodeStatus) {
 
 func describeExclusion(report *pb.NodeReport, exclusion *pb.Exclusion) string {
 	const precision = 100 * time.Microsecond
-	latency, baseline := toDuration(exclusion.LatencyUs).Round(precision), toDuration(exclusion.BaselineUs).Round(precision)
+	latency := clock.ConvertMicroseconds(exclusion.LatencyUs).Round(precision)
+	baseline := clock.ConvertMicroseconds(exclusion.BaselineUs).Round(precision)
 	switch exclusion.Cause {
 	case pb.ExclusionCause_EXCLUSION_CAUSE_DISK:
 		path := formatID(exclusion.DiskId)

@@ -15,6 +15,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/systemstate"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const (
@@ -83,7 +84,7 @@ func (t *term) recordClockReport(heartbeat *pb.Heartbeat) (needsRepeat bool) {
 		return true
 	}
 	t.timeline.reports.addReport(heartbeat, t.getUptime(), isSampled)
-	sendSignal(t.readingArrived)
+	wakeup.NotifyWaiter(t.readingArrived)
 	return false
 }
 
@@ -126,7 +127,7 @@ func (t *term) commitFirstSample() (isCommitted bool) {
 	if sample == nil || t.checkInheritedTime(sample, stored) != nil || t.commitSample(sample) != nil {
 		return false
 	}
-	offset := toDuration(sample.UnverifiedOffsetUs)
+	offset := clock.ConvertMicroseconds(sample.UnverifiedOffsetUs)
 	logger := t.logger.With("wall", formatWall(sample.WallUs), "unverified_offset", offset.String())
 	if isAfterStop {
 		logger.Info("cluster time resumed from the wall clocks")
@@ -157,7 +158,7 @@ func (t *term) checkInheritedTime(sample, stored *pb.TimeSample) error {
 // chooseFirstSample returns nil while it waits for more reports. stored is nil in a new cluster.
 func (t *term) chooseFirstSample(stored *pb.TimeSample) (sample *pb.TimeSample, isAfterStop bool) {
 	uptime := t.getUptime()
-	waited := toDuration(uptime - t.uptime.base)
+	waited := clock.ConvertMicroseconds(uptime - t.uptime.base)
 	sample = &pb.TimeSample{WallUs: t.clock.GetWall().UnixMicro(), UptimeUs: uptime, Epoch: firstBoundedEpoch}
 	if stored != nil {
 		sample = extrapolateSample(stored, uptime)
@@ -172,7 +173,7 @@ func (t *term) chooseFirstSample(stored *pb.TimeSample) (sample *pb.TimeSample, 
 		return sample, false
 	}
 	timeout := reportTimeout
-	if !hasMajority || toDuration(clockWall-sample.WallUs).Abs() > maxUncheckedGap {
+	if !hasMajority || clock.ConvertMicroseconds(clockWall-sample.WallUs).Abs() > maxUncheckedGap {
 		timeout = longReportTimeout
 	}
 	if waited < timeout && (len(readings) < voterCount || !t.timeline.reports.hasAllReports(t.nodes.listNodes())) {
@@ -200,7 +201,7 @@ func (t *term) commitNextSample() {
 	if clockWall, hasMajority := chooseWall(readings, voterCount, sample.WallUs); hasMajority {
 		catchUpSample(sample, line.reports.getFurthestCarriedTime(sample.UptimeUs), clockWall)
 		slewSample(sample, clockWall, sample.UptimeUs-line.latest.UptimeUs)
-		isSkewed := toDuration(clockWall-sample.WallUs).Abs() > maxClockSkew
+		isSkewed := clock.ConvertMicroseconds(clockWall-sample.WallUs).Abs() > maxClockSkew
 		if isSkewed && !line.isSkewed {
 			t.logger.Warn("the clocks of the metadata nodes differ from the cluster time",
 				"clocks", formatWall(clockWall), "wall", formatWall(sample.WallUs))
@@ -235,7 +236,7 @@ func (t *term) compareInitialTime(callerWall int64) error {
 	t.timeline.mutex.Lock()
 	defer t.timeline.mutex.Unlock()
 	sample := extrapolateSample(t.timeline.latest, t.getUptime())
-	if callerWall == 0 || t.GetSettings() != nil || toDuration(getVerifiedWall(sample)-callerWall) <= maxConfirmationError {
+	if callerWall == 0 || t.GetSettings() != nil || clock.ConvertMicroseconds(getVerifiedWall(sample)-callerWall) <= maxConfirmationError {
 		return nil
 	}
 	sample.UnverifiedOffsetUs = sample.WallUs - callerWall
@@ -249,8 +250,8 @@ func (t *term) confirmClock(ctx context.Context, request *pb.ConfirmClock) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	t.logAudit("clock confirmed", "wall", formatWall(confirmation.WallUs), "step", toDuration(confirmation.StepUs).String(),
-		"previous_unverified_offset", toDuration(confirmation.PreviousUnverifiedOffsetUs).String())
+	t.logAudit("clock confirmed", "wall", formatWall(confirmation.WallUs), "step", clock.ConvertMicroseconds(confirmation.StepUs).String(),
+		"previous_unverified_offset", clock.ConvertMicroseconds(confirmation.PreviousUnverifiedOffsetUs).String())
 	// Every node that sends heartbeats has the new time after this.
 	_ = clock.WaitForDuration(ctx, distributionTimeout)
 	return confirmation, nil
@@ -261,7 +262,9 @@ func (t *term) commitConfirmedSample(statedWall int64) (*pb.ClockConfirmation, e
 	defer t.timeline.mutex.Unlock()
 	previous := extrapolateSample(t.timeline.latest, t.getUptime())
 	readings, voterCount := t.collectReadings(previous.UptimeUs)
-	agreeing := slices.DeleteFunc(slices.Clone(readings), func(wall int64) bool { return toDuration(wall-statedWall).Abs() > maxConfirmationError })
+	agreeing := slices.DeleteFunc(slices.Clone(readings), func(wall int64) bool {
+		return clock.ConvertMicroseconds(wall-statedWall).Abs() > maxConfirmationError
+	})
 	if len(readings) <= voterCount/2 {
 		return nil, object.NewError(object.ServiceUnavailable, "only %d of %d voters have reported their clocks", len(readings), voterCount)
 	}
@@ -281,9 +284,9 @@ func (t *term) commitConfirmedSample(statedWall int64) (*pb.ClockConfirmation, e
 }
 
 func (l *checkList) checkClusterTime(now *pb.CommandTime) {
-	if toDuration(now.UnverifiedOffsetUs) > maxUnreportedOffset {
+	if clock.ConvertMicroseconds(now.UnverifiedOffsetUs) > maxUnreportedOffset {
 		l.addFinding(checkClockUnverified, 1, "the cluster time is %s; new locks last %v longer",
-			formatWall(now.WallUs), toDuration(now.UnverifiedOffsetUs).Round(time.Second))
+			formatWall(now.WallUs), clock.ConvertMicroseconds(now.UnverifiedOffsetUs).Round(time.Second))
 	}
 }
 

@@ -50,7 +50,7 @@ func (c *testCluster) confirmClock(offset time.Duration) error {
 
 func requireLockExtension(t *testing.T, node *testNode, expected time.Duration) {
 	t.Helper()
-	require.InDelta(t, expected.Seconds(), toDuration(node.GetTime().UnverifiedOffsetUs).Seconds(), 5)
+	require.InDelta(t, expected.Seconds(), clock.ConvertMicroseconds(node.GetTime().UnverifiedOffsetUs).Seconds(), 5)
 }
 
 func TestOneGatewayCarriesTheTimeAcrossARestartOfTheMetadataNodes(t *testing.T) {
@@ -116,7 +116,7 @@ func TestRestartsWithWrongAndCorrectedClocks(t *testing.T) {
 			now := c.nodes[1].GetTime()
 			require.WithinDuration(t, time.Now().Add(step.expectedOffset), time.UnixMicro(now.WallUs+now.ElapsedUs), time.Second, "%+v", step)
 			// Each restart also adds the time that no node measured, which is under 2 s.
-			unmeasured := toDuration(now.UnverifiedOffsetUs) - step.expectedExtension - min(0, step.expectedOffset)
+			unmeasured := clock.ConvertMicroseconds(now.UnverifiedOffsetUs) - step.expectedExtension - min(0, step.expectedOffset)
 			require.Positive(t, unmeasured, "%+v", step)
 			require.GreaterOrEqual(t, unmeasured, previousUnmeasured, "%+v", step)
 			require.Less(t, unmeasured, previousUnmeasured+2*time.Second, "%+v", step)
@@ -196,7 +196,7 @@ func TestSlewIsBoundedAndUnverified(t *testing.T) {
 		slewSample(sample, sample.WallUs+(10*time.Minute).Microseconds(), time.Minute.Microseconds())
 	}
 	const expectedSlew = 30 * 43200 * time.Millisecond
-	require.Equal(t, expectedSlew, toDuration(sample.WallUs-sample.UptimeUs))
+	require.Equal(t, expectedSlew, clock.ConvertMicroseconds(sample.WallUs-sample.UptimeUs))
 	require.Equal(t, sample.UptimeUs, clock.GetEarliestWall(clock.MakeCommandTime(sample, 0)))
 }
 
@@ -335,10 +335,10 @@ func runTimeSimulation(t *testing.T, seed uint64) {
 		require.LessOrEqual(t, clock.GetEarliestWall(now), trueWall, "step %d", stepIndex)
 		require.GreaterOrEqual(t, now.UptimeUs, previous.UptimeUs, "step %d", stepIndex)
 		require.LessOrEqual(t, now.UptimeUs, previous.UptimeUs+previous.ElapsedUs+elapsed.Microseconds(), "step %d", stepIndex)
-		isReported := toDuration(now.UnverifiedOffsetUs) > maxUnreportedOffset
+		isReported := clock.ConvertMicroseconds(now.UnverifiedOffsetUs) > maxUnreportedOffset
 		require.Equal(t, isReported, slices.Contains(listCodes(s.getStatus().Checks), checkClockUnverified), "step %d", stepIndex)
 		if !mayStep {
-			advance := toDuration(now.WallUs + now.ElapsedUs - previous.WallUs - previous.ElapsedUs)
+			advance := clock.ConvertMicroseconds(now.WallUs + now.ElapsedUs - previous.WallUs - previous.ElapsedUs)
 			require.LessOrEqual(t, (advance - elapsed).Abs(), elapsed/slewDivisor+50*time.Millisecond, "step %d", stepIndex)
 		}
 		previous, previousAt = s.gateway.GetTime(), time.Now()

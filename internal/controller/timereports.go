@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -23,7 +24,9 @@ type clockReport struct {
 	receivedAt int64
 }
 
-func (r *clockReport) getAge(uptime int64) time.Duration { return toDuration(uptime - r.receivedAt) }
+func (r *clockReport) getAge(uptime int64) time.Duration {
+	return clock.ConvertMicroseconds(uptime - r.receivedAt)
+}
 
 func (r *clockReport) getCarriedTime(uptime int64) *pb.CarriedTime {
 	carried := r.carried.CloneVT()

@@ -2,10 +2,10 @@ package controller
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -39,12 +39,6 @@ func getVerifiedWall(sample wallTime) int64 {
 	return sample.GetWallUs() - sample.GetUnverifiedOffsetUs()
 }
 
-// toDuration saturates, because a wrong clock can be centuries off.
-func toDuration(microseconds int64) time.Duration {
-	const limit = math.MaxInt64 / int64(time.Microsecond)
-	return time.Duration(min(max(microseconds, -limit), limit)) * time.Microsecond
-}
-
 // extrapolateSample advances previous to uptime.
 func extrapolateSample(previous *pb.TimeSample, uptime int64) *pb.TimeSample {
 	next := previous.CloneVT()
@@ -60,7 +54,7 @@ func moveWall(sample *pb.TimeSample, wall int64) {
 
 // slewSample moves the wall time toward clockWall, by what the slew rate allows in elapsed microseconds.
 func slewSample(sample *pb.TimeSample, clockWall, elapsed int64) {
-	if difference, limit := clockWall-sample.WallUs, elapsed/slewDivisor; toDuration(difference).Abs() <= maxSlewedDifference {
+	if difference, limit := clockWall-sample.WallUs, elapsed/slewDivisor; clock.ConvertMicroseconds(difference).Abs() <= maxSlewedDifference {
 		moveWall(sample, sample.WallUs+min(max(difference, -limit), limit))
 	}
 }
@@ -69,7 +63,7 @@ func slewSample(sample *pb.TimeSample, clockWall, elapsed int64) {
 // machine. Another node's monotonic clock and the voters' wall clocks must both show it.
 func catchUpSample(sample *pb.TimeSample, carried *pb.CarriedTime, clockWall int64) {
 	lag := min(getVerifiedWall(carried)-getVerifiedWall(sample), clockWall-sample.WallUs)
-	if carried.GetEpoch() == sample.Epoch && toDuration(lag) > minCatchUp {
+	if carried.GetEpoch() == sample.Epoch && clock.ConvertMicroseconds(lag) > minCatchUp {
 		sample.WallUs += lag
 	}
 }
@@ -102,7 +96,8 @@ func resumeAfterStop(sample *pb.TimeSample, clockWall int64) {
 		sample.WallUs, sample.UnverifiedOffsetUs = clockWall, max(0, clockWall-sample.WallUs)
 	case clockWall >= sample.WallUs:
 		moveWall(sample, clockWall)
-	case toDuration(sample.WallUs-clockWall) > maxClockSkew && toDuration(verifiedWall-clockWall) <= maxSlewedDifference:
+	case clock.ConvertMicroseconds(sample.WallUs-clockWall) > maxClockSkew &&
+		clock.ConvertMicroseconds(verifiedWall-clockWall) <= maxSlewedDifference:
 		moveWall(sample, max(clockWall, min(verifiedWall, sample.WallUs)))
 	}
 	sample.Epoch++
@@ -124,7 +119,7 @@ func confirmSample(sample *pb.TimeSample, clockWall int64) {
 // recordStep notes which dates clients may hold after the wall time has moved from previousWall to that of sample. It
 // ignores a short step forward, and a step back that is below the resolution of HTTP dates.
 func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversion.Version) {
-	step := toDuration(sample.WallUs - previousWall)
+	step := clock.ConvertMicroseconds(sample.WallUs - previousWall)
 	// A node's time exceeds its sample by the sample's age.
 	lastWall := previousWall + maxClockSkew.Microseconds()
 	switch {

@@ -22,6 +22,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 // HeartbeatInterval is the time between two heartbeats, unless one is requested earlier.
@@ -140,12 +141,7 @@ func (m *Member) Run(ctx context.Context) {
 }
 
 // SendHeartbeatSoon requests a heartbeat that starts after this call. It never blocks.
-func (m *Member) SendHeartbeatSoon() {
-	select {
-	case m.wakeup <- struct{}{}:
-	default:
-	}
-}
+func (m *Member) SendHeartbeatSoon() { wakeup.NotifyWaiter(m.wakeup) }
 
 func (m *Member) sendHeartbeat(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, min(starvation.ExtendTimeout(heartbeatTimeout, m.options.Meter.GetDelay()), maxHeartbeatTimeout))

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 // workQueue is served by a pool of goroutines, in FIFO order among items of one label. Its producers bound its length.
@@ -78,9 +79,4 @@ type signal chan struct{}
 
 func newSignal() signal { return make(signal, 1) }
 
-func (s signal) notifyWaiter() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s signal) notifyWaiter() { wakeup.NotifyWaiter(s) }

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/starvation"
 )
@@ -129,10 +130,10 @@ func (n *nodeState) observeStatus(status *pb.NodeStatus, now time.Duration) {
 
 // takeSample uses the mean of the syncs since the last report or, if none has finished, the age of a long one.
 func (d *diskState) takeSample(totals *pb.SyncTotals, now time.Duration) {
-	count, runningAge := totals.Count-d.totals.Count, toDuration(totals.RunningUs)
+	count, runningAge := totals.Count-d.totals.Count, clock.ConvertMicroseconds(totals.RunningUs)
 	d.hasNewSample = count > 0 || totals != d.totals && runningAge >= EvaluationInterval
 	if count > 0 {
-		d.sample, d.sampledAt = max(1, toDuration((totals.DurationUs-d.totals.DurationUs)/count)), now
+		d.sample, d.sampledAt = max(1, clock.ConvertMicroseconds((totals.DurationUs-d.totals.DurationUs)/count)), now
 	} else if d.hasNewSample {
 		d.sample, d.sampledAt = runningAge, now
 	}
@@ -157,11 +158,11 @@ func (n *nodeState) listExclusions() (exclusions []*pb.Exclusion) {
 }
 
 func (n *nodeState) getSchedulingDelay() time.Duration {
-	return toDuration(n.status.Report.SchedulingDelayUs)
+	return clock.ConvertMicroseconds(n.status.Report.SchedulingDelayUs)
 }
 
 func (n *nodeState) isSilent() bool {
-	silence := toDuration(n.status.SilenceUs - n.status.ControllerLostUs)
+	silence := clock.ConvertMicroseconds(n.status.SilenceUs - n.status.ControllerLostUs)
 	return silence > min(starvation.ExtendTimeout(maxSilence, n.getSchedulingDelay()), maxStarvedSilence)
 }
 
@@ -171,7 +172,7 @@ func (n *nodeState) isCPUSaturated() bool {
 }
 
 func (n *nodeState) getRoundTrip() time.Duration {
-	return toDuration(n.status.Report.Latency.GetHeartbeatUs())
+	return clock.ConvertMicroseconds(n.status.Report.Latency.GetHeartbeatUs())
 }
 
 func scoreDisks(peers []*nodeState, now time.Duration) {
@@ -206,7 +207,7 @@ func scoreHeartbeats(peers []*nodeState, controllerStoreID uint64, now time.Dura
 	baseline := computeBaseline(roundTrips)
 	for _, n := range peers {
 		isAbnormal := n.isSilent() && (baseline < overloadedRoundTrip || n.silence.exclusion != nil)
-		n.silence.addSample(isAbnormal, toDuration(n.status.SilenceUs), baseline, now)
+		n.silence.addSample(isAbnormal, clock.ConvertMicroseconds(n.status.SilenceUs), baseline, now)
 		switch {
 		case !n.hasNewReport:
 		case n.network.exclusion != nil:
@@ -227,7 +228,7 @@ func scoreProbes(peers []*nodeState, now time.Duration) {
 	observers, byAddress := selectObservers(peers, now), map[string][]time.Duration{}
 	for _, observer := range observers {
 		for _, peer := range observer.status.Report.Latency.GetPeers() {
-			byAddress[peer.Address] = append(byAddress[peer.Address], toDuration(peer.RoundTripUs))
+			byAddress[peer.Address] = append(byAddress[peer.Address], clock.ConvertMicroseconds(peer.RoundTripUs))
 		}
 	}
 	var references []time.Duration

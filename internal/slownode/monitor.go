@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
@@ -110,7 +111,7 @@ func (m *Monitor) sampleCPU() {
 
 // HandleResponse takes the response to a heartbeat whose call lasted for duration.
 func (m *Monitor) HandleResponse(response *pb.HeartbeatResponse, duration time.Duration) {
-	m.roundTrip = max(time.Microsecond, duration-toDuration(response.HandlingUs))
+	m.roundTrip = max(time.Microsecond, duration-clock.ConvertMicroseconds(response.HandlingUs))
 	m.mutex.Lock()
 	if list := response.Exclusions; list != nil {
 		m.version = list.Version

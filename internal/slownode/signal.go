@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -69,17 +70,13 @@ func (s *signal) beginExclusion(node *pb.NodeReport, now time.Duration) {
 }
 
 func (s *signal) adoptExclusion(exclusion *pb.Exclusion, now time.Duration) {
-	s.exclusion, s.holdTime, s.score, s.abnormalAt = exclusion, toDuration(exclusion.HoldUs), maxScore, now
+	s.exclusion, s.holdTime, s.score, s.abnormalAt = exclusion, clock.ConvertMicroseconds(exclusion.HoldUs), maxScore, now
 }
 
 func (s *signal) endExclusion(now time.Duration) {
 	if s.exclusion != nil {
 		s.exclusion, s.releasedAt = nil, now
 	}
-}
-
-func toDuration(microseconds int64) time.Duration {
-	return time.Duration(microseconds) * time.Microsecond
 }
 
 // computeBaseline returns the upper median, so that no latency is an outlier once half of them are high.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 // clusterKeyState is the cluster key, wrapped by the cluster secret. Every disk keeps it, so that it outlives the metadata tier.
@@ -41,12 +42,7 @@ func (s *Service) SetClusterKey(wrapped []byte) {
 	}
 }
 
-func (d *disk) notifyStateWriter() {
-	select {
-	case d.stateChanged <- struct{}{}:
-	default:
-	}
-}
+func (d *disk) notifyStateWriter() { wakeup.NotifyWaiter(d.stateChanged) }
 
 func (d *disk) runStateWriter(ctx context.Context) {
 	for {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const (
@@ -47,12 +48,7 @@ func (s *openVolumeSet) lacksSpace(isSmall bool) bool {
 	return s.isFull || !isSmall && s.forbidsCopies && len(s.coded) == 0 && !s.isCodedOpening
 }
 
-func (c *Client) requestRefresh() {
-	select {
-	case c.refreshRequests <- struct{}{}:
-	default:
-	}
-}
+func (c *Client) requestRefresh() { wakeup.NotifyWaiter(c.refreshRequests) }
 
 // runRefresher keeps the open volumes current. They stay in use while the controller is unavailable.
 func (c *Client) runRefresher() {

@@ -12,6 +12,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const tickInterval = 100 * time.Millisecond
@@ -164,12 +165,7 @@ func (p *Planner) runLocked(function func()) {
 	function()
 }
 
-func (p *Planner) wakeLoop() {
-	select {
-	case p.wakeups <- struct{}{}:
-	default:
-	}
-}
+func (p *Planner) wakeLoop() { wakeup.NotifyWaiter(p.wakeups) }
 
 // startTask runs task without the mutex, and then the function that it returns with the mutex.
 func (p *Planner) startTask(task func(context.Context) (finish func())) {

@@ -25,6 +25,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/wakeup"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -66,12 +67,7 @@ type Signal chan struct{}
 func NewSignal() Signal { return make(Signal, 1) }
 
 // NotifyWaiter never blocks.
-func (s Signal) NotifyWaiter() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s Signal) NotifyWaiter() { wakeup.NotifyWaiter(s) }
 
 // waitForNotification also returns after timeout. It returns false once ctx has ended.
 func (s Signal) waitForNotification(ctx context.Context, timeout time.Duration) bool {

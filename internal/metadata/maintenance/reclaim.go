@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -27,7 +28,7 @@ func (w *Worker) makeReclaimJob() job {
 		name:          "reclaim",
 		getWriteCount: (*pb.ObjectRangeState).GetGarbageWriteCount,
 		getInterval: func(settings *pb.Settings) time.Duration {
-			return convertMicroseconds(settings.ReclaimDelayUs) / reclaimPassesPerDelay
+			return clock.ConvertMicroseconds(settings.ReclaimDelayUs) / reclaimPassesPerDelay
 		},
 		runPass: w.runReclaimPass,
 		slots:   make(chan struct{}, reclaimConcurrency),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -24,7 +25,7 @@ func (w *Worker) makeLifecycleJob() job {
 		name:          "lifecycle",
 		getWriteCount: (*pb.ObjectRangeState).GetLifecycleWriteCount,
 		getInterval: func(settings *pb.Settings) time.Duration {
-			return convertMicroseconds(settings.LifecycleDayUs) / lifecyclePassesPerDay
+			return clock.ConvertMicroseconds(settings.LifecycleDayUs) / lifecyclePassesPerDay
 		},
 		runPass:     w.runLifecyclePass,
 		isStaggered: true,
@@ -44,7 +45,7 @@ func (w *Worker) makeExpiryJob() job {
 		name:          "expiry",
 		getWriteCount: (*pb.ObjectRangeState).GetTokenWriteCount,
 		getInterval: func(settings *pb.Settings) time.Duration {
-			return min(maxExpiryInterval, convertMicroseconds(settings.CommitFloorUs)/expiryPassesPerFloorLag)
+			return min(maxExpiryInterval, clock.ConvertMicroseconds(settings.CommitFloorUs)/expiryPassesPerFloorLag)
 		},
 		runPass:     w.makeExpiryPass(objectstate.ScanExpiredRecords),
 		isStaggered: true,

@@ -52,7 +52,3 @@ func (w *Worker) proposeCommand(ctx context.Context, key keys.RangeKey, command 
 		return ctx.Err()
 	}
 }
-
-func convertMicroseconds(microseconds int64) time.Duration {
-	return time.Duration(microseconds) * time.Microsecond
-}

@@ -24,6 +24,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/volumefile"
+	"github.com/rangestore/rangestore/internal/wakeup"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -105,10 +106,7 @@ func (k *Keeper) submitClaims(ctx context.Context, request *pb.WitnessRequest) (
 	response.Conflicts, raised = k.table.SubmitClaims(request)
 	for _, mark := range raised {
 		k.unwritten[[2]string{string(mark.StartKey), string(mark.EndKey)}] = mark
-		select {
-		case k.changed <- struct{}{}:
-		default:
-		}
+		wakeup.NotifyWaiter(k.changed)
 	}
 	return response, nil
 }
