@@ -59,7 +59,7 @@ A grant now stores the ID of its bucket, and a bucket its creator. A grant cover
 - An inactive grant can last for years, so it must not deny what a grant on `*` allows. Optional actions (`write-bucket-config` during a PUT,
   `delete-version` during a DELETE) of a key with both kinds cost a lookup.
 - Before finalize no field can be stored. The controller refuses grants on unused names itself, and before a creation revokes other keys' grants
-  on the name with the existing command and waits 5 s. An upload that was authorized earlier can still land in the new bucket, and a controller
+  on the name with the existing command and waits 5 s. A review found that a failover skipped that wait, so a new controller waits too. An upload that was authorized earlier can still land in the new bucket, and a controller
   or gateway of the previous release applies the previous rule.
 - A grant whose name was reused before the upgrade cannot be told from a legitimate one, and stays.
 

@@ -53,6 +53,10 @@ func (t *term) prepareGrant(command *pb.SystemCommand) error {
 // revokeForeignGrants precedes the creation of a bucket before cluster version 3, when a grant covers every bucket of its name.
 // It revokes the grants of other keys on that name, and waits until every copy of them has expired.
 func (t *term) revokeForeignGrants(creation *pb.BucketChange, creatorKeyID string) error {
+	// The previous controller may have revoked them, and ended during its wait.
+	if remaining := revocationDelay - time.Since(t.startedAt); remaining > 0 && !t.sleepFor(remaining) {
+		return t.ctx.Err()
+	}
 	for {
 		var revocations []*pb.AccessKeyChange
 		if err := t.readView(func(view statemachine.View) (err error) {

@@ -67,3 +67,15 @@ func TestGrantsDoNotFollowANameBeforeFinalize(t *testing.T) {
 		require.ErrorContains(t, err, "upgrade finalize")
 	})
 }
+
+func TestCreationAfterAFailoverWaitsForRevocationsBeforeFinalize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newVersion2Cluster(t)
+		failoverAt := time.Now()
+		c.setLeader(1)
+		time.Sleep(time.Second)
+		_, err := c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}})
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(failoverAt), revocationDelay, "the previous controller may have revoked a grant just before")
+	})
+}

@@ -22,9 +22,10 @@ import (
 // term is one period in which a Controller is active, with all its in-memory state.
 type term struct {
 	*Controller
-	id     uint64
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	id        uint64
+	startedAt time.Time
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
 	// loaded is closed once begin_term is applied and clusterID, uptime and nodes are set.
 	loaded chan struct{}
 	// sampled is closed once the term has committed a time sample.
@@ -61,7 +62,7 @@ type term struct {
 
 func startTerm(ctx context.Context, controller *Controller) *term {
 	t := &term{
-		Controller: controller, id: object.NewRandomID(), ranges: rangeplanner.New(),
+		Controller: controller, id: object.NewRandomID(), startedAt: time.Now(), ranges: rangeplanner.New(),
 		loaded: make(chan struct{}), sampled: make(chan struct{}), readingArrived: make(chan struct{}, 1),
 		reads: readRounds{requested: make(chan struct{}, 1)}, removalStarts: make(map[string]removalStart),
 	}
