@@ -86,7 +86,7 @@
 //   - Size: Each replica adds up the bytes written. Above --range-max-size the leader scans the range, and splits it in the
 //     middle if it really exceeds 3/4 of the limit. A range that is one huge key stays whole, and is scanned again only when it
 //     has doubled.
-//   - Load: After 16,000 commands beyond 8,000 per second (8 reads count as one), and at least 2 s, the leader splits. It
+//   - Load: After 11,200 commands beyond 8,000 per second (8 reads count as one), and at least 1.4 s, the leader splits. It
 //     samples keys in windows of 200 ms, and splits at the median of one window if that has a quarter of the next window's
 //     requests on each side, so never for one hot key or for ascending keys.
 //
