@@ -2,6 +2,32 @@
 
 The checks were written and run from the documentation, apart from the system's code.
 
+## Commit 371d85f, on 75 machines
+
+15 metadata and 60 storage machines of 4 cores, 5 replicas, `--min-part-size 1KiB`. Each fault ran once, under the main job with 9,000 agents and parts of 1 KiB.
+**No run gave a wrong answer or lost an acknowledged write.**
+
+Beside that load, `promisecheck` ran on one driver machine, and a scratch client on all 15. It had 480 agents that uploaded locked images of 2 to 51 parts and aborted 2% of them,
+and 135 `If-Match` writers on 45 locked manifests. It retried connection errors and `5xx` at random gateways, so uploads spanned the outages, and took any `4xx` but a failed
+precondition as a violation. It logged each acknowledged version. Afterwards it listed the versions, tried to delete each, and read each in full by version ID, comparing its SHA-256, lock mode and date.
+It also checked for a second winner of a manifest generation, a stale manifest and a visible aborted upload. In a rehearsal it reported a digest that we had changed in its log.
+
+| Fault | Images; manifest versions | `promisecheck` operations | Result |
+|---|---|---|---|
+| 60 s with `--range-max-size 2MiB` and 150 `range split` commands: 22 ranges became 607. Two metadata nodes were decommissioned, one of them the first controller. | 24,024; 48,753 | 63,733 | No failed request of the main job or the scratch client; the slowest took 1.06 s. 177,609 parts/s, gates **168** / 80 / **672**. |
+| SIGKILL of all nodes, after each boot had 31 witnesses. A metadata node of the system range and a storage node stayed down. | 20,169; 37,741 | 61,717 | No command. Writes resumed 3.7 s after the restart; `status` showed no unavailable range at its next sample, after 5.2 s. |
+| Power loss of all nodes for 13 s, with the marks erased | 14,544; 24,689 | 44,235 | No command. The last waiting request succeeded 3.9 s after the restart; `Healthy` after 12 s. |
+| The same for 2 s, and the controller's node stayed down | 9,755; 16,715 | 32,536 | `503` for 33 s, until we ran the `node confirm-disk --all` that `status` printed. The last waiting request succeeded 3.3 s after that. |
+
+The last three shared a cluster, and each verification also read the versions of the faults before it.
+
+- After the last fault, the lock check of `promisecheck` took 64 s, against 10 s in the first run. It waits for a new 5-second lock to expire, and the three outages added up to about 55 s.
+  That fits the documented lengthening of locks until `clock confirm`; we did not run that command.
+- The first run logged `snapshot failed` 69 times, each for a replica that existed already or overlapped another. Both nodes were decommissioned by the end of the run.
+
+Not checked: erasure-coded parts beyond the few objects of `promisecheck`, partitions and clock steps. The main job reads back only samples of its own images, and the
+[limits of the simulated power loss](separate-machine-faults.md#not-covered) apply.
+
 ## Commit 005be2d
 
 It changes only the hand-over of leadership at a graceful stop. `TestHandOverLeadership` had failed once on 2 cores, probably because the hand-over reported success

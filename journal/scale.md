@@ -1,7 +1,7 @@
 # Scale on separate machines
 
-[docs/scale.md](../docs/scale.md) has the method and the current figures. This file has the runs, and what each exposed. Except in
-[the last section](#where-a-part-waits), no run had a wrong answer and all clusters had 3 replicas. Gates are the worst p99 of any driver machine, in ms: listing / restore / catalog lag.
+[docs/scale.md](../docs/scale.md) has the method and the current figures. This file has the runs, and what each exposed. Before
+[Where a part waits](#where-a-part-waits), no run had a wrong answer and all clusters had 3 replicas. Gates are the worst p99 of any driver machine, in ms: listing / restore / catalog lag.
 
 ## The main job
 
@@ -250,3 +250,76 @@ requests in the last 0.75 s of each second. Figures are relative to the unchange
 Nothing was changed. The largest gain did not repeat, permanent rounds would delay an idle cluster, and no setting approaches the 20% that the aim lacks.
 On one shared machine, "as many" against "a quarter" gave 24,800 : 26,800 parts/s with 3,000 agents, 8,100 : 6,100 with 300, and 1,400 : 1,340 with 32, in single runs of 6 s.
 A comparison with 600 agents on 60 + 15 machines was invalid, because not all machines had finished when it was read.
+
+## b0d69c3 against 1a5c041
+
+60 + 15 machines of 4 cores, 15 drivers, 5 replicas, `--min-part-size 1KiB`. The rows are in order. Each pair of rows is one new cluster: 30 s with 3,000 agents, then, 15 s later and
+in new buckets, 20 s with more. No run had a wrong answer or a failed request. The servers were 58 to 64% busy, including 10 to 16% that the hosts took.
+
+| Commit | Agents | Parts/s | Gates | Median driver | Slowest request, ms |
+|---|---|---|---|---|---|
+| 1a5c041 | 3,000 | 81,086 | **103 / 126** / 322 | 61 / 103 / 220 | 330 |
+| 1a5c041 | 4,500 | 101,651 | **120** / 99 / 310 | 72 / 89 / 239 | 248 |
+| b0d69c3 | 3,000 | 92,644 | 77 / 85 / 275 | 58 / 70 / 223 | 360 |
+| b0d69c3 | 9,000 | 212,474 | 60 / 68 / 278 | 49 / 61 / 253 | 325 |
+| 1a5c041 | 3,000 | 77,225 | **104 / 139** / 390 | 79 / 110 / 300 | 362 |
+| 1a5c041 | 4,500 | 100,183 | 80 / 99.6 / 320 | 61 / 77 / 272 | 259 |
+| b0d69c3 | 3,000 | 80,511 | 87 / **100.4** / 303 | 72 / 81 / 256 | 335 |
+| b0d69c3 | 9,000 | 185,463 | 83 / 95 / 368 | 63 / 73 / 299 | 387 |
+| 1a5c041 | 3,000 | 70,430 | **107 / 133** / 412 | 82 / 112 / 290 | 279 |
+| 1a5c041 | 4,500 | 102,599 | **119 / 120** / 430 | 79 / 103 / 334 | 350 |
+| b0d69c3 | 3,000 | 96,381 | 93 / **122** / 389 | 75 / 72 / 254 | 421 |
+| b0d69c3 | 9,000 | 205,470 | 84 / **100.6** / 415 | 63 / 78 / 306 | 534 |
+
+- **With 3,000 agents the aim of 1.4 times is missed again:** the ratio of the means is 1.18, and only one run of three held the gates.
+- With 9,000 agents the mean is 201,100 parts/s, and one run exceeded 200,000 inside the gates. It is 2.1 times the only run of 1a5c041 inside them. Neither agent count was searched for, and
+  1a5c041 did not run with 9,000, so that ratio is no comparison at equal load.
+- For both commits, the median driver's restores were mostly faster in the second load than in the first, which had fewer agents. The first seconds of a new cluster are the likely cause; we did not trace it.
+- A first series sent no request. The preceding power loss had left one PID file empty, so the script did not start that metadata node, and `init` waited for it. That cost 10 minutes,
+  which is why two loads share a cluster and the second lasts 20 s.
+
+The [promise check](final-promise-check.md) ran on the same machines. Both together took 206 core-hours.
+
+## Further figures of earlier runs
+
+Builds between 1a5c041 and b0d69c3, on 60 + 15 machines. A metadata and a storage node also lost power at 228,000 parts/s: the slowest successful request took 0.83 s, each of the next
+10 seconds completed at least 89% as many images as the one before, and the gates were 109 / 97 / 308.
+
+| Agents | Parts/s | Gates in ms | Within the gates |
+|---|---|---|---|
+| 3,000 | 94,000 to 111,400 | Best 79 / 60 / 198, worst 97 / 89 / 262 | 3 of 3 runs |
+| 3,000, previous release, alternating with two of those | 84,700 and 95,800 | 84 / 114 / 299 and 72 / 95 / 245 | 1 of 2 |
+| 9,000, for 5 minutes, with parts of 1 KiB | 236,400 | 80 / 71 / 247 | 1 of 1 |
+| 10,500 | 191,300 to 257,800 | Best 67 / 59 / 218, worst 166 / 195 / 633 | 1 of 2; the faster lasted 10 s |
+| 12,000 | 228,400 | 109 / 94 / 367 | 0 of 1 |
+
+[The large bucket](#the-large-bucket), in the two minutes after its load:
+
+| Measure | Result |
+|---|---|
+| Nightly backup in this bucket, 3,000 agents | 124,900 parts/s, gates 37 / 56 / 140 |
+| The same, beside `scaletest check` | 114,300 parts/s, gates 67 / 101 / 178 |
+| The same on an empty cluster | 117,500 to 121,500 parts/s |
+| Page of 1,000 keys at a random position, p50 / p99 during the backup | 19 / 64 ms |
+| Page of 1,000 versions | 23 / 61 ms |
+| Delimiter listing | 45 / 178 ms |
+| GET by version ID | 11 / 41 ms |
+| Disk per version and replica, at 3 versions a key | 151 bytes; 544 GB in all |
+| Metadata node with 110 replicas and 10 GB | At most 4.8 GB resident; about 0.04 core when idle |
+| Its restart after SIGKILL | Ready in 0.5 s; leads ranges again after 14 s |
+| Load time | 27 minutes; 1.6 million versions/s at first |
+
+[1,000 machines](#1000-machines), with 50 agents per storage node:
+
+| Measure | 75 nodes | 987 nodes |
+|---|---|---|
+| From `init` until healthy with all volumes open | | 11 s |
+| Parts/s | 23,800 | 239,600 |
+| Parts/s per core | 317 | 239 (75%) |
+| Gates in ms | 270 / 433 / 1,225 | 2,659 / 2,876 / 8,203 |
+| Controller, idle | 0.06 core, 130 kB/s | 0.37 core, 850 kB/s, 2,700 sockets |
+| Controller, under load | | 1.14 cores |
+| Idle storage node | 1.0 kB/s, 10 sockets | 0.8 kB/s, 8 sockets |
+| Idle metadata node | 13 to 20 kB/s, 16 sockets | 10 kB/s, 13 to 16 sockets |
+| Sockets under load, clients included | | Storage 440 to 570; metadata 90 to 830 |
+| 4 metadata and 16 storage nodes killed during that run | | The lowest second had 90% of the writes before; only their gateways' clients saw errors |
