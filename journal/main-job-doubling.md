@@ -34,7 +34,7 @@ The ranges of the two builds overlap there, so only the gain in CPU time is esta
 ## Second host: b0d69c3
 
 **This host was noisy, and unevenly so.** The vCPUs waited 354, 184 and 58 s in the turns of 1a5c041, and 59, 13 and 60 s in those of b0d69c3. The peers' runs of
-8 MiB parts, 32 MiB and 4 KiB objects fell in the former. That favors b0d69c3; only the third round has equal waits. There was no time to repeat it.
+8 MiB parts, 32 MiB and 4 KiB objects fell in the former. That favors b0d69c3; only the third round has equal waits. Some rows were repeated on a third host.
 While one peer was measured, up to two others started and idled. Servers had 16 cores, except in the main job.
 
 | Work | b0d69c3 | 1a5c041 | Peer | Target |
@@ -58,6 +58,20 @@ In the third round b0d69c3 was slower than 1a5c041 on 4 KiB PUT and GET, manifes
 Single-node MinIO, with one copy, gave 7,072, 6,688 and 7,221 MiB/s for the 32 MiB GET, and 1,404, 1,045 and 1,237 for the PUT.
 
 The main job's completed images per second show the disk. The first run of b0d69c3 had 1,180 to 1,690 until second 24, and then 670 to 760. The third fell to 420 to 670 at second 18.
+
+## Third host: 10ecadd
+
+A quiet host, with waits under 1 s, repeated the uncertain rows without peers.
+
+| Work | 10ecadd | 1a5c041 |
+|---|---|---|
+| 4 KiB PUT/s | 19,268; 20,082; 18,576 | 18,982; 22,086; 22,419 |
+| 4 KiB GET/s | 63,413; 63,003; 61,971 | 58,223; 61,616; 61,403 |
+| 32 MiB PUT, MiB/s | 1,184; 1,120; 1,088 | 1,088; 1,120; 1,088 |
+| 32 MiB GET, MiB/s | 5,227; 5,120; 5,120 | 2,592; 4,256; 4,277 |
+| Complete of 10,000 parts, ms | 5.4; 6.0; 9.9 | 9.2; 5.9; 9.3 |
+
+**4 KiB PUT is probably slower than before**: by 13% on the medians, with overlapping ranges, and in three of the four pairs that had equal waits. We did not trace the cause.
 
 ## Each change's own gain
 
