@@ -47,5 +47,5 @@ records when versioning began, and when it reached format 3, and a rollback to a
 
 One run of `scaletest rollback`: 10 million locked keys of empty objects, split into 16 ranges beforehand, 3 metadata nodes on 16 cores that other work shared
 (load average 76 to 212 on 32 cores). The attack overwrote 90% and deleted 10% of the keys, at 30,000 a second. The rollback took 243 s, or
-**41,000 keys a second**, and a listing of every key then matched. The aim was 100,000; no run on a quiet machine has shown whether the design reaches it.
+**41,000 keys a second**, and a listing of every key then matched. On the idle machine, with all 32 cores and 986ca90, it took 135 s, or **73,900 a second**, and matched too. The aim was 100,000.
 Each span has one command in flight, and spans are not divided again when their ranges split. `bucket usage` took 64 ms for the 30 million versions and markers.

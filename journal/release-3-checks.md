@@ -9,7 +9,7 @@ and `check-of-shared-bytes.md`.
 | Race detector on `internal/` | 986ca90 or shortly before | Passed in 15 minutes; `replica` and `objectstate` take 9 each |
 | Long fault suite | 8d92b00 | Passed in 18 minutes; the longest gap between manifest writes was 1.34 s |
 | Black-box reproductions of the faults of 1a5c041 | dafc30f | 42 passed. One truncates a WAL that the fix rotates; it passes when it truncates the new one |
-| Black-box load scenarios | 986ca90 | 8 of 9 passed. Goodput at 10 times the capacity was 54% of the peak instead of 80%, and 128% at 3 times |
+| Black-box load scenarios | 986ca90 | 8 of 9 passed. Goodput at 10 times the capacity was 54% of the peak instead of 80%, and 128% at 3 times. On the idle machine it failed too: 72% and 107% |
 | Rolling upgrade from 1a5c041 under load, with a rollback of two nodes | 25e7508, b0d69c3 | 3 runs, 95,000 requests: none failed for a client that retries, and no answer was wrong |
 | ceph/s3-tests, 220 selected | 25e7508 | 217 passed, as on 1a5c041 |
 
