@@ -205,7 +205,7 @@ func (f *nodeFlags) stopNode(running *node.Node, logger *slog.Logger) error {
 	logger.Info("node is stopping")
 	drainContext, cancel := context.WithTimeout(context.Background(), f.StopDelay+drainTimeout)
 	defer cancel()
-	if err := running.Drain(drainContext); err != nil {
+	if err := running.DrainRequests(drainContext); err != nil {
 		logger.Warn("node stops without a complete handover", "error", err)
 	}
 	return running.Close()

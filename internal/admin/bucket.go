@@ -24,6 +24,6 @@ func (c *Client) SetQuota(ctx context.Context, name string, maxBytes int64) (*pb
 
 func (c *Client) changeBucket(ctx context.Context, change *pb.BucketChange) (*pb.Bucket, error) {
 	change.RequestId = []byte(rand.Text())
-	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})
+	response, err := c.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}})
 	return response.GetBucket(), err
 }

@@ -47,7 +47,7 @@ func (c *Client) Close() { c.Transport.Close() }
 // sendChange sends a request that takes effect once, however often it is retried.
 func (c *Client) sendChange(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
 	request.RequestId = []byte(rand.Text())
-	return c.Metadata.Control(ctx, request)
+	return c.Metadata.CallController(ctx, request)
 }
 
 // InitializeCluster creates the cluster if it does not exist, and returns its settings and its root
@@ -60,7 +60,7 @@ func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (
 		return nil, nil, err
 	}
 	request := &pb.Initialize{Settings: settings, CallerWallUs: time.Now().UnixMicro()}
-	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: request}})
+	response, err := c.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: request}})
 	if err != nil || len(response.AccessKeys) == 0 {
 		return response.GetSettings(), nil, err
 	}
@@ -69,7 +69,7 @@ func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (
 
 // FinalizeUpgrade raises the cluster version as far as the nodes' release supports, and returns it.
 func (c *Client) FinalizeUpgrade(ctx context.Context) (uint32, error) {
-	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}})
+	response, err := c.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}})
 	return response.GetClusterVersion(), err
 }
 
@@ -122,7 +122,7 @@ func (c *Client) SetNodeState(ctx context.Context, name string, state pb.NodeSta
 // metadata nodes if they agree with it.
 func (c *Client) ConfirmClock(ctx context.Context, now time.Time) (*pb.ClockConfirmation, error) {
 	request := &pb.ControlRequest_ConfirmClock{ConfirmClock: &pb.ConfirmClock{WallUs: now.UnixMicro()}}
-	response, err := c.Metadata.Control(ctx, &pb.ControlRequest{Operation: request})
+	response, err := c.Metadata.CallController(ctx, &pb.ControlRequest{Operation: request})
 	return response.GetClockConfirmation(), err
 }
 

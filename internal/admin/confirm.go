@@ -40,7 +40,7 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmO
 		return result, err
 	}
 	probes := c.probeCluster(ctx)
-	targets := slices.DeleteFunc(slices.Clone(probes), probe.isSilent)
+	targets := slices.DeleteFunc(slices.Clone(probes), probe.isUnresponsive)
 	if node != "" {
 		target, err := c.findMetadataNode(ctx, probes, node)
 		if err != nil {
@@ -122,7 +122,7 @@ func (c *Client) refuseRestoredDisks(ctx context.Context, targets []probe, isAll
 	}
 	for deadline := time.Now().Add(controllerTimeout); time.Now().Before(deadline) && clock.WaitForDuration(ctx, reconnectInterval) == nil; {
 		probes := c.probeNodes(ctx, listAddresses(targets))
-		if !slices.ContainsFunc(probes, probe.isSilent) && !slices.ContainsFunc(probes, probe.leadsRolledBackRange) {
+		if !slices.ContainsFunc(probes, probe.isUnresponsive) && !slices.ContainsFunc(probes, probe.leadsRolledBackRange) {
 			return nil
 		}
 	}

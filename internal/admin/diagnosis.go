@@ -35,7 +35,7 @@ func listForeignContacts(probes []probe) (contacts []string) {
 	return contacts
 }
 
-func (p probe) isSilent() bool { return p.err != nil }
+func (p probe) isUnresponsive() bool { return p.err != nil }
 
 func (p probe) hasObstacle() bool {
 	return p.status.GetBootObstacle() != pb.BootObstacle_BOOT_OBSTACLE_NONE
@@ -47,7 +47,7 @@ func hasInitializedNode(probes []probe) bool {
 
 // isNewCluster reports whether every node answers, is empty, and has heard from no cluster.
 func isNewCluster(probes []probe) bool {
-	return !slices.ContainsFunc(probes, probe.isSilent) && !hasInitializedNode(probes) && len(listForeignContacts(probes)) == 0
+	return !slices.ContainsFunc(probes, probe.isUnresponsive) && !hasInitializedNode(probes) && len(listForeignContacts(probes)) == 0
 }
 
 func describeMissingController(probes []probe) error {
@@ -93,7 +93,7 @@ func (c *Client) checkClusterCreation(ctx context.Context) error {
 				strings.Join(contacts, "\n"))
 		}
 		if clock.WaitForDuration(ctx, reconnectInterval) != nil {
-			return fmt.Errorf("contact the metadata nodes: %w", probes[slices.IndexFunc(probes, probe.isSilent)].err)
+			return fmt.Errorf("contact the metadata nodes: %w", probes[slices.IndexFunc(probes, probe.isUnresponsive)].err)
 		}
 	}
 }

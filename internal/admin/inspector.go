@@ -9,7 +9,7 @@ import (
 
 // Reader sends the requests of the listing commands. It is a *metadataclient.Client or a *TokenClient.
 type Reader interface {
-	Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
+	CallController(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
 	Query(ctx context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error)
 	QuerySystem(ctx context.Context, key keys.RangeKey, query *pb.SystemQuery) (*pb.SystemResult, error)
 }
@@ -19,13 +19,13 @@ type Inspector struct{ Reader }
 
 // GetSettings returns the cluster's settings.
 func (i Inspector) GetSettings(ctx context.Context) (*pb.Settings, error) {
-	response, err := i.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetSettings{GetSettings: &pb.Empty{}}})
+	response, err := i.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetSettings{GetSettings: &pb.Empty{}}})
 	return response.GetSettings(), err
 }
 
 // ListAccessKeys returns all keys without their secrets.
 func (i Inspector) ListAccessKeys(ctx context.Context) ([]*pb.AccessKey, error) {
-	response, err := i.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: &pb.Empty{}}})
+	response, err := i.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListAccessKeys{ListAccessKeys: &pb.Empty{}}})
 	return response.GetAccessKeys(), err
 }
 

@@ -81,7 +81,7 @@ func (o *ServiceOptions) listForeignClusters(isInitialized bool) []*pb.ForeignCl
 		return o.Credentials.ListForeignClusters(MaxForeignContactAge)
 	}
 	clusters := o.Credentials.ListForeignClusters(math.MaxInt64)
-	// The contacts file outlives a store that was set aside or deleted.
+	// The contacts file outlives a store that was quarantined or deleted.
 	if contacts := o.Metadata.GetContacts(); len(clusters) == 0 && contacts.GetClusterId() != 0 {
 		clusters = append(clusters, &pb.ForeignCluster{ClusterId: contacts.ClusterId, Peers: metadataclient.ListAddresses(contacts)})
 	}

@@ -75,7 +75,7 @@ func ListRanges(ctx context.Context, metadata Reader, span keys.Span) ([]Range, 
 
 func listRangeReports(ctx context.Context, metadata Reader, span keys.Span) (reports []*pb.RangeReport, err error) {
 	for key := span.Start; len(key) > 0 && bytes.Compare(key, span.End) < 0; {
-		response, err := metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListRanges{ListRanges: &pb.ListRanges{Key: key}}})
+		response, err := metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListRanges{ListRanges: &pb.ListRanges{Key: key}}})
 		if err != nil {
 			return nil, err
 		}

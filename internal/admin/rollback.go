@@ -167,7 +167,7 @@ func (r *rollbackRun) executePlan(ctx context.Context, plan *pb.RollbackPlan) er
 		request := &pb.RollbackRequest{
 			BucketId: r.bucketID, BucketName: r.options.Bucket, TimeUs: r.options.Time.UnixMicro(), Keys: &pb.RollBackKeys{Actions: plan.Actions},
 		}
-		response, err := r.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_RollBackKeys{RollBackKeys: request}})
+		response, err := r.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_RollBackKeys{RollBackKeys: request}})
 		if err != nil {
 			return err
 		}

@@ -102,7 +102,7 @@ func formatEnum(value interface{ String() string }) string {
 
 // GetStatus asks the controller for the state of the cluster.
 func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
-	response, err := metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetStatus{GetStatus: &pb.Empty{}}})
+	response, err := metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetStatus{GetStatus: &pb.Empty{}}})
 	if err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ func isPublicQuery(query *pb.SystemQuery) bool {
 func addTokenAPI(mux *http.ServeMux, metadata *metadataclient.Client, transport *rpc.Client) {
 	mux.Handle("POST "+controlPath, newForwarder(func(ctx context.Context, body []byte) (rpc.Message, error) {
 		if request := (&pb.ControlRequest{}); request.UnmarshalVT(body) == nil && isReadOnlyRequest(request) {
-			return metadata.Control(ctx, request)
+			return metadata.CallController(ctx, request)
 		}
 		return nil, errNotReadOnly
 	}))
@@ -130,8 +130,8 @@ func (c *TokenClient) postRequest(ctx context.Context, path string, body []byte,
 	return decode(content)
 }
 
-// Control implements Reader.
-func (c *TokenClient) Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+// CallController implements Reader.
+func (c *TokenClient) CallController(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
 	body, _ := request.MarshalVT() // Cannot fail: the schema has no required or validated field.
 	response := &pb.ControlResponse{}
 	return response, c.postRequest(ctx, controlPath, body, response.UnmarshalVT)

@@ -249,7 +249,7 @@ func (n *testNode) GetIdentity() *pb.StoreIdentity {
 	return &pb.StoreIdentity{StoreId: uint64(n.index + 1), ClusterId: testClusterID}
 }
 
-func (n *testNode) Locate(keys.RangeKey) (*pb.RangeLocation, bool) {
+func (n *testNode) LocateRange(keys.RangeKey) (*pb.RangeLocation, bool) {
 	n.cluster.mutex.Lock()
 	defer n.cluster.mutex.Unlock()
 	return n.cluster.getLocation(n.cluster.ranges[0]), n.cluster.leaderIndex == n.index
@@ -276,7 +276,7 @@ func (n *testNode) Read(key keys.RangeKey, done func(statemachine.View, error)) 
 	done(n.cluster.openView(key))
 }
 
-func (n *testNode) Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+func (n *testNode) CallController(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
 	if n.isCutOff.Load() {
 		<-ctx.Done()
 		return nil, object.ServiceUnavailable

@@ -26,7 +26,7 @@ type publishedContacts struct {
 
 func (t *term) publishContacts() {
 	contacts := &pb.Contacts{ClusterId: t.clusterID}
-	contacts.SystemLocation, _ = t.store.Locate(keys.MakeSystemKey())
+	contacts.SystemLocation, _ = t.store.LocateRange(keys.MakeSystemKey())
 	for _, node := range t.nodes.listNodes(pb.NodeRole_NODE_ROLE_METADATA) {
 		if node.IsLive {
 			contacts.MetadataAddresses = append(contacts.MetadataAddresses, node.Report.Address)

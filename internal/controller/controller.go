@@ -27,7 +27,7 @@ const leadershipPollInterval = 250 * time.Millisecond
 // Store is the part of *replica.Store that the controller uses.
 type Store interface {
 	GetIdentity() *pb.StoreIdentity
-	Locate(key keys.RangeKey) (location *pb.RangeLocation, isLeader bool)
+	LocateRange(key keys.RangeKey) (location *pb.RangeLocation, isLeader bool)
 	Propose(key keys.RangeKey, command []byte, done func(result []byte, err error))
 	Read(key keys.RangeKey, done func(statemachine.View, error))
 }
@@ -107,7 +107,7 @@ func (c *Controller) Run(ctx context.Context) {
 	ticker := time.NewTicker(leadershipPollInterval)
 	defer ticker.Stop()
 	for {
-		_, isLeader := c.store.Locate(keys.MakeSystemKey())
+		_, isLeader := c.store.LocateRange(keys.MakeSystemKey())
 		if current := c.current.Load(); current != nil && (!isLeader || current.ctx.Err() != nil) {
 			c.current.Store(nil)
 			current.endTerm()
@@ -152,7 +152,7 @@ func (c *Controller) HandleRequest(ctx context.Context, request *pb.ControlReque
 
 func (c *Controller) makeRedirect() error {
 	redirect := &replica.RedirectError{}
-	if location, _ := c.store.Locate(keys.MakeSystemKey()); location != nil {
+	if location, _ := c.store.LocateRange(keys.MakeSystemKey()); location != nil {
 		redirect.Hints = append(redirect.Hints, location)
 	}
 	return redirect

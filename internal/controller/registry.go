@@ -49,11 +49,11 @@ type node struct {
 	// lostTime is the meter's lost time at that moment.
 	receivedAt, lostTime    time.Duration
 	sequence, configVersion uint64
-	// challengerBootID is the last process that was refused at this node's address. It is most likely
-	// the node's successor, so from its first heartbeat until the node's next one isChallenged is set
+	// conflictingBootID is the last process that was refused at this node's address. It is most likely
+	// the node's successor, so from its first heartbeat until the node's next one hasBootConflict is set
 	// and the node is not live.
-	challengerBootID uint64
-	isChallenged     bool
+	conflictingBootID uint64
+	hasBootConflict   bool
 }
 
 // admission is what remains to be done for an accepted heartbeat.
@@ -104,8 +104,8 @@ func (r *registry) admitHeartbeat(heartbeat *pb.Heartbeat) (admission, error) {
 	current, displaced := r.byName[report.Name], r.byAddress[report.Address]
 	for _, holder := range []*node{current, displaced} {
 		if holder != nil && holder.report.BootId != report.BootId && now-holder.receivedAt < holder.getTakeoverSilence(report) {
-			if holder == displaced && holder.challengerBootID != report.BootId {
-				holder.challengerBootID, holder.isChallenged = report.BootId, true
+			if holder == displaced && holder.conflictingBootID != report.BootId {
+				holder.conflictingBootID, holder.hasBootConflict = report.BootId, true
 			}
 			return admission{}, object.NewError(object.Conflict,
 				"node %q at %s cannot register: node %q at %s has been silent for only %v; names and addresses must be unique",
@@ -123,7 +123,7 @@ func (r *registry) admitHeartbeat(heartbeat *pb.Heartbeat) (admission, error) {
 	result.isLatest = current.report.BootId != report.BootId || heartbeat.Sequence > current.sequence
 	if result.isLatest {
 		delete(r.byAddress, current.report.Address)
-		current.report, current.hasReported, current.isChallenged, current.receivedAt = report, true, false, now
+		current.report, current.hasReported, current.hasBootConflict, current.receivedAt = report, true, false, now
 		current.sequence, current.configVersion, current.lostTime = heartbeat.Sequence, heartbeat.ConfigVersion, r.meter.GetLostTime()
 		r.indexNode(current)
 		if identity := getIdentity(report); !identity.EqualVT(current.registration) {
@@ -227,7 +227,7 @@ func (n *node) getStatus(now, lostTime time.Duration) *pb.NodeStatus {
 	timeout := min(starvation.ExtendTimeout(livenessTimeout, clock.ConvertMicroseconds(n.report.SchedulingDelayUs)), maxLivenessTimeout)
 	return &pb.NodeStatus{
 		Report: n.report, State: n.state, HasReported: n.hasReported, DrainingDiskIds: n.drainingDiskIDs,
-		IsLive:    silence-controllerLostTime < timeout && !n.isChallenged,
+		IsLive:    silence-controllerLostTime < timeout && !n.hasBootConflict,
 		SilenceUs: silence.Microseconds(), ControllerLostUs: controllerLostTime.Microseconds(),
 	}
 }

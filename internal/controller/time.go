@@ -215,7 +215,7 @@ func (t *term) commitNextSample() {
 
 // collectReadings returns the fresh wall clock readings of the system range's voters, extrapolated to uptime.
 func (t *term) collectReadings(uptime int64) (readings []int64, voterCount int) {
-	location, _ := t.store.Locate(keys.MakeSystemKey())
+	location, _ := t.store.LocateRange(keys.MakeSystemKey())
 	localStoreID := t.store.GetIdentity().GetStoreId()
 	for _, replica := range location.GetRange().GetReplicas() {
 		if !rangeplanner.IsVoter(replica) {

@@ -180,7 +180,7 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 	if grant, found := FindNamedGrant(ctx, change.Name); found {
 		change.ConfigVersion, requester.GrantedBucketId = grant.ConfigVersion, &grant.BucketID
 	}
-	_, err := g.metadata.Control(ctx, &pb.ControlRequest{
+	_, err := g.metadata.CallController(ctx, &pb.ControlRequest{
 		Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}, BucketRequester: requester,
 	})
 	return convertMetadataError(err)

@@ -45,7 +45,7 @@ const (
 
 // Controller sends requests to the controller. *metadataclient.Client implements it.
 type Controller interface {
-	Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
+	CallController(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
 }
 
 // Options configures a Member. The callbacks run on the goroutine of Run.
@@ -159,7 +159,7 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 	heartbeat.Node.WallUs = m.options.Clock.GetWall().UnixMicro()
 	heartbeat.Node.SchedulingDelayUs = m.options.Meter.GetDelay().Microseconds()
 	heartbeat.CarriedTime = m.clusterTime.GetCarriedTime()
-	reply, err := m.options.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Heartbeat{Heartbeat: heartbeat}})
+	reply, err := m.options.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Heartbeat{Heartbeat: heartbeat}})
 	m.metrics.roundTripSeconds.Observe((m.options.Clock.GetMonotonic() - requestedAt.Monotonic).Seconds())
 	if err != nil {
 		m.ranges.invalidateReports(heartbeat.ChangedRanges)

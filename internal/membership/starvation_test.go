@@ -20,7 +20,7 @@ import (
 // delayedController confirms one access key, after roundTrip.
 type delayedController struct{ roundTrip atomic.Int64 }
 
-func (c *delayedController) Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+func (c *delayedController) CallController(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
 	response := &pb.HeartbeatResponse{ClusterId: 1, Sample: &pb.TimeSample{}}
 	if request.GetHeartbeat().ConfigVersion == 0 {
 		response.Config = &pb.ClusterConfig{Version: 1, AccessKeys: []*pb.AccessKey{{Id: "key"}}}

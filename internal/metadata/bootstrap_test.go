@@ -75,7 +75,7 @@ func (n *testNodes) requireReplicasOfPlan(t *testing.T, plan *pb.BootstrapPlan) 
 	}
 	for _, descriptor := range plan.Ranges {
 		for _, listed := range descriptor.Replicas {
-			location, _ := stores[listed.StoreId].Locate(descriptor.StartKey)
+			location, _ := stores[listed.StoreId].LocateRange(descriptor.StartKey)
 			require.Equal(t, descriptor.RangeId, location.GetRange().GetRangeId(), "range at %v on %s", keys.RangeKey(descriptor.StartKey), listed.Address)
 		}
 	}
@@ -96,7 +96,7 @@ func TestInterruptedBootstrapReachesStoresThatHaveJoined(t *testing.T) {
 	nodes := startNodes(t, 5)
 	plan := nodes.makePlan()
 	for _, store := range nodes.stores[:2] {
-		require.NoError(t, store.Bootstrap(plan))
+		require.NoError(t, store.BootstrapRanges(plan))
 	}
 	for _, store := range nodes.stores[2:] {
 		require.NoError(t, store.SetClusterID(plan.ClusterId))

@@ -74,7 +74,7 @@ func (c *batchedCommand) ReceiveResult(result []byte, err error) {
 		}
 	}
 	b.addResult(c.index, result, failure)
-	b.service.contention.endTurn(c.key)
+	b.service.contention.unlockKey(c.key)
 }
 
 // addResult sends under the mutex, so that the final response is the last one.

@@ -32,7 +32,7 @@ const confirmationTimeout = time.Minute
 type damagedNode struct {
 	store    *replica.Store
 	endpoint *rpctest.Endpoint
-	// db is the store's database, which Machine.Optimize reveals.
+	// db is the store's database, which Machine.OptimizeRecords reveals.
 	db                atomic.Pointer[pebble.DB]
 	disagreementCount atomic.Int64
 }
@@ -42,9 +42,9 @@ type exposedMachine struct {
 	node *damagedNode
 }
 
-func (m exposedMachine) Optimize(db *pebble.DB) error {
+func (m exposedMachine) OptimizeRecords(db *pebble.DB) error {
 	m.node.db.Store(db)
-	return m.Machine.Optimize(db)
+	return m.Machine.OptimizeRecords(db)
 }
 
 // Write receives the log of the node.

@@ -14,33 +14,33 @@ const testBucketID = 1
 
 var testKey, otherKey = keys.MakeObjectKey(testBucketID, "key"), keys.MakeObjectKey(testBucketID, "other")
 
-func TestTurnEndsWithACommandOrTheTimeout(t *testing.T) {
+func TestKeyLockEndsWithACommandOrTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table contentionTable
 		start := time.Now()
-		require.Nil(t, table.beginTurn(testKey))
-		require.Nil(t, table.beginTurn(otherKey))
-		ended, otherEnded := table.beginTurn(testKey), table.beginTurn(otherKey)
-		table.endTurn(testKey)
+		require.Nil(t, table.tryLockKey(testKey))
+		require.Nil(t, table.tryLockKey(otherKey))
+		ended, otherEnded := table.tryLockKey(testKey), table.tryLockKey(otherKey)
+		table.unlockKey(testKey)
 		<-ended
 		require.Zero(t, time.Since(start))
 		<-otherEnded
-		require.Equal(t, turnTimeout, time.Since(start))
+		require.Equal(t, keyLockTimeout, time.Since(start))
 		synctest.Wait()
-		require.Empty(t, table.contests)
+		require.Empty(t, table.entries)
 	})
 }
 
-func TestEachTurnHasItsOwnTimeout(t *testing.T) {
+func TestEachKeyLockHasItsOwnTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table contentionTable
-		require.Nil(t, table.beginTurn(testKey))
-		time.Sleep(turnTimeout / 2)
-		table.endTurn(testKey)
+		require.Nil(t, table.tryLockKey(testKey))
+		time.Sleep(keyLockTimeout / 2)
+		table.unlockKey(testKey)
 		start := time.Now()
-		require.Nil(t, table.beginTurn(testKey))
-		<-table.beginTurn(testKey)
-		require.Equal(t, turnTimeout, time.Since(start))
+		require.Nil(t, table.tryLockKey(testKey))
+		<-table.tryLockKey(testKey)
+		require.Equal(t, keyLockTimeout, time.Since(start))
 	})
 }
 
@@ -48,16 +48,16 @@ func TestBackoffGrowsWithTheContendersUpToTheTimeout(t *testing.T) {
 	const contenderCount = 1000
 	var table contentionTable
 	for index := range time.Duration(contenderCount) {
-		require.Equal(t, min(index*backoffPerContender, turnTimeout), table.addContender(testKey))
+		require.Equal(t, min(index*backoffPerContender, keyLockTimeout), table.addContender(testKey))
 	}
 	for range contenderCount {
 		table.removeContender(testKey)
 	}
-	require.Empty(t, table.contests)
+	require.Empty(t, table.entries)
 }
 
-func TestEndingTheTurnOfAnUncontestedKeyAllocatesNothing(t *testing.T) {
+func TestUnlockingAnUncontendedKeyAllocatesNothing(t *testing.T) {
 	var table contentionTable
 	table.addContender(otherKey)
-	require.Zero(t, testing.AllocsPerRun(100, func() { table.endTurn(testKey) }))
+	require.Zero(t, testing.AllocsPerRun(100, func() { table.unlockKey(testKey) }))
 }

@@ -24,11 +24,11 @@ func (s *service) checkPrecondition(ctx context.Context, label admission.Label, 
 	}
 	start, backoff := time.Now(), s.contention.addContender(key)
 	defer s.contention.removeContender(key)
-	// The preview is repeated with the turn, because the previous holder may have won in between.
-	for hasTurn := false; ; {
+	// The preview is repeated with the lock, because the previous holder may have won in between.
+	for holdsLock := false; ; {
 		wouldProceed, err := s.previewPrecondition(key, command)
-		if hasTurn && !wouldProceed {
-			s.contention.endTurn(key)
+		if holdsLock && !wouldProceed {
+			s.contention.unlockKey(key)
 		}
 		switch {
 		case err != nil:
@@ -40,16 +40,16 @@ func (s *service) checkPrecondition(ctx context.Context, label admission.Label, 
 				time.Sleep(backoff - rand.N(backoff/4+1) - time.Since(start))
 			}
 			return result, err
-		case hasTurn || time.Since(start) >= turnTimeout:
+		case holdsLock || time.Since(start) >= keyLockTimeout:
 			return nil, nil
 		}
-		ended := s.contention.beginTurn(key)
-		if hasTurn = ended == nil; !hasTurn {
+		ended := s.contention.tryLockKey(key)
+		if holdsLock = ended == nil; !holdsLock {
 			// The holder will probably win, so an early wakeup would only take CPU time from the next winner.
 			time.Sleep(backoff / 4)
 			select {
 			case <-ended:
-			case <-time.After(turnTimeout - time.Since(start)):
+			case <-time.After(keyLockTimeout - time.Since(start)):
 			}
 		}
 	}

@@ -81,13 +81,13 @@ func TestContendersWaitForTheWinnerAndAreRejected(t *testing.T) {
 		for index := range cap(failures) {
 			go func() { failures <- n.checkCreation(testKey, string(rune('a'+index))) }()
 		}
-		time.Sleep(turnTimeout / 2)
+		time.Sleep(keyLockTimeout / 2)
 		require.Empty(t, failures)
 		require.NoError(t, n.createObject("winner"))
 		for range cap(failures) {
 			require.ErrorIs(t, <-failures, object.PreconditionFailed)
 		}
-		require.Less(t, time.Since(start), turnTimeout)
+		require.Less(t, time.Since(start), keyLockTimeout)
 	})
 }
 
@@ -101,7 +101,7 @@ func TestContendersProceedAfterTheTimeoutIfTheFirstNeverCommits(t *testing.T) {
 		}
 		for range cap(failures) {
 			require.NoError(t, <-failures)
-			require.Equal(t, turnTimeout, time.Since(start))
+			require.Equal(t, keyLockTimeout, time.Since(start))
 		}
 	})
 }
@@ -157,7 +157,7 @@ func TestReadOfAContestedKeyWaitsForTheWinnerOrTheTimeout(t *testing.T) {
 				require.Zero(t, time.Since(start))
 			} else {
 				require.ErrorIs(t, <-read, object.NoSuchKey)
-				require.Equal(t, turnTimeout, time.Since(start))
+				require.Equal(t, keyLockTimeout, time.Since(start))
 			}
 			require.Equal(t, commits, <-checked != nil)
 		})

@@ -16,7 +16,7 @@ func (s *service) checkSpace(key keys.RangeKey, body []byte) error {
 	if !object.IsMetadataDiskFull(disk) || key.GetSpace() != keys.SpaceObject {
 		return nil
 	}
-	if _, isLeader := s.Store.Locate(key); !isLeader {
+	if _, isLeader := s.Store.LocateRange(key); !isLeader {
 		return nil
 	}
 	// Apply rejects a command that cannot be decoded.

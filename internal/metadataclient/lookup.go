@@ -80,7 +80,7 @@ func (c *Client) startLookup(key keys.RangeKey) <-chan struct{} {
 		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 		defer cancel()
 		// After a failure, the waiting requests ask the seed nodes and start another lookup.
-		response, _ := c.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_LookupRanges{
+		response, _ := c.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_LookupRanges{
 			LookupRanges: &pb.LookupRanges{Key: key, Limit: lookupPrefetchCount}}})
 		if locations := response.GetRanges(); len(locations) > 0 {
 			// The caller's route has failed, so the directory's replaces it even if its generation is lower.

@@ -22,7 +22,7 @@ func (n *Node) reportKeyUses(ctx context.Context, authenticator *auth.Authentica
 			continue
 		}
 		if err := authenticator.ReportKeyUses(maxKeyUseCount, func(uses *pb.KeyUses) error {
-			_, err := n.metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_RecordKeyUses{RecordKeyUses: uses}})
+			_, err := n.metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_RecordKeyUses{RecordKeyUses: uses}})
 			return err
 		}); err != nil {
 			n.options.Logger.Debug("the last uses of access keys will be reported again", "error", err)

@@ -82,7 +82,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		return store.HandOverLeadership(ctx)
 	})
 	n.isController = func() bool {
-		_, isLeader := store.Locate(keys.MakeSystemKey())
+		_, isLeader := store.LocateRange(keys.MakeSystemKey())
 		return isLeader
 	}
 	n.slowNodes.AddListener(store.SetExclusions)
@@ -121,7 +121,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	n.startWorker(control.Run)
 	n.startWorker(n.member.Run)
 	n.startContactExchange(func() *pb.RangeLocation {
-		location, _ := store.Locate(keys.MakeSystemKey())
+		location, _ := store.LocateRange(keys.MakeSystemKey())
 		return location
 	})
 	n.startContactsFile(metadataContactsFile{cmp.Or(options.FS, vfs.Default), options.Directory})

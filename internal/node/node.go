@@ -90,7 +90,7 @@ type Node struct {
 	isController  func() bool
 	adminListener net.Listener
 	failures      chan error
-	// stopping is closed by Drain.
+	// stopping is closed by DrainRequests.
 	stopping chan struct{}
 	// drainSteps finish the work in progress; stopSteps release resources.
 	drainSteps []func(context.Context) error
@@ -273,9 +273,9 @@ func (n *Node) GetFailure() <-chan error { return n.failures }
 // WaitUntilReady returns once the node has joined the cluster.
 func (n *Node) WaitUntilReady(ctx context.Context) error { return n.member.WaitUntilReady(ctx) }
 
-// Drain fails the readiness probe, serves for Options.StopDelay, finishes the S3 requests in progress
+// DrainRequests fails the readiness probe, serves for Options.StopDelay, finishes the S3 requests in progress
 // and hands over leadership. Close must follow.
-func (n *Node) Drain(ctx context.Context) (err error) {
+func (n *Node) DrainRequests(ctx context.Context) (err error) {
 	close(n.stopping)
 	time.Sleep(n.options.StopDelay)
 	for _, step := range slices.Backward(n.drainSteps) {

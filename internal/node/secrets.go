@@ -13,7 +13,7 @@ import (
 // checkClusterKey fails if the store has a replica of the system range whose cluster key the node's secret does not
 // unwrap. A replica that cannot be read is left to the store's handling of damage.
 func (n *Node) checkClusterKey(store *replica.Store) error {
-	location, _ := store.Locate(keys.MakeSystemKey())
+	location, _ := store.LocateRange(keys.MakeSystemKey())
 	if location == nil {
 		return nil
 	}

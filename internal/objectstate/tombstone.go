@@ -55,7 +55,7 @@ type columnTombstones struct {
 	lowest, highest []byte
 	// passDeleteCount is the deleteCount at which the next pass starts.
 	passDeleteCount int
-	// stepDeleteCount counts the deletes since the last call of Optimize.
+	// stepDeleteCount counts the deletes since the last call of OptimizeRecords.
 	stepDeleteCount int
 	// The remainder of the running pass; cursor is nil if none runs.
 	cursor, end   []byte

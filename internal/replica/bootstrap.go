@@ -26,8 +26,8 @@ func (s *Store) SetClusterID(clusterID uint64) error {
 	return s.joinCluster(clusterID, nil)
 }
 
-// Bootstrap atomically stores the cluster ID, the plan and this store's replicas of it. It is idempotent.
-func (s *Store) Bootstrap(plan *pb.BootstrapPlan) error {
+// BootstrapRanges atomically stores the cluster ID, the plan and this store's replicas of it. It is idempotent.
+func (s *Store) BootstrapRanges(plan *pb.BootstrapPlan) error {
 	return s.joinCluster(plan.GetClusterId(), plan.CloneVT())
 }
 

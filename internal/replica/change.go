@@ -227,7 +227,7 @@ func (r *replica) continueMembershipChange(change *rangeChange, next *pb.RangeRe
 		isAdded := findReplicaIndex(current, listed.ReplicaId) < 0
 		switch {
 		case !isAdded && listed.Role != roleIncoming:
-		case p.isSilent():
+		case p.isUnresponsive():
 			return object.NewError(object.ServiceUnavailable, "store %x at %s does not respond", listed.StoreId, listed.Address)
 		case isAdded && p.bootID.Load() == 0, !isAdded && !r.isKeepingUp(m):
 			return nil
@@ -237,7 +237,7 @@ func (r *replica) continueMembershipChange(change *rangeChange, next *pb.RangeRe
 			return nil
 		}
 	}
-	if isJoint(next.Range) && !hasQuorum(next.Range, func(replicaID uint64) bool { return !r.findMember(replicaID).peer.isSilent() }) {
+	if isJoint(next.Range) && !hasQuorum(next.Range, func(replicaID uint64) bool { return !r.findMember(replicaID).peer.isUnresponsive() }) {
 		return object.NewError(object.ServiceUnavailable, "the new voters of range %x have no live majority", r.rangeID)
 	}
 	return r.proposeChange(change, &pb.RangeControl{Generation: current.Generation, Record: next}, true)

@@ -186,7 +186,7 @@ func TestChangeEndsAtTheTimeoutOfItsRequest(t *testing.T) {
 	defer cancel()
 	waitUntil(t, func() error {
 		leader := c.waitForLeader(key).getStore()
-		location, _ := leader.Locate(key)
+		location, _ := leader.LocateRange(key)
 		_, err := leader.ChangeRange(ctx, &pb.ChangeRangeRequest{RangeId: location.Range.RangeId, Generation: location.Range.Generation,
 			Voters: makeVoters(c.getStores()...), TimeoutUs: time.Second.Microseconds()})
 		require.NoError(t, ctx.Err())

@@ -144,7 +144,7 @@ func (s *Store) digestRecords(view pebble.Reader, header []byte, bounds []pebble
 	digest := sha256.New()
 	digest.Write(header)
 	for chunk := []byte(nil); len(bounds) > 0; {
-		if err := s.scanPacer.waitForTurn(s.ctx, len(chunk), rate); err != nil {
+		if err := s.scanPacer.waitForRateLimit(s.ctx, len(chunk), rate); err != nil {
 			return "", 0, err
 		}
 		if chunk, bounds, err = readSnapshotChunk(view, chunk[:0], bounds); err != nil {
@@ -159,7 +159,7 @@ func (s *Store) digestRecords(view pebble.Reader, header []byte, bounds []pebble
 // isAwaitingChecksums reports whether a live member has yet to answer an undecided comparison.
 func (r *replica) isAwaitingChecksums() bool {
 	return r.store.getTick() < r.comparison.deadlineTick && slices.ContainsFunc(r.members, func(m *member) bool {
-		return m.isListed && !m.peer.isSilent() && r.comparison.checksums[m.replicaID] == "" && r.getMemberCondition(m) != conditionInvalid
+		return m.isListed && !m.peer.isUnresponsive() && r.comparison.checksums[m.replicaID] == "" && r.getMemberCondition(m) != conditionInvalid
 	})
 }
 

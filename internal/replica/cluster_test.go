@@ -97,7 +97,7 @@ func startTestCluster(t testing.TB, nodeCount, rangeCount int) *testCluster {
 func (c *testCluster) bootstrapRanges(rangeCount, keysPerRange int) {
 	plan := makeTestPlan(c.getStores()[:min(3, len(c.nodes))], rangeCount, keysPerRange)
 	for _, s := range c.getStores() {
-		require.NoError(c.t, s.Bootstrap(plan))
+		require.NoError(c.t, s.BootstrapRanges(plan))
 	}
 }
 
@@ -279,7 +279,7 @@ func (c *testCluster) changeRange(key keys.RangeKey, request *pb.ChangeRangeRequ
 	c.t.Helper()
 	waitUntil(c.t, func() (err error) {
 		s := c.waitForLeader(key).getStore()
-		if location, _ = s.Locate(key); location == nil {
+		if location, _ = s.LocateRange(key); location == nil {
 			return errors.New("the leader was removed")
 		}
 		request.RangeId, request.Generation = location.Range.RangeId, location.Range.Generation
@@ -298,7 +298,7 @@ func checkConvergence(stores []*Store) error {
 	for string(nextKey) != string(keys.SpaceObject.GetSpan().End) {
 		var leader *Store
 		for _, s := range stores {
-			if _, isLeader := s.Locate(nextKey); isLeader {
+			if _, isLeader := s.LocateRange(nextKey); isLeader {
 				leader = s
 			}
 		}

@@ -38,7 +38,7 @@ func (s *Store) GetVoters(key keys.RangeKey) (voters *Voters, err error) {
 		}
 		voters = &Voters{Range: r.record.Range, AppliedIndex: r.applied.Index}
 		for _, listed := range r.record.Range.Replicas {
-			if p := s.getPeer(listed); p != nil && !p.isSilent() && listed.Role != roleLearner {
+			if p := s.getPeer(listed); p != nil && !p.isUnresponsive() && listed.Role != roleLearner {
 				voters.LivePeers = append(voters.LivePeers, listed)
 			}
 		}

@@ -152,11 +152,11 @@ func (m *damageMonitor) runStep() error {
 	s.startDueChecksum()
 	switch {
 	case damage.localCause != nil && m.canDiscard(nil):
-		if m.takeDiscardTurn() {
+		if m.tryAcquireDiscardPermit() {
 			return damage.localCause
 		}
 	case len(damage.bounds) > 0 && m.canDiscard(damage):
-		if m.takeDiscardTurn() {
+		if m.tryAcquireDiscardPermit() {
 			return m.exciseTables(damage)
 		}
 	default:
@@ -246,11 +246,11 @@ func (m *damageMonitor) canDiscard(damage *damageMap) bool {
 	return true
 }
 
-// takeDiscardTurn announces the intent to discard, and reports whether the store may do so now.
-func (m *damageMonitor) takeDiscardTurn() bool {
+// tryAcquireDiscardPermit announces the intent to discard, and reports whether the store may do so now.
+func (m *damageMonitor) tryAcquireDiscardPermit() bool {
 	s, tick := m.store, m.store.getTick()
 	mustWait := slices.ContainsFunc(s.transport.listPeers(), func(p *peer) bool {
-		return p.storeID < s.storeID && p.isDiscarding.Load() && p.referenceCount.Load() > 0 && !p.isSilent()
+		return p.storeID < s.storeID && p.isDiscarding.Load() && p.referenceCount.Load() > 0 && !p.isUnresponsive()
 	})
 	if mustWait || m.discardTick.Load() == 0 {
 		m.discardTick.Store(tick)

@@ -104,7 +104,7 @@ func (c *damageCluster) waitForLeaders() {
 func (c *damageCluster) findLeader(key keys.RangeKey) (leader *testNode) {
 	waitUntil(c.t, func() error {
 		for _, leader = range c.nodes {
-			if _, isLeader := leader.getStore().Locate(key); isLeader && !leader.getStore().isStopped() {
+			if _, isLeader := leader.getStore().LocateRange(key); isLeader && !leader.getStore().isStopped() {
 				return nil
 			}
 		}

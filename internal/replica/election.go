@@ -44,7 +44,7 @@ func (r *replica) isLeaderSuspect() bool {
 }
 
 func (r *replica) hasLiveQuorum() bool {
-	return hasQuorum(r.record.Range, func(replicaID uint64) bool { return !r.findMember(replicaID).peer.isSilent() })
+	return hasQuorum(r.record.Range, func(replicaID uint64) bool { return !r.findMember(replicaID).peer.isUnresponsive() })
 }
 
 // canElect reports whether an election can finish. When all disks are slow at once, as when they
@@ -188,10 +188,10 @@ func (r *replica) handleLivenessChange() {
 		if m.peer == nil {
 			continue
 		}
-		bootID, isSilent := m.peer.bootID.Load(), m.peer.isSilent()
+		bootID, isUnresponsive := m.peer.bootID.Load(), m.peer.isUnresponsive()
 		hasRestarted := m.bootID != 0 && m.bootID != bootID
-		hasPeerReturned = hasPeerReturned || hasRestarted || m.wasSilent && !isSilent
-		m.bootID, m.wasSilent = bootID, isSilent
+		hasPeerReturned = hasPeerReturned || hasRestarted || m.wasSilent && !isUnresponsive
+		m.bootID, m.wasSilent = bootID, isUnresponsive
 		if hasRestarted && r.isLeader() {
 			r.wakeLeader()
 		} else if hasRestarted && m.replicaID == r.leaderID && r.isQuiescent {

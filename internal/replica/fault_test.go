@@ -96,7 +96,7 @@ func runRandomChanges(ctx context.Context, c *testCluster) {
 	for clock.WaitForDuration(ctx, 20*time.Millisecond) == nil {
 		stores := c.getStores()
 		random.Shuffle(len(stores), func(left, right int) { stores[left], stores[right] = stores[right], stores[left] })
-		if location, isLeader := stores[0].Locate(makeTestKey(random.IntN(faultKeyCount))); isLeader {
+		if location, isLeader := stores[0].LocateRange(makeTestKey(random.IntN(faultKeyCount))); isLeader {
 			voters := stores[random.IntN(2):][:3]
 			changeCtx, cancel := context.WithTimeout(ctx, time.Duration(random.IntN(600))*time.Millisecond)
 			_, _ = stores[0].ChangeRange(changeCtx, &pb.ChangeRangeRequest{

@@ -68,16 +68,16 @@ func (h *RangeHistory) IsResumable() bool {
 		h.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK && (h.Override.GetRecheckWitnesses() || h.Override.GetAcceptLoss())
 }
 
-// Survey is what the witnesses have answered to read-only claims.
-type Survey struct {
+// WitnessAnswers is what the witnesses have answered to read-only claims.
+type WitnessAnswers struct {
 	HasMajority, IsComplete bool
 	Conflicts               []*pb.Mark
 }
 
 // DecideResumption reports whether a resumable range may begin an era, and in which epoch.
-func (h *RangeHistory) DecideResumption(survey Survey) (epoch uint64, isAllowed bool) {
+func (h *RangeHistory) DecideResumption(answers WitnessAnswers) (epoch uint64, isAllowed bool) {
 	claim, epoch := h.MakeClaim(), h.History.GetEpoch()
-	conflicts := slices.DeleteFunc(slices.Clone(survey.Conflicts), func(mark *pb.Mark) bool { return !witness.IsConflict(claim, mark) })
+	conflicts := slices.DeleteFunc(slices.Clone(answers.Conflicts), func(mark *pb.Mark) bool { return !witness.IsConflict(claim, mark) })
 	switch {
 	case h.Override.GetAcceptLoss():
 		for _, mark := range append(conflicts, h.History.GetForgottenMark()) {
@@ -87,9 +87,9 @@ func (h *RangeHistory) DecideResumption(survey Survey) (epoch uint64, isAllowed 
 	case len(conflicts) > 0:
 		return epoch, false
 	case h.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK:
-		return epoch, survey.IsComplete
+		return epoch, answers.IsComplete
 	default:
-		return epoch, survey.HasMajority || h.Override.GetSkipAbsentWitnesses() || h.Override.GetConfirmDisk() && h.IsIntact
+		return epoch, answers.HasMajority || h.Override.GetSkipAbsentWitnesses() || h.Override.GetConfirmDisk() && h.IsIntact
 	}
 }
 
@@ -268,7 +268,7 @@ func (r *replica) proveContinuity() {
 	hasAcknowledged := func(replicaID uint64) bool { return r.isBootRecorded(r.getAcknowledgedBoot(r.findMember(replicaID))) }
 	mayAcknowledge := func(replicaID uint64) bool {
 		p := r.findMember(replicaID).peer
-		return hasAcknowledged(replicaID) || p != nil && !p.isSilent() && r.isBootRecorded(p.bootID.Load())
+		return hasAcknowledged(replicaID) || p != nil && !p.isUnresponsive() && r.isBootRecorded(p.bootID.Load())
 	}
 	c.deadlineTick = cmp.Or(c.deadlineTick, tick+continuityTimeoutTicks)
 	if hasQuorum(r.record.Range, hasAcknowledged) {

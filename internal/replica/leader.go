@@ -77,7 +77,7 @@ func (r *replica) refreshFollowers() {
 	r.truncationIndex = r.applied.Index
 	for _, m := range r.members {
 		factor := int64(liveLogFactor)
-		if m.peer.isSilent() {
+		if m.peer.isUnresponsive() {
 			factor = 1
 		}
 		needsSnapshot := m.match != 0 && m.match < r.applied.TruncatedIndex
@@ -123,7 +123,7 @@ func (r *replica) releaseHeartbeatResponse(sender *member) (hasStepped bool) {
 func (r *replica) getEvictionIndex() uint64 {
 	index := r.applied.Index
 	for _, m := range r.members {
-		if r.isLeader() && m.state == tracker.StateReplicate && !m.peer.isSilent() {
+		if r.isLeader() && m.state == tracker.StateReplicate && !m.peer.isUnresponsive() {
 			index = min(index, m.match)
 		}
 	}
@@ -212,7 +212,7 @@ func (r *replica) canQuiesce() bool {
 		return false
 	}
 	for _, m := range r.members {
-		if m.isListed && (m.match != r.log.last.index || m.isBacklogged) && !m.peer.isSilent() {
+		if m.isListed && (m.match != r.log.last.index || m.isBacklogged) && !m.peer.isUnresponsive() {
 			return false
 		}
 	}

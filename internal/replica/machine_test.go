@@ -59,7 +59,7 @@ func (m *appendMachine) Split(batch *pebble.Batch, splitKey keys.RangeKey) error
 	return m.onSplit(batch, splitKey)
 }
 
-func (*appendMachine) Optimize(*pebble.DB) error { return nil }
+func (*appendMachine) OptimizeRecords(*pebble.DB) error { return nil }
 
 // readListLength closes the view.
 func readListLength(view statemachine.View, key keys.RangeKey) (length uint64, err error) {

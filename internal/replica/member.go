@@ -54,7 +54,7 @@ func (r *replica) releaseMembers() {
 }
 
 func (r *replica) addMember(replicaID uint64, p *peer) *member {
-	m := &member{replicaID: replicaID, peer: p, wasSilent: p.isSilent()}
+	m := &member{replicaID: replicaID, peer: p, wasSilent: p.isUnresponsive()}
 	if p != nil {
 		m.bootID = p.bootID.Load()
 	}

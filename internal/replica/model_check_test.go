@@ -291,7 +291,7 @@ func (m *modelRun) recordCoverage() {
 	coverage := m.coverage
 	rangeIDs := map[uint64]bool{}
 	for _, key := range m.keys {
-		location, _ := m.findLeader(key).Locate(key)
+		location, _ := m.findLeader(key).LocateRange(key)
 		rangeIDs[location.Range.RangeId] = true
 		coverage.writes.Add(int64(m.acknowledged[string(key)]))
 		coverage.membershipChanges.Add(int64(location.Range.NextReplicaId) - int64(m.voterCount) - 1)

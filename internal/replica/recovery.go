@@ -205,7 +205,7 @@ func (r *replica) sendRecoveryRequests() {
 
 // sendRecoveryRequest does nothing unless listed is another voter that is live.
 func (r *replica) sendRecoveryRequest(listed *pb.ReplicaDescriptor, nonce, fenceTerm uint64) {
-	if p := r.store.getPeer(listed); listed.Role != roleLearner && p != nil && !p.isSilent() {
+	if p := r.store.getPeer(listed); listed.Role != roleLearner && p != nil && !p.isUnresponsive() {
 		request := &pb.RecoveryRequest{RangeId: r.rangeID, ReplicaId: listed.ReplicaId, Nonce: nonce, FenceTerm: fenceTerm}
 		p.addToOutbox(func(outbox *pb.RaftBatch) { outbox.RecoveryRequests = append(outbox.RecoveryRequests, request) })
 	}

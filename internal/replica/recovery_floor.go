@@ -103,7 +103,7 @@ func (r *replica) getFloorStatus() floorStatus {
 	isReached := false
 	hasAnswers := hasQuorum(r.newest, func(replicaID uint64) bool {
 		reported, hasReported := f.reported[replicaID]
-		hasReported = hasReported && !r.store.getPeer(r.newest.Replicas[findReplicaIndex(r.newest, replicaID)]).isSilent()
+		hasReported = hasReported && !r.store.getPeer(r.newest.Replicas[findReplicaIndex(r.newest, replicaID)]).isUnresponsive()
 		isReached = isReached || hasReported && !reported.isBehind(f.position)
 		return hasReported || replicaID == r.replicaID
 	})

@@ -46,7 +46,7 @@ func (r *replica) setNewestDescriptor(descriptor *pb.RangeDescriptor) {
 // its removal learns of it. The members' stores answer without waking the range.
 func (r *replica) queryDescriptor() {
 	for _, listed := range r.newest.Replicas {
-		if p := r.store.getPeer(listed); p != nil && !p.isSilent() {
+		if p := r.store.getPeer(listed); p != nil && !p.isUnresponsive() {
 			r.sendDescriptorQuery(p)
 		}
 	}

@@ -55,7 +55,7 @@ func (m skippingMachine) EncodeState() []byte { return m.state }
 
 func (skippingMachine) Split(*pebble.Batch, keys.RangeKey) error { return nil }
 
-func (skippingMachine) Optimize(*pebble.DB) error { return nil }
+func (skippingMachine) OptimizeRecords(*pebble.DB) error { return nil }
 
 func (r *replica) getCondition() pb.ReplicaCondition {
 	switch {
@@ -284,7 +284,7 @@ func (r *replica) recordReplacement() {
 func (r *replica) sendIntegrityReports() {
 	r.needsMonitoring.Store(true)
 	for _, m := range r.members {
-		if m.isListed && m.peer != nil && !m.peer.isSilent() {
+		if m.isListed && m.peer != nil && !m.peer.isUnresponsive() {
 			report := r.makeIntegrityReport()
 			report.NeedsChecksum, report.NeedsScan = r.isAwaitingChecksums() && r.comparison.checksums[m.replicaID] == "", r.needsScanOfSource()
 			m.peer.sendIntegrityReport(report)

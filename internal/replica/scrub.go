@@ -226,7 +226,7 @@ func (f *directFile) loadWindow(offset int64) error {
 		return fmt.Errorf("read offset %d: %w", offset, errors.Join(io.ErrUnexpectedEOF, err))
 	}
 	f.window = c.buffer[:count]
-	return c.pacer.waitForTurn(c.store.ctx, count, c.rate)
+	return c.pacer.waitForRateLimit(c.store.ctx, count, c.rate)
 }
 
 // Close leaves the file to scrubFile, because a table's reader closes it only if it could be created.

@@ -157,7 +157,7 @@ func newSimulation(seed uint64, nodeCount int) *simulation {
 func (s *simulation) bootstrapRanges(voterCount, rangeCount int) {
 	plan := makeTestPlan(s.getStores()[:voterCount], rangeCount, 100)
 	for _, node := range s.nodes {
-		requireNoError(node.Bootstrap(plan))
+		requireNoError(node.BootstrapRanges(plan))
 	}
 	s.runTicks(2, s.listAll()...)
 }
@@ -422,7 +422,7 @@ func (s *simulation) runUntil(isDone func() bool) {
 func (n *simulatedNode) findReplica(key keys.RangeKey) *replica { return n.registry.findByKey(key) }
 
 func (n *simulatedNode) isLeaderOf(key keys.RangeKey) bool {
-	_, isLeader := n.Locate(key)
+	_, isLeader := n.LocateRange(key)
 	return isLeader
 }
 
@@ -493,7 +493,7 @@ func (s *simulation) makeResultCheck(key keys.RangeKey, minLength uint64, outcom
 
 // startChange begins a ChangeRange that advances whenever the node runs. It is not forwarded.
 func (n *simulatedNode) startChange(key keys.RangeKey, request *pb.ChangeRangeRequest) *changeOutcome {
-	location, _ := n.Locate(key)
+	location, _ := n.LocateRange(key)
 	request.RangeId, request.Generation = location.GetRange().GetRangeId(), location.GetRange().GetGeneration()
 	r, change, err := n.beginChange(context.Background(), request)
 	outcome := &changeOutcome{err != nil, err}

@@ -36,8 +36,8 @@ type pacer struct {
 	next  time.Time
 }
 
-// waitForTurn reserves the time for size bytes at rate bytes per second, and waits until earlier reservations have passed.
-func (p *pacer) waitForTurn(ctx context.Context, size int, rate int64) error {
+// waitForRateLimit reserves the time for size bytes at rate bytes per second, and waits until earlier reservations have passed.
+func (p *pacer) waitForRateLimit(ctx context.Context, size int, rate int64) error {
 	p.mutex.Lock()
 	delay := max(0, time.Until(p.next))
 	p.next = time.Now().Add(delay + time.Duration(size)*time.Second/time.Duration(rate))
@@ -61,7 +61,7 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 		if r.applied.IsDamaged || r.applied.IsUnconfirmed {
 			return
 		}
-		if !recipient.isListed || recipient.peer.isSilent() || job.onlyIfMissing && recipient.match != 0 {
+		if !recipient.isListed || recipient.peer.isUnresponsive() || job.onlyIfMissing && recipient.match != 0 {
 			return
 		}
 		header = &pb.SnapshotHeader{
@@ -112,7 +112,7 @@ func (s *Store) streamSnapshot(recipient *peer, header *pb.SnapshotHeader, view 
 			return false, err
 		}
 		request.IsLast = len(remaining) == 0
-		if err := s.snapshotPacer.waitForTurn(s.ctx, len(request.Records), snapshotRate); err != nil {
+		if err := s.snapshotPacer.waitForRateLimit(s.ctx, len(request.Records), snapshotRate); err != nil {
 			return false, err
 		}
 	}

@@ -91,9 +91,9 @@ func (r *replica) makeRedirectError() *RedirectError {
 	return &RedirectError{Hints: []*pb.RangeLocation{r.store.makeLocation(&current)}, IsDiverged: current.isLeader && current.isDiverged}
 }
 
-// Locate returns the local replica of the range that contains key, or nil, and whether it leads and
+// LocateRange returns the local replica of the range that contains key, or nil, and whether it leads and
 // serves. The descriptor is shared and must not be modified.
-func (s *Store) Locate(key keys.RangeKey) (location *pb.RangeLocation, isLeader bool) {
+func (s *Store) LocateRange(key keys.RangeKey) (location *pb.RangeLocation, isLeader bool) {
 	for {
 		r := s.registry.findByKey(key)
 		if r == nil {

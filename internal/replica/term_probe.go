@@ -158,7 +158,7 @@ func (p *termProber) startProbe(r *replica, send func(*peer, *pb.TermProbe)) {
 	t.waiting, t.probed, t.voters = t.probed, t.waiting, t.voters[:0]
 	t.roundID, t.term, t.startTick, t.descriptor = p.lastRoundID, current.term, p.store.getTick(), current.descriptor
 	for _, listed := range t.descriptor.Replicas {
-		if recipient := p.store.getPeer(listed); recipient != nil && listed.Role != roleLearner && !recipient.isSilent() {
+		if recipient := p.store.getPeer(listed); recipient != nil && listed.Role != roleLearner && !recipient.isUnresponsive() {
 			send(recipient, &pb.TermProbe{RangeId: r.rangeID, ReplicaId: listed.ReplicaId, Term: t.term, RoundId: t.roundID})
 		}
 	}

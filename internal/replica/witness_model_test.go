@@ -100,7 +100,7 @@ func (n *simulatedNode) consultWitnesses() bool {
 		if history.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK && !s.isRolledBack {
 			panic(violation(fmt.Sprintf("range %x is suspended without a rollback", history.Range.RangeId)))
 		}
-		epoch, isAllowed := history.DecideResumption(Survey{HasMajority: isMajority, Conflicts: conflicts})
+		epoch, isAllowed := history.DecideResumption(WitnessAnswers{HasMajority: isMajority, Conflicts: conflicts})
 		if isAllowed && history.IsResumable() {
 			n.ResumeRange(&history, epoch, nil, nil)
 			hasWorked, s.isLastEraIntact = true, history.IsIntact

@@ -161,7 +161,7 @@ func (n *nodeState) getSchedulingDelay() time.Duration {
 	return clock.ConvertMicroseconds(n.status.Report.SchedulingDelayUs)
 }
 
-func (n *nodeState) isSilent() bool {
+func (n *nodeState) isUnresponsive() bool {
 	silence := clock.ConvertMicroseconds(n.status.SilenceUs - n.status.ControllerLostUs)
 	return silence > min(starvation.ExtendTimeout(maxSilence, n.getSchedulingDelay()), maxStarvedSilence)
 }
@@ -200,13 +200,13 @@ func scoreDisks(peers []*nodeState, now time.Duration) {
 func scoreHeartbeats(peers []*nodeState, controllerStoreID uint64, now time.Duration) {
 	var roundTrips []time.Duration
 	for _, n := range peers {
-		if !n.isSilent() && n.getRoundTrip() > 0 {
+		if !n.isUnresponsive() && n.getRoundTrip() > 0 {
 			roundTrips = append(roundTrips, n.getRoundTrip())
 		}
 	}
 	baseline := computeBaseline(roundTrips)
 	for _, n := range peers {
-		isAbnormal := n.isSilent() && (baseline < overloadedRoundTrip || n.silence.exclusion != nil)
+		isAbnormal := n.isUnresponsive() && (baseline < overloadedRoundTrip || n.silence.exclusion != nil)
 		n.silence.addSample(isAbnormal, clock.ConvertMicroseconds(n.status.SilenceUs), baseline, now)
 		switch {
 		case !n.hasNewReport:
@@ -249,7 +249,7 @@ func scoreProbes(peers []*nodeState, now time.Duration) {
 
 func selectObservers(peers []*nodeState, now time.Duration) (observers []*nodeState) {
 	for _, n := range peers {
-		if len(observers) < maxObserverCount && n.status.HasReported && !n.isSilent() && !n.isSuspect(now) && n.network.exclusion == nil {
+		if len(observers) < maxObserverCount && n.status.HasReported && !n.isUnresponsive() && !n.isSuspect(now) && n.network.exclusion == nil {
 			observers = append(observers, n)
 		}
 	}

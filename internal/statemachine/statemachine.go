@@ -35,9 +35,9 @@ type Machine interface {
 	// Machine is discarded afterward.
 	Split(batch *pebble.Batch, splitKey keys.RangeKey) error
 
-	// Optimize is called after each batch has been committed. It may rewrite the range's records
+	// OptimizeRecords is called after each batch has been committed. It may rewrite the range's records
 	// in db without changing their logical content, and must be cheap when there is nothing to do.
-	Optimize(db *pebble.DB) error
+	OptimizeRecords(db *pebble.DB) error
 }
 
 // View is a consistent state of one range. Its holder closes Iterator.

@@ -31,7 +31,7 @@ type scrubState struct {
 }
 
 func (d *disk) throttleMaintenance(ctx context.Context, size int64) error {
-	return d.scheduler.waitForTurn(ctx, priorityMaintenance, size)
+	return d.scheduler.waitForRateLimit(ctx, priorityMaintenance, size)
 }
 
 // reportError fails the disk after a device error, and logs other unexpected errors. A member whose

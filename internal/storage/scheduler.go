@@ -91,8 +91,8 @@ func (s *scheduler) finishRequest(level priority, size int) {
 	s.classes[level].queuedCost.Add(-int64(size + minRequestCost))
 }
 
-// waitForTurn delays a transfer of size bytes as far as higher priorities require.
-func (s *scheduler) waitForTurn(ctx context.Context, level priority, size int64) error {
+// waitForRateLimit delays a transfer of size bytes as far as higher priorities require.
+func (s *scheduler) waitForRateLimit(ctx context.Context, level priority, size int64) error {
 	s.recordActivity(level)
 	now, isContended := time.Since(s.origin), false
 	for higher := range level {
@@ -109,9 +109,9 @@ func (s *scheduler) waitForTurn(ctx context.Context, level priority, size int64)
 	return clock.WaitForDuration(ctx, start-now)
 }
 
-// runRead runs read in one of the priority's read slots, after waitForTurn, unless the deadline of label passes first.
+// runRead runs read in one of the priority's read slots, after waitForRateLimit, unless the deadline of label passes first.
 func (s *scheduler) runRead(ctx context.Context, level priority, label admission.Label, size int64, read func() error) error {
-	if err := s.waitForTurn(ctx, level, size); err != nil {
+	if err := s.waitForRateLimit(ctx, level, size); err != nil {
 		return err
 	}
 	slots := s.classes[level].readSlots

@@ -20,7 +20,7 @@ func TestLowerPriorityIsPacedOnlyWhileAHigherOneIsActive(t *testing.T) {
 			start := time.Now()
 			for range 48 {
 				s.recordActivity(competitor)
-				require.NoError(t, s.waitForTurn(context.Background(), level, 1<<20))
+				require.NoError(t, s.waitForRateLimit(context.Background(), level, 1<<20))
 			}
 			return time.Since(start)
 		}

@@ -71,7 +71,7 @@ func (*machine) Split(*pebble.Batch, keys.RangeKey) error { return nil }
 
 func (*machine) FinishEntry(*pebble.Batch) error { return nil }
 
-func (*machine) Optimize(*pebble.DB) error { return nil }
+func (*machine) OptimizeRecords(*pebble.DB) error { return nil }
 
 func makeResult(result *pb.SystemResult, rejection error) *pb.SystemResult {
 	if result == nil {

@@ -93,7 +93,7 @@ func (c *testCluster) openVolume(dataCount int, nodeIndexes ...int) *pb.Volume {
 	return record
 }
 
-func (c *testCluster) Control(_ context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+func (c *testCluster) CallController(_ context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isControllerDown {

@@ -164,7 +164,7 @@ func (f *shardFetch) getColumnSize() int64 { return int64(f.columnEnd - f.column
 func (f *shardFetch) admitHedge(waited time.Duration) bool {
 	return object.IsSmallChunk(f.getColumnSize()) || waited >= repairHedgeDelay ||
 		slices.ContainsFunc(f.calls, func(call *shardCall) bool { return !call.isAnswered && f.record.disks[call.slot].isNodeStalled() }) ||
-		f.client.readHedges.takeCredit(f.getColumnSize()*int64(f.record.Code.DataCount))
+		f.client.readHedges.takeTokens(f.getColumnSize()*int64(f.record.Code.DataCount))
 }
 
 func (f *shardFetch) getHedgeDelay() time.Duration {
@@ -199,7 +199,7 @@ func (f *shardFetch) runFetch(ctx context.Context) ([]buffer.Slice, error) {
 	for {
 		if pieces, err := f.assemblePieces(); pieces != nil || err != nil {
 			if size := f.getColumnSize(); !object.IsSmallChunk(size) {
-				f.client.readHedges.addCredit(size * int64(len(f.pieces)))
+				f.client.readHedges.addTokens(size * int64(len(f.pieces)))
 			}
 			return pieces, err
 		}

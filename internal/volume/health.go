@@ -121,9 +121,9 @@ type callCounter struct {
 // sampleSilence reports whether a call was waiting during the whole last tick and none finished.
 func (c *callCounter) sampleSilence() bool {
 	finished := c.finished.Load()
-	isSilent := finished == c.lastFinished && c.lastStarted > finished
+	isUnresponsive := finished == c.lastFinished && c.lastStarted > finished
 	c.lastStarted, c.lastFinished = c.started.Load(), finished
-	return isSilent
+	return isUnresponsive
 }
 
 func newHealthMonitor(client *rpc.Client, logger *slog.Logger, listOpenDisks func() []*diskHealth) *healthMonitor {

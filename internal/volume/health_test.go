@@ -60,13 +60,13 @@ func TestHangingMajorityDoesNotRaiseTheStallTimeout(t *testing.T) {
 }
 
 func TestHedgeBudgetIsRefilledByWrites(t *testing.T) {
-	budget := hedgeBudget{maxDebt: 1000}
-	budget.addCredit(1 << 40)
-	require.True(t, budget.takeCredit(1000))
-	require.False(t, budget.takeCredit(1))
-	budget.addCredit(100 * hedgeRatio)
-	require.False(t, budget.takeCredit(101))
-	require.True(t, budget.takeCredit(100))
+	budget := hedgeBudget{burstSize: 1000}
+	budget.addTokens(1 << 40)
+	require.True(t, budget.takeTokens(1000))
+	require.False(t, budget.takeTokens(1))
+	budget.addTokens(100 * hedgeRatio)
+	require.False(t, budget.takeTokens(101))
+	require.True(t, budget.takeTokens(100))
 }
 
 func TestStallTimeoutAllowsForTheStarvationOfTheNode(t *testing.T) {

@@ -3,33 +3,33 @@ package volume
 import "sync"
 
 const (
-	// maxWriteHedgeDebt allows for two failures that each affect every large chunk in flight.
-	maxWriteHedgeDebt = 2 * maxLargeWriteBytes
-	maxReadHedgeDebt  = 32 << 20
+	// maxWriteHedgeBurst allows for two failures that each affect every large chunk in flight.
+	maxWriteHedgeBurst = 2 * maxLargeWriteBytes
+	maxReadHedgeBurst  = 32 << 20
 	// hedgeRatio is the number of transferred bytes that pay for one hedged byte.
 	hedgeRatio = 16
 )
 
-// hedgeBudget bounds the bytes of second attempts, which would make busy disks busier.
+// hedgeBudget is a token bucket that bounds the bytes of second attempts, which would make busy disks busier.
 type hedgeBudget struct {
-	maxDebt int64
+	burstSize int64
 
-	mutex sync.Mutex
-	debt  int64
+	mutex       sync.Mutex
+	spentTokens int64
 }
 
-func (b *hedgeBudget) takeCredit(size int64) bool {
+func (b *hedgeBudget) takeTokens(size int64) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.debt+size > b.maxDebt {
+	if b.spentTokens+size > b.burstSize {
 		return false
 	}
-	b.debt += size
+	b.spentTokens += size
 	return true
 }
 
-func (b *hedgeBudget) addCredit(transferredSize int64) {
+func (b *hedgeBudget) addTokens(transferredSize int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.debt = max(0, b.debt-transferredSize/hedgeRatio)
+	b.spentTokens = max(0, b.spentTokens-transferredSize/hedgeRatio)
 }

@@ -16,7 +16,7 @@ const (
 	idleRefreshInterval   = 10 * time.Second
 	minRefreshInterval    = 20 * time.Millisecond
 	refreshTimeout        = 3 * time.Second
-	// rotationSize is how many bytes go to one volume before the next takes its turn, and how many
+	// rotationSize is how many bytes go to one volume before the next is used, and how many
 	// may be in flight to it before others are preferred. Consecutive small chunks thus share batches.
 	rotationSize = 4 << 20
 )
@@ -92,7 +92,7 @@ func (c *Client) refreshOpenVolumes() error {
 	ctx, cancel := context.WithTimeout(c.ctx, refreshTimeout)
 	defer cancel()
 	go c.cancelOnStall(ctx, cancel, stallCount)
-	response, err := c.options.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Volume{
+	response, err := c.options.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Volume{
 		Volume: &pb.VolumeControlRequest{Operation: &pb.VolumeControlRequest_GetOpenVolumes{GetOpenVolumes: request}},
 	}})
 	if err != nil {
@@ -180,8 +180,8 @@ func (v *openVolume) getTransferCost() int64 {
 }
 
 // chooseVolume returns the best usable volume that is not excluded, or nil. It prefers, in order:
-// no stalled node, no slow disk, no recovering node, a short queue, a local member, and the volume whose turn it is.
-func chooseVolume(volumes []*openVolume, turn int64, isExcluded func(*openVolume) bool) *openVolume {
+// no stalled node, no slow disk, no recovering node, a short queue, a local member, and round-robin order.
+func chooseVolume(volumes []*openVolume, rotation int64, isExcluded func(*openVolume) bool) *openVolume {
 	var storage [16]*openVolume
 	best, bestRank := storage[:0], [3]int64{}
 	for _, volume := range volumes {
@@ -206,5 +206,5 @@ func chooseVolume(volumes []*openVolume, turn int64, isExcluded func(*openVolume
 	if len(best) == 0 {
 		return nil
 	}
-	return best[turn%int64(len(best))]
+	return best[rotation%int64(len(best))]
 }

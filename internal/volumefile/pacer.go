@@ -22,8 +22,8 @@ const (
 // writePacer shares a slow disk between large writes and client reads. A cold read is a chain of up to
 // six dependent operations, and each would otherwise wait behind two whole batches; see journal/hard-disks.md.
 type writePacer struct {
-	// turn is held by the one large write in progress on a slow disk.
-	turn chan struct{}
+	// semaphore is held by the one large write in progress on a slow disk.
+	semaphore chan struct{}
 	// readCount counts the client reads in progress.
 	readCount atomic.Int64
 	// mebibyteTime is the moving average of the time that writing one MiB takes.
@@ -67,8 +67,8 @@ func (f pacedFile) WriteAt(segments [][]byte, offset int64) error {
 	if !f.pacer.isSlow() {
 		return f.writeMeasured(segments, offset, size)
 	}
-	f.pacer.turn <- struct{}{}
-	defer func() { <-f.pacer.turn }()
+	f.pacer.semaphore <- struct{}{}
+	defer func() { <-f.pacer.semaphore }()
 	for pieceCount := (size + pacedWriteSize/2) / pacedWriteSize; size > 0; pieceCount-- {
 		pieceSize := alignUp(size / max(pieceCount, 1))
 		var piece [][]byte

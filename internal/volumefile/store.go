@@ -85,7 +85,7 @@ func Open(options Options) (*Store, error) {
 		options: options, openedAt: time.Now(), spareGroups: make(chan *commitGroup, maxSpareGroups),
 		members: map[uint64]*Member{}, loaded: map[*Member]struct{}{},
 	}
-	s.pacer.turn = make(chan struct{}, 1)
+	s.pacer.semaphore = make(chan struct{}, 1)
 	for slot := range commitSlotCount {
 		s.commitSlots.releaseSlot(slot)
 	}

@@ -17,8 +17,8 @@ type Throttle struct {
 	nextStep time.Time
 }
 
-// WaitForTurn returns when the next step may run, or with the error of ctx.
-func (t *Throttle) WaitForTurn(ctx context.Context) error {
+// WaitForRateLimit returns when the next step may run, or with the error of ctx.
+func (t *Throttle) WaitForRateLimit(ctx context.Context) error {
 	if earliest := time.Now().Add(-burstCount * t.Interval); t.nextStep.Before(earliest) {
 		t.nextStep = earliest
 	}

@@ -94,7 +94,7 @@ func listFileClasses() []fileClass {
 	}
 }
 
-// unreadPatterns match the files whose content no later start reads: temporary files, and what a node has set aside.
+// unreadPatterns match the files whose content no later start reads: temporary files, and what a node has quarantined.
 var unreadPatterns = map[role]*regexp.Regexp{
 	roleMetadata: regexp.MustCompile(`^(snapshots/.*|corrupt-[^/]+/.*|contacts\.new|pebble/CORRUPT|pebble/temporary\.\d+\.dbtmp)$`),
 	roleStorage:  regexp.MustCompile(`\.(new|rewrite|unreadable|former-\w+)$`),

@@ -86,7 +86,7 @@ func runNode(encodedConfig string, logger *slog.Logger) (err error) {
 	context.AfterFunc(ctx, func() {
 		drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
 		defer cancel()
-		if err := running.Drain(drainContext); err != nil {
+		if err := running.DrainRequests(drainContext); err != nil {
 			logger.Warn("node stops without a complete handover", "error", err)
 		}
 		stopped <- running.Close()

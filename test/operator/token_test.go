@@ -42,7 +42,7 @@ func TestAdminTokenReadsButChangesNothing(t *testing.T) {
 		{Operation: &pb.ControlRequest_Heartbeat{Heartbeat: &pb.Heartbeat{}}},
 		{Operation: &pb.ControlRequest_ChangeAccessKey{ChangeAccessKey: &pb.AccessKeyChange{}}},
 	} {
-		_, err := client.Control(t.Context(), request)
+		_, err := client.CallController(t.Context(), request)
 		require.ErrorContains(t, err, "403")
 	}
 	_, err = client.QuerySystem(t.Context(), nil, &pb.SystemQuery{Operation: &pb.SystemQuery_GetWrappedClusterKey{GetWrappedClusterKey: &pb.Empty{}}})

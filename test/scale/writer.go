@@ -68,7 +68,7 @@ func newWriter(ctx context.Context, client *admin.Client, dataset Dataset) (*wri
 
 func (w *writer) refreshTime(ctx context.Context) error {
 	requestedAt := time.Now()
-	response, err := w.client.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetStatus{GetStatus: &pb.Empty{}}})
+	response, err := w.client.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_GetStatus{GetStatus: &pb.Empty{}}})
 	if err == nil {
 		w.time.Store(&timeSample{response.Status.Time, requestedAt})
 	}

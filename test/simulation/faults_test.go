@@ -166,7 +166,7 @@ func (s *simulation) decommissionNodes() {
 	restarted := selectOne(s.random, s.listMachines()...)
 	ctx, cancel := context.WithTimeout(s.Context(), time.Second)
 	defer cancel()
-	s.logEvent("drain and restart %s: %v", restarted, restarted.node.Drain(ctx))
+	s.logEvent("drain and restart %s: %v", restarted, restarted.node.DrainRequests(ctx))
 	require.NoError(s, restarted.stopNode())
 	s.startMachines(restarted)
 	s.holdFault()
@@ -188,7 +188,7 @@ func (s *simulation) changeRanges(ctx context.Context, random *rand.Rand, listin
 }
 
 func (s *simulation) changeRange(ctx context.Context, random *rand.Rand, splitKey keys.RangeKey) (isChanged bool) {
-	response, err := s.admin.Metadata.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListRanges{
+	response, err := s.admin.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListRanges{
 		ListRanges: &pb.ListRanges{Key: keys.MakeSystemKey()}}})
 	if err != nil || len(response.RangeReports) == 0 {
 		return false

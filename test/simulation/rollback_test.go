@@ -142,7 +142,7 @@ func (r *rollback) requireRefusal(read history.Request) {
 }
 
 func (r *rollback) listRangeMachines(key keys.RangeKey) []*machine {
-	response, err := r.admin.Metadata.Control(r.Context(), &pb.ControlRequest{Operation: &pb.ControlRequest_LookupRanges{
+	response, err := r.admin.Metadata.CallController(r.Context(), &pb.ControlRequest{Operation: &pb.ControlRequest_LookupRanges{
 		LookupRanges: &pb.LookupRanges{Key: key, Limit: 1}}})
 	require.NoError(r, err)
 	return slices.DeleteFunc(slices.Clone(r.metadataMachines), func(m *machine) bool {
@@ -382,7 +382,7 @@ func TestUnwitnessedRollbackReusesNoIDAndErasesNoByte(t *testing.T) {
 	require.NoError(t, r.admin.Metadata.ScanVolumes(t.Context(), 0, func(volume *pb.Volume) { lastCopiedID = volume.Id }))
 	r.startMachines(r.storageMachines...)
 	forgotten := r.putVersion()
-	shardCount, volumeIDs := r.surveyStorage()
+	shardCount, volumeIDs := r.countShards()
 	lastForgottenID := slices.Max(volumeIDs)
 	r.stopMachines(r.metadataMachines...)
 	// The planner opens volumes before it has listed the members on the disks.
@@ -397,7 +397,7 @@ func TestUnwitnessedRollbackReusesNoIDAndErasesNoByte(t *testing.T) {
 	require.GreaterOrEqual(t, added[0].Id, lastForgottenID)
 	require.Empty(t, added[0].Members, "the first new record is a tombstone, above which the planner allocates")
 	r.network.blockedMethod.Store(0)
-	laterShardCount, _ := r.surveyStorage()
+	laterShardCount, _ := r.countShards()
 	require.Equal(t, 2*shardCount, laterShardCount)
 }
 
@@ -408,16 +408,16 @@ func TestUnwitnessedVersionInARecordedVolumeIsNotSwept(t *testing.T) {
 	r.waitForSettledVolumes()
 	images := r.copyDisks(r.metadataMachines...)
 	r.putVersion()
-	shardCount, _ := r.surveyStorage()
+	shardCount, _ := r.countShards()
 	r.stopMachines(r.listMachines()...)
 	r.network.blockedMethod.Store(0)
 	swapDisks(r.metadataMachines, images)
 	r.startMachines(r.listMachines()...)
 
 	r.waitUntilHealthy()
-	_, volumeIDs := r.surveyStorage()
+	_, volumeIDs := r.countShards()
 	r.waitUntilSwept(volumeIDs)
-	laterShardCount, _ := r.surveyStorage()
+	laterShardCount, _ := r.countShards()
 	require.Equal(t, shardCount, laterShardCount)
 }
 
@@ -439,8 +439,8 @@ func (r *rollback) waitForSettledVolumes() {
 	}
 }
 
-// surveyStorage returns the number of shards on all disks, and the volumes that have any.
-func (r *rollback) surveyStorage() (shardCount uint64, volumeIDs []uint64) {
+// countShards returns the number of shards on all disks, and the volumes that have any.
+func (r *rollback) countShards() (shardCount uint64, volumeIDs []uint64) {
 	status := r.waitUntilHealthy()
 	for _, node := range status.Cluster.Nodes {
 		if node.Report.Role != pb.NodeRole_NODE_ROLE_STORAGE {
@@ -504,7 +504,7 @@ func TestPowerLossQuarantinesOnlyUnsettledWrites(t *testing.T) {
 	for range 2 {
 		r.stopMachines(r.listMachines()...)
 		r.startMachines(r.listMachines()...)
-		_, volumeIDs := r.surveyStorage()
+		_, volumeIDs := r.countShards()
 		r.waitUntilSwept(volumeIDs)
 		r.waitUntil(func() error {
 			// A write that is retried without the stopped node leaves its chunk in several volumes.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slotset"
 )
 
 const (
@@ -368,7 +369,7 @@ func (p *Planner) finishOpening(open *openVolume, record *pb.Volume, bootIDs []u
 	p.poolChanged = make(chan struct{})
 	if err == nil {
 		v := p.applyRecord(record)
-		v.markCompared(^slotSet(0), open.disks, bootIDs)
+		v.markCompared(^slotset.Set(0), open.disks, bootIDs)
 		v.sweepAt = p.now + time.Duration(p.settings.CommitFloorUs)*time.Microsecond
 		if !slices.Equal(getBootIDs(open.disks), bootIDs) {
 			p.closeVolume(v.id, 0)
@@ -400,12 +401,12 @@ func getBootIDs(disks []*disk) []uint64 {
 }
 
 // markCompared records that slots were complete on disks during the boots bootIDs.
-func (v *volume) markCompared(slots slotSet, disks []*disk, bootIDs []uint64) {
+func (v *volume) markCompared(slots slotset.Set, disks []*disk, bootIDs []uint64) {
 	v.setUncompared(v.uncompared &^ (slots & v.getUnchangedSlots(disks, bootIDs)))
 }
 
 // getUnchangedSlots returns the slots that are still on disks, in the boots bootIDs.
-func (v *volume) getUnchangedSlots(disks []*disk, bootIDs []uint64) (slots slotSet) {
+func (v *volume) getUnchangedSlots(disks []*disk, bootIDs []uint64) (slots slotset.Set) {
 	for slot, d := range disks {
 		if d != nil && slot < len(v.disks) && d == v.disks[slot] && d.bootID == bootIDs[slot] {
 			slots |= 1 << slot

@@ -1,6 +1,9 @@
 package volumeplanner
 
-import "github.com/rangestore/rangestore/internal/pb"
+import (
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slotset"
+)
 
 // volumeRisk is one volume's term of riskTotals.
 type volumeRisk struct {
@@ -17,9 +20,9 @@ type riskTotals struct {
 	degradedBytes int64
 }
 
-func (t *riskTotals) updateVolume(v *volume, usable slotSet) {
+func (t *riskTotals) updateVolume(v *volume, usable slotset.Set) {
 	t.addRisk(v.risk, -1)
-	v.risk = volumeRisk{isCounted: len(v.disks) > 0, spareCount: uint8(max(0, usable.getCount()-int(v.dataCount)))}
+	v.risk = volumeRisk{isCounted: len(v.disks) > 0, spareCount: uint8(max(0, usable.GetCount()-int(v.dataCount)))}
 	if v.isDegraded {
 		v.risk.degradedBytes = v.estimateMemberSize() * int64(v.dataCount)
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/slotset"
 )
 
 const (
@@ -56,19 +58,19 @@ type action struct {
 	dueAt time.Duration
 }
 
-func (v *volume) getUsableSlots() slotSet {
+func (v *volume) getUsableSlots() slotset.Set {
 	return v.getSlotsIn(conditionOnline) &^ v.uncompared &^ v.damaged
 }
 
 // evaluateVolume updates the health of v, and queues it if it needs a task.
 func (p *Planner) evaluateVolume(v *volume) {
 	usable := v.getUsableSlots()
-	setCountedFlag(&v.isDegraded, &p.degradedCount, usable.getCount() < len(v.disks))
+	setCountedFlag(&v.isDegraded, &p.degradedCount, usable.GetCount() < len(v.disks))
 	p.risks.updateVolume(v, usable)
 	p.evaluatePlacement(v)
 	// A member that is damaged or not yet compared still serves reads.
 	readable := v.getSlotsIn(conditionOnline) | v.getSlotsIn(conditionUnknown)
-	setCountedFlag(&v.isUnavailable, &p.unavailableCount, readable.getCount() < int(v.dataCount))
+	setCountedFlag(&v.isUnavailable, &p.unavailableCount, readable.GetCount() < int(v.dataCount))
 	if cancel := p.sweepCancels[v]; cancel != nil && p.planAction(v).priority > priorityMove {
 		cancel()
 	}
@@ -134,14 +136,14 @@ func (p *Planner) listRepairs(v *volume) []action {
 	if !v.isSealed || online == 0 || v.getSlotsIn(conditionUnknown) != 0 {
 		return nil
 	}
-	spareCount := online.getCount() - int(v.dataCount)
+	spareCount := online.GetCount() - int(v.dataCount)
 	level := priorityHighestRepair - priority(min(max(spareCount, 0), int(priorityHighestRepair-priorityLowestRepair)))
 	var repairs []action
 	incomplete := v.uncompared | v.damaged
 	if v.getOfflineSlots() != 0 {
 		incomplete = v.uncompared&^v.provisional | v.damaged
 	}
-	for slot := range (online & incomplete).listSlots() {
+	for slot := range (online & incomplete).ListSlots() {
 		if v.disks[slot].inspection != inspectionPending {
 			repairs = append(repairs, action{kind: actionHeal, priority: level, slot: slot, target: v.disks[slot]})
 		}
@@ -156,13 +158,13 @@ func (p *Planner) listRepairs(v *volume) []action {
 	}
 	replaced |= online & (v.uncompared | v.damaged) & v.unhealable
 	// Lost and vacant slots come first: an offline member may return.
-	for _, slots := range []slotSet{replaced &^ v.getOfflineSlots(), replaced & v.getOfflineSlots()} {
-		for slot := range slots.listSlots() {
+	for _, slots := range []slotset.Set{replaced &^ v.getOfflineSlots(), replaced & v.getOfflineSlots()} {
+		for slot := range slots.ListSlots() {
 			repairs = append(repairs, action{kind: actionReplace, priority: level, slot: slot})
 		}
 	}
 	evacuated := v.selectSlots((*disk).isEvacuating)
-	for slot := range (evacuated &^ replaced).listSlots() {
+	for slot := range (evacuated &^ replaced).ListSlots() {
 		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: slot})
 	}
 	if v.isMisplaced && len(repairs) == 0 {
@@ -217,7 +219,7 @@ func (p *Planner) dispatchVolume(v *volume) {
 		p.startSeal(v)
 		return
 	case actionSweep:
-		online := slices.Collect(v.getSlotsIn(conditionOnline).listSlots())
+		online := slices.Collect(v.getSlotsIn(conditionOnline).ListSlots())
 		next.target = v.disks[online[v.id%uint64(len(online))]]
 	case actionReplace:
 		if next.target == nil {

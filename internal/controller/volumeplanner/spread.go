@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/controller/failuredomain"
+	"github.com/rangestore/rangestore/internal/slotset"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
@@ -75,7 +76,7 @@ func (n *node) hasDeclaredDomain() bool { return n.failureDomain != n.address }
 func (v *volume) getDomainLimit() int { return len(v.disks) - int(v.dataCount) }
 
 // getExcessSlots returns the slots in the domains that hold more members than v can lose.
-func (v *volume) getExcessSlots() slotSet {
+func (v *volume) getExcessSlots() slotset.Set {
 	return v.selectSlots(func(d *disk) bool {
 		if !d.isPresent() {
 			return false
@@ -96,7 +97,7 @@ func addHolders(counts failuredomain.Counts, v *volume, isAdded func(*disk) bool
 	if slots != 0 {
 		counts = maps.Clone(counts)
 	}
-	for slot := range slots.listSlots() {
+	for slot := range slots.ListSlots() {
 		counts[v.disks[slot].node.failureDomain]++
 	}
 	return counts
@@ -112,7 +113,7 @@ func (p *Planner) evaluatePlacement(v *volume) {
 // chooseExcessSlot returns the slot that a misplaced volume gives up next: the one on the fullest node.
 func (v *volume) chooseExcessSlot() int {
 	chosen := -1
-	for slot := range v.getExcessSlots().listSlots() {
+	for slot := range v.getExcessSlots().ListSlots() {
 		if chosen < 0 || v.disks[slot].node.relativeFill > v.disks[chosen].node.relativeFill {
 			chosen = slot
 		}

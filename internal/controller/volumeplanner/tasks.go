@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slotset"
 )
 
 // failedSweepDelay is the time between attempts to sweep a volume.
@@ -50,7 +51,7 @@ func (p *Planner) startSeal(v *volume) {
 	p.startTask(func(ctx context.Context) func() {
 		var group sync.WaitGroup
 		infos, memberErrors := make([]*pb.MemberInfo, len(record.Members)), make([]error, len(record.Members))
-		for slot := range online.listSlots() {
+		for slot := range online.ListSlots() {
 			group.Go(func() {
 				member := record.Members[slot]
 				infos[slot], memberErrors[slot] = p.storage.SealMember(ctx, member.Address, &pb.MemberID{DiskId: member.DiskId, VolumeId: record.Id})
@@ -90,7 +91,7 @@ func (p *Planner) startRepair(v *volume, next action) {
 		OfflineSlots:    uint64(v.getOfflineSlots()),
 		CompleteBootIds: make([]uint64, len(v.disks)),
 	}
-	for slot := range v.getUsableSlots().listSlots() {
+	for slot := range v.getUsableSlots().ListSlots() {
 		request.CompleteBootIds[slot] = v.disks[slot].bootID
 	}
 	disks := slices.Clone(v.disks)
@@ -120,14 +121,14 @@ func (p *Planner) startRepair(v *volume, next action) {
 				p.repairedBytes += result.WrittenBytes
 				p.recordSkippedChunks(v, next.slot, result.SkippedCause)
 				if result.UnreachableSlots == 0 {
-					v.markCompared(slotSet(result.CompleteSlots), disks, bootIDs)
+					v.markCompared(slotset.Set(result.CompleteSlots), disks, bootIDs)
 				} else {
-					v.provisional |= v.uncompared & slotSet(result.CompleteSlots) & v.getUnchangedSlots(disks, bootIDs)
+					v.provisional |= v.uncompared & slotset.Set(result.CompleteSlots) & v.getUnchangedSlots(disks, bootIDs)
 				}
 				if silent := result.UnreachableSlots &^ request.OfflineSlots; silent == 0 {
 					p.clearFailure(v)
 				} else {
-					p.recordFailure(v, fmt.Sprintf("slots %v did not answer %s", slices.Collect(slotSet(silent).listSlots()), target.node.address))
+					p.recordFailure(v, fmt.Sprintf("slots %v did not answer %s", slices.Collect(slotset.Set(silent).ListSlots()), target.node.address))
 				}
 				v.damaged &^= 1 << next.slot
 				v.unhealable &^= 1 << next.slot

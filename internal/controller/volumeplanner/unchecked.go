@@ -44,7 +44,7 @@ func (p *Planner) startRelease(v *volume, member staleMember) {
 // needsUncheckedMember reports whether the degraded volume v may be waiting for shards that only d has.
 func (p *Planner) needsUncheckedMember(v *volume, d *disk) bool {
 	_, hasSkippedChunks := p.skippedChunks[v]
-	return hasSkippedChunks && v.getSlotsIn(conditionOnline).getCount() == len(v.disks) && slices.Contains(p.uncheckedDisks[v], d)
+	return hasSkippedChunks && v.getSlotsIn(conditionOnline).GetCount() == len(v.disks) && slices.Contains(p.uncheckedDisks[v], d)
 }
 
 // countPendingChecks returns the number of unchecked members on the online disks of n whose shards are not copied yet.

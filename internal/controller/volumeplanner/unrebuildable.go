@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/slotset"
 )
 
 // skippedChunks describes a volume whose repair has finished without some chunks. The members in slots stay
 // uncompared. Their heals take turns, one per delay and after all other repairs, so that they hold up none.
 type skippedChunks struct {
-	slots    slotSet
+	slots    slotset.Set
 	lastSlot int
 	cause    string
 	delay    time.Duration

@@ -1,28 +1,12 @@
 package volumeplanner
 
 import (
-	"iter"
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slotset"
 )
-
-// slotSet has bit i set for member i of a volume.
-type slotSet uint64
-
-func (s slotSet) getCount() int { return bits.OnesCount64(uint64(s)) }
-
-func (s slotSet) listSlots() iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for remaining := s; remaining != 0; remaining &= remaining - 1 {
-			if !yield(bits.TrailingZeros64(uint64(remaining))) {
-				return
-			}
-		}
-	}
-}
 
 // volume is the compact form of a record, with the planner's knowledge of its members.
 type volume struct {
@@ -42,12 +26,12 @@ type volume struct {
 	// queuedPriority is the highest priority at which the volume is in the scheduler's queue.
 	queuedPriority priority
 
-	uncompared, damaged slotSet
+	uncompared, damaged slotset.Set
 	// provisional members are uncompared, but equal to the union of the members that answered. If those
 	// were all old disks, the union lacks chunks, so the comparison is repeated once no member is offline.
-	provisional slotSet
+	provisional slotset.Set
 	// unhealable members have failed to take rebuilt shards, so they may move instead.
-	unhealable slotSet
+	unhealable slotset.Set
 	// memberSize is the last known number of bytes in one member.
 	memberSize int64
 	// partialTarget holds the shards that a failed repair has already rebuilt.
@@ -60,7 +44,7 @@ type volume struct {
 	retryAt, repairedAt, sweepAt, timerAt time.Duration
 }
 
-func (v *volume) selectSlots(isSelected func(*disk) bool) (slots slotSet) {
+func (v *volume) selectSlots(isSelected func(*disk) bool) (slots slotset.Set) {
 	for slot, d := range v.disks {
 		if isSelected(d) {
 			slots |= 1 << slot
@@ -69,25 +53,25 @@ func (v *volume) selectSlots(isSelected func(*disk) bool) (slots slotSet) {
 	return slots
 }
 
-func (v *volume) getSlotsOn(target *disk) slotSet {
+func (v *volume) getSlotsOn(target *disk) slotset.Set {
 	return v.selectSlots(func(d *disk) bool { return d == target })
 }
 
-func (v *volume) getSlotsIn(expected condition) slotSet {
+func (v *volume) getSlotsIn(expected condition) slotset.Set {
 	return v.selectSlots(func(d *disk) bool { return d != nil && d.condition == expected })
 }
 
-func (v *volume) getOfflineSlots() slotSet {
+func (v *volume) getOfflineSlots() slotset.Set {
 	return v.getSlotsIn(conditionOffline) | v.getSlotsIn(conditionOverdue)
 }
 
 // setUncompared keeps disk.uncomparedCount in step with v.uncompared.
-func (v *volume) setUncompared(slots slotSet) {
+func (v *volume) setUncompared(slots slotset.Set) {
 	slots &^= v.getSlotsOn(nil)
-	for slot := range (v.uncompared &^ slots).listSlots() {
+	for slot := range (v.uncompared &^ slots).ListSlots() {
 		v.disks[slot].uncomparedCount--
 	}
-	for slot := range (slots &^ v.uncompared).listSlots() {
+	for slot := range (slots &^ v.uncompared).ListSlots() {
 		v.disks[slot].uncomparedCount++
 	}
 	v.uncompared = slots

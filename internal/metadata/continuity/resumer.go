@@ -42,9 +42,9 @@ type resumer struct {
 	checkedAt   time.Time
 }
 
-// survey is what the witnesses have answered.
-type survey struct {
-	replica.Survey
+// answerSet is what the witnesses have answered.
+type answerSet struct {
+	replica.WitnessAnswers
 	answerCount     int
 	highestVolumeID uint64
 	// silentAddresses were asked and have not answered.
@@ -81,13 +81,13 @@ func (r *resumer) resumeRanges(ctx context.Context, waiting []replica.RangeHisto
 	if err != nil {
 		return err
 	}
-	answers := r.surveyWitnesses(ctx, list, waiting)
+	answers := r.collectWitnessAnswers(ctx, list, waiting)
 	if !waiting[0].Override.GetAcceptLoss() {
 		r.reportConflicts(answers.Conflicts)
 	}
 	for index := range waiting {
 		history := &waiting[index]
-		epoch, isAllowed := history.DecideResumption(answers.Survey)
+		epoch, isAllowed := history.DecideResumption(answers.WitnessAnswers)
 		if !isAllowed {
 			err = fmt.Errorf("%d of %d storage nodes answer, with %d conflicts; silent: %v", answers.answerCount, len(list.GetWitnesses()),
 				len(answers.Conflicts), answers.silentAddresses[:min(len(answers.silentAddresses), witness.MaxCount)])
@@ -120,13 +120,13 @@ func (r *resumer) readNodes(ctx context.Context, system *replica.RangeHistory) (
 	return nodes, errors.Join(err, view.Iterator.Close())
 }
 
-// surveyWitnesses asks the nodes that receive marks. If most of them are down, a majority of all nodes decides.
-func (w *Worker) surveyWitnesses(ctx context.Context, list *pb.WitnessList, histories []replica.RangeHistory) *survey {
+// collectWitnessAnswers asks the nodes that receive marks. If most of them are down, a majority of all nodes decides.
+func (w *Worker) collectWitnessAnswers(ctx context.Context, list *pb.WitnessList, histories []replica.RangeHistory) *answerSet {
 	claims := make([]*pb.Claim, len(histories))
 	for index := range histories {
 		claims[index] = histories[index].MakeClaim()
 	}
-	addresses, answers := listAddresses(list.GetWitnesses()), &survey{}
+	addresses, answers := listAddresses(list.GetWitnesses()), &answerSet{}
 	firstCount := min(len(addresses), witness.MaxCount)
 	answers.HasMajority = len(addresses) == 0 || w.askWitnesses(ctx, addresses[:firstCount], claims, firstCount/2+1, answers) ||
 		w.askWitnesses(ctx, addresses[firstCount:], claims, len(addresses)/2+1, answers)
@@ -136,7 +136,7 @@ func (w *Worker) surveyWitnesses(ctx context.Context, list *pb.WitnessList, hist
 }
 
 // askWitnesses adds the answers of addresses to answers, and reports whether that has requiredCount of them.
-func (w *Worker) askWitnesses(ctx context.Context, addresses []string, claims []*pb.Claim, requiredCount int, answers *survey) bool {
+func (w *Worker) askWitnesses(ctx context.Context, addresses []string, claims []*pb.Claim, requiredCount int, answers *answerSet) bool {
 	var mutex sync.Mutex
 	responses := callWitnesses(ctx, addresses, requiredCount-answers.answerCount, func(ctx context.Context, address string) (uint64, error) {
 		// An incomplete answer may have conflicts too.

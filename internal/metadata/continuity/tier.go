@@ -74,8 +74,8 @@ func (w *Worker) checkLocalRanges(ctx context.Context, list *pb.WitnessList) (*p
 	if len(waiting) == 0 {
 		return check, nil
 	}
-	// A survey without a majority may still have found a conflict.
-	answers := w.surveyWitnesses(ctx, list, waiting)
+	// A minority of the witnesses may still have reported a conflict.
+	answers := w.collectWitnessAnswers(ctx, list, waiting)
 	for _, mark := range answers.Conflicts {
 		mark.BlocksSystemRange, check.IsRolledBack = true, true
 	}

@@ -45,7 +45,7 @@ type Cluster interface {
 
 // Controller is the part of *metadataclient.Client that the worker uses.
 type Controller interface {
-	Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
+	CallController(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error)
 }
 
 // Options are the dependencies of a Worker.
@@ -153,6 +153,6 @@ func (w *Worker) submitClaims(ctx context.Context, address string, claims []*pb.
 func (w *Worker) fetchWitnesses(ctx context.Context, limit uint32) (*pb.WitnessList, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := w.Controller.Control(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListWitnesses{ListWitnesses: limit}})
+	response, err := w.Controller.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ListWitnesses{ListWitnesses: limit}})
 	return response.GetWitnesses(), err
 }

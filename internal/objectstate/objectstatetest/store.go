@@ -135,7 +135,7 @@ func (s *Store) ApplyBatch(requests ...Request) [][]byte {
 		s.mutex.Lock()
 		r.state = r.machine.EncodeState()
 		s.mutex.Unlock()
-		require.NoError(s.t, r.machine.Optimize(s.DB))
+		require.NoError(s.t, r.machine.OptimizeRecords(s.DB))
 	}
 	return results
 }

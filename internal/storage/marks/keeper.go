@@ -172,7 +172,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-k.changed:
-			_ = throttle.WaitForTurn(ctx) // The marks are written even if ctx has ended.
+			_ = throttle.WaitForRateLimit(ctx) // The marks are written even if ctx has ended.
 			if k.writeMarks(false); syncDue == nil {
 				syncDue = time.After(syncInterval)
 			}

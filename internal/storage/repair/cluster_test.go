@@ -234,7 +234,7 @@ func (c *cluster) startNode(index int) {
 // readOnlyMetadata is for volume clients that never write.
 type readOnlyMetadata struct{ *metadata }
 
-func (readOnlyMetadata) Control(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error) {
+func (readOnlyMetadata) CallController(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error) {
 	return nil, object.ServiceUnavailable
 }
 

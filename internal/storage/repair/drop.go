@@ -53,8 +53,8 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 	}
 	if info.GetShardCount() > 0 || info.GetIsDamaged() {
 		// Shards are surplus only if a complete set of other members exists. A missing record proves nothing.
-		members := w.surveyMembers(ctx, record, 0, rpc.GetMember)
-		if count := members.present.getCount(); count == 0 || count < len(record.Members) {
+		members := w.collectMemberStatuses(ctx, record, 0, rpc.GetMember)
+		if count := members.present.GetCount(); count == 0 || count < len(record.Members) {
 			return nil, object.NewError(object.ServiceUnavailable, "keeping %d shards of volume %d on disk %x: %d of its %d recorded members answer",
 				info.ShardCount, record.Id, member.DiskId, count, len(record.Members))
 		}

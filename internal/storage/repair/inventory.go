@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/slotset"
 )
 
 const (
@@ -25,22 +25,16 @@ const (
 	maxPageSize = 4096
 )
 
-// slotSet has bit i set for member i of a volume.
-type slotSet uint64
-
-func (s slotSet) getCount() int         { return bits.OnesCount64(uint64(s)) }
-func (s slotSet) hasSlot(slot int) bool { return s&(1<<slot) != 0 }
-
-// survey is what the members of a volume answered. A vacant slot is in none of the sets.
-type survey struct {
+// memberStatusSet is what the members of a volume answered. A vacant slot is in none of the sets.
+type memberStatusSet struct {
 	record *pb.Volume
 	// infos has an entry for each slot in present.
 	infos   []*pb.MemberInfo
-	present slotSet
+	present slotset.Set
 	// lost members certainly have no shards of their slot: their node answered that it lacks them.
-	lost slotSet
+	lost slotset.Set
 	// unreachable members may hold any shard.
-	unreachable slotSet
+	unreachable slotset.Set
 }
 
 func getMemberID(record *pb.Volume, slot int) *pb.MemberID {
@@ -53,15 +47,15 @@ func holdsSlot(record *pb.Volume, slot int, info *pb.MemberInfo) bool {
 	return record.Code.GetDataCount() == 1 || int(info.Slot) == slot
 }
 
-// surveyMembers calls method, SealMember or GetMember, on every member that is not in offline.
-func (w *Worker) surveyMembers(ctx context.Context, record *pb.Volume, offline slotSet, method rpc.Method[*pb.MemberID, *pb.MemberInfo]) *survey {
+// collectMemberStatuses calls method, SealMember or GetMember, on every member that is not in offline.
+func (w *Worker) collectMemberStatuses(ctx context.Context, record *pb.Volume, offline slotset.Set, method rpc.Method[*pb.MemberID, *pb.MemberInfo]) *memberStatusSet {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	result := &survey{record: record, infos: make([]*pb.MemberInfo, len(record.Members))}
+	result := &memberStatusSet{record: record, infos: make([]*pb.MemberInfo, len(record.Members))}
 	memberErrors := make([]error, len(record.Members))
 	var group sync.WaitGroup
 	for slot, member := range record.Members {
-		if member.DiskId != 0 && !offline.hasSlot(slot) {
+		if member.DiskId != 0 && !offline.HasSlot(slot) {
 			group.Go(func() {
 				id := getMemberID(record, slot)
 				info, err := method.Call(ctx, w.options.Client, member.Address, id)
@@ -78,7 +72,7 @@ func (w *Worker) surveyMembers(ctx context.Context, record *pb.Volume, offline s
 		case record.Members[slot].DiskId == 0:
 		case errors.Is(err, object.NoSuchDisk), errors.Is(err, object.NoSuchMember):
 			result.lost |= 1 << slot
-		case err != nil || offline.hasSlot(slot):
+		case err != nil || offline.HasSlot(slot):
 			result.unreachable |= 1 << slot
 		case !holdsSlot(record, slot, result.infos[slot]):
 			result.lost |= 1 << slot
@@ -89,7 +83,7 @@ func (w *Worker) surveyMembers(ctx context.Context, record *pb.Volume, offline s
 	return result
 }
 
-func (s *survey) getMemberSize() (size int64) {
+func (s *memberStatusSet) getMemberSize() (size int64) {
 	for _, info := range s.infos {
 		size = max(size, info.GetStoredBytes())
 	}
@@ -118,10 +112,10 @@ func newCursor(address string, member *pb.MemberID, info *pb.MemberInfo) *cursor
 }
 
 // openCursors returns a cursor for each present member, and nil for the other slots.
-func (s *survey) openCursors() []*cursor {
+func (s *memberStatusSet) openCursors() []*cursor {
 	cursors := make([]*cursor, len(s.infos))
 	for slot, member := range s.record.Members {
-		if s.present.hasSlot(slot) {
+		if s.present.HasSlot(slot) {
 			cursors[slot] = newCursor(member.Address, getMemberID(s.record, slot), s.infos[slot])
 		}
 	}
@@ -158,7 +152,7 @@ func compareChunks(a, b *pb.ChunkReference) int {
 type listedChunk struct {
 	// header has no owner if every stored copy of it is unreadable.
 	header          *pb.ShardHeader
-	present, intact slotSet
+	present, intact slotset.Set
 	// isUnacknowledged means that a complete member lacks the chunk. If that member is
 	// sealed, the chunk is either deleted already or can never be committed.
 	isUnacknowledged bool

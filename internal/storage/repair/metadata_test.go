@@ -88,7 +88,7 @@ func (m *metadata) ScanVolumes(_ context.Context, _ uint64, visit func(*pb.Volum
 	return nil
 }
 
-func (m *metadata) Control(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+func (m *metadata) CallController(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
 	response, err := m.control(ctx, request.GetVolume())
 	return &pb.ControlResponse{Volume: response}, err
 }

@@ -96,7 +96,7 @@ func (w *Worker) queryChunks(ctx context.Context, record *pb.Volume, chunks []*l
 func (w *Worker) deleteShards(ctx context.Context, cursors []*cursor, index int, reclaimable []*listedChunk) error {
 	var ids []*pb.ChunkID
 	for _, chunk := range reclaimable {
-		if chunk.present.hasSlot(index) {
+		if chunk.present.HasSlot(index) {
 			ids = append(ids, getChunkID(chunk.header.Chunk))
 		}
 	}

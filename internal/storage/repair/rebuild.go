@@ -12,6 +12,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/slotset"
 )
 
 const (
@@ -96,8 +97,8 @@ func (p *rebuildPass) listMissingChunks(ctx context.Context, rebuild func(*liste
 			return err
 		case chunk == nil:
 			return p.resolveUnrebuildable(ctx)
-		case chunk.intact.hasSlot(p.targetIndex):
-			p.hasUnreadableChunk = p.hasUnreadableChunk || chunk.intact.getCount() < int(p.record.Code.GetDataCount())
+		case chunk.intact.HasSlot(p.targetIndex):
+			p.hasUnreadableChunk = p.hasUnreadableChunk || chunk.intact.GetCount() < int(p.record.Code.GetDataCount())
 		case p.canRebuildFrom(chunk.intact):
 			rebuild(chunk)
 		default:
@@ -111,9 +112,9 @@ func (p *rebuildPass) listMissingChunks(ctx context.Context, rebuild func(*liste
 	return ctx.Err()
 }
 
-func (p *rebuildPass) canRebuildFrom(holders slotSet) bool {
+func (p *rebuildPass) canRebuildFrom(holders slotset.Set) bool {
 	holders &= p.members.present
-	return holders.hasSlot(p.slot) || holders.getCount() >= int(p.record.Code.GetDataCount())
+	return holders.HasSlot(p.slot) || holders.GetCount() >= int(p.record.Code.GetDataCount())
 }
 
 // rebuildChunks writes the shards of chunks to the target.
@@ -144,7 +145,7 @@ func (p *rebuildPass) recordReadFailure(chunk *listedChunk, readErr error) error
 }
 
 // rebuildChunk writes the target's shard from those of holders. err is a failure of the target.
-func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk, holders slotSet) (readErr, err error) {
+func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk, holders slotset.Set) (readErr, err error) {
 	size := min(int64(chunk.header.ChunkSize), maxBufferedSize)
 	if err := p.bufferedBytes.Acquire(ctx, size); err != nil {
 		return nil, err
@@ -194,9 +195,9 @@ func (p *rebuildPass) verifyWrittenShard(ctx context.Context, chunk *listedChunk
 }
 
 // readShard copies the slot's shard from its current member if it can, and otherwise rebuilds it.
-func (p *rebuildPass) readShard(ctx context.Context, chunk *listedChunk, holders slotSet) (buffer.Slice, error) {
+func (p *rebuildPass) readShard(ctx context.Context, chunk *listedChunk, holders slotset.Set) (buffer.Slice, error) {
 	id := getChunkID(chunk.header.Chunk)
-	if holders.hasSlot(p.slot) {
+	if holders.HasSlot(p.slot) {
 		lane := rpc.LaneBackground
 		if !object.IsSmallChunk(chunk.header.ChunkSize) {
 			lane = rpc.LaneBulk
@@ -220,14 +221,14 @@ func (p *rebuildPass) readShard(ctx context.Context, chunk *listedChunk, holders
 
 // reconstructShard computes the shard of slot from those of the other holders.
 func (w *Worker) reconstructShard(
-	ctx context.Context, record *pb.Volume, chunk *listedChunk, holders slotSet, slot int,
+	ctx context.Context, record *pb.Volume, chunk *listedChunk, holders slotset.Set, slot int,
 ) (buffer.Slice, error) {
 	// Vacating the other slots keeps the rebuild from waiting for members that cannot help.
 	sources := &pb.Volume{Id: record.Id, Generation: record.Generation, Code: record.Code}
 	sources.Members = make([]*pb.VolumeMember, len(record.Members))
 	vacant := &pb.VolumeMember{}
 	for index, member := range record.Members {
-		if sources.Members[index] = vacant; holders.hasSlot(index) {
+		if sources.Members[index] = vacant; holders.HasSlot(index) {
 			sources.Members[index] = member
 		}
 	}

@@ -51,8 +51,8 @@ func (w *Worker) listLargeCopies(ctx context.Context, source *pb.Volume, result 
 	if !source.IsSealed {
 		return nil, object.NewError(object.Conflict, "volume %d is not sealed", source.Id)
 	}
-	members := w.surveyMembers(ctx, source, 0, rpc.SealMember)
-	if count := members.present.getCount(); count < len(source.Members) {
+	members := w.collectMemberStatuses(ctx, source, 0, rpc.SealMember)
+	if count := members.present.GetCount(); count < len(source.Members) {
 		return nil, object.NewError(object.ServiceUnavailable, "%d of the %d members of volume %d answer", count, len(source.Members), source.Id)
 	}
 	var listed, referenced []*listedChunk
@@ -141,7 +141,7 @@ func (w *Worker) readCopy(ctx context.Context, source *pb.Volume, chunk *listedC
 	firstSlot := max(0, slices.IndexFunc(source.Members, func(member *pb.VolumeMember) bool { return member.Address == w.address }))
 	for offset := range source.Members {
 		slot := (firstSlot + offset) % len(source.Members)
-		if !chunk.intact.hasSlot(slot) {
+		if !chunk.intact.HasSlot(slot) {
 			continue
 		}
 		request := &pb.ReadShardRequest{Member: getMemberID(source, slot), Chunk: getChunkID(chunk.header.Chunk), IsRepair: true}

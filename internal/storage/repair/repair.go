@@ -7,6 +7,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/slotset"
 	"github.com/rangestore/rangestore/internal/storage"
 )
 
@@ -20,11 +21,11 @@ type memberRepair struct {
 	record  *pb.Volume
 	slot    int
 	target  *pb.MemberID
-	members *survey
+	members *memberStatusSet
 	// completeBootIDs is pb.RepairMemberRequest.CompleteBootIds.
 	completeBootIDs []uint64
 	// unchecked members are unreachable, and may hold chunks that the others lack. It is set after the listing.
-	unchecked slotSet
+	unchecked slotset.Set
 	// skippedCause is pb.VolumeTaskResult.SkippedCause.
 	skippedCause string
 	// writtenBytes counts the shards of finished passes.
@@ -48,17 +49,17 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	if err := r.checkRequest(request.Generation); err != nil {
 		return nil, err
 	}
-	r.members = w.surveyMembers(ctx, record, slotSet(request.OfflineSlots), rpc.SealMember)
+	r.members = w.collectMemberStatuses(ctx, record, slotset.Set(request.OfflineSlots), rpc.SealMember)
 	result := &pb.VolumeTaskResult{CompleteSlots: 1 << r.slot, MemberSize: r.members.getMemberSize()}
-	if r.isInPlace() && r.members.unreachable.hasSlot(r.slot) {
+	if r.isInPlace() && r.members.unreachable.HasSlot(r.slot) {
 		return nil, object.NewError(object.InternalError, "the member of volume %d on disk %x is unreadable", record.Id, r.target.DiskId)
 	}
 	if r.members.present == 0 {
 		return nil, object.NewError(object.ServiceUnavailable, "none of the %d members answers, and %d are unreachable",
-			len(record.Members), r.members.unreachable.getCount())
+			len(record.Members), r.members.unreachable.GetCount())
 	}
-	if r.isInPlace() && r.members.present.hasSlot(r.slot) && !record.HasSkippedChunks &&
-		r.members.countEqualInventories(r.members.infos[r.slot]) == r.members.present.getCount() {
+	if r.isInPlace() && r.members.present.HasSlot(r.slot) && !record.HasSkippedChunks &&
+		r.members.countEqualInventories(r.members.infos[r.slot]) == r.members.present.GetCount() {
 		result.CompleteSlots, r.unchecked = uint64(r.members.present), r.findUncheckedSlots(ctx)
 	} else if err := r.completeTarget(ctx); err != nil {
 		return nil, err
@@ -90,9 +91,9 @@ func (r *memberRepair) checkRequest(generation uint64) error {
 func (r *memberRepair) isInPlace() bool { return r.record.Members[r.slot].DiskId == r.target.DiskId }
 
 // countEqualInventories returns the number of present members with the same shards as reference, all intact.
-func (s *survey) countEqualInventories(reference *pb.MemberInfo) (equalCount int) {
+func (s *memberStatusSet) countEqualInventories(reference *pb.MemberInfo) (equalCount int) {
 	for slot, info := range s.infos {
-		if s.present.hasSlot(slot) && !info.IsDamaged && !reference.IsDamaged &&
+		if s.present.HasSlot(slot) && !info.IsDamaged && !reference.IsDamaged &&
 			info.InventoryDigest == reference.InventoryDigest && info.ShardCount == reference.ShardCount {
 			equalCount++
 		}
@@ -100,7 +101,7 @@ func (s *survey) countEqualInventories(reference *pb.MemberInfo) (equalCount int
 	return equalCount
 }
 
-// openCursors is survey.openCursors with the boots in which the members were complete.
+// openCursors is memberStatusSet.openCursors with the boots in which the members were complete.
 func (r *memberRepair) openCursors() []*cursor {
 	cursors := r.members.openCursors()
 	for slot, c := range cursors {
@@ -113,7 +114,7 @@ func (r *memberRepair) openCursors() []*cursor {
 
 // findUncheckedSlots returns the unreachable slots, or none if a present member is known to be complete.
 // It runs after the inventories were read: a member that is still in a complete boot was in it then too.
-func (r *memberRepair) findUncheckedSlots(ctx context.Context) slotSet {
+func (r *memberRepair) findUncheckedSlots(ctx context.Context) slotset.Set {
 	if r.members.unreachable == 0 {
 		return 0
 	}
@@ -127,7 +128,7 @@ func (r *memberRepair) findUncheckedSlots(ctx context.Context) slotSet {
 
 // hasSources reports whether the present members can supply shards of the slot.
 func (r *memberRepair) hasSources() bool {
-	return r.members.present.hasSlot(r.slot) || r.members.present.getCount() >= int(r.record.Code.GetDataCount())
+	return r.members.present.HasSlot(r.slot) || r.members.present.GetCount() >= int(r.record.Code.GetDataCount())
 }
 
 // completeTarget rebuilds what the target lacks, and then puts it into the record. Chunks that cannot be
@@ -173,7 +174,7 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 // changeRecord makes the target the slot's member, and has the volume swept again: a repair can copy a
 // chunk just before its deletion, and an old disk brings deleted chunks back.
 func (r *memberRepair) changeRecord(ctx context.Context, hasSkippedChunks bool) (err error) {
-	mayBeNeeded := r.unchecked.hasSlot(r.slot) || r.skippedCause != "" && (r.members.present|r.members.unreachable).hasSlot(r.slot)
+	mayBeNeeded := r.unchecked.HasSlot(r.slot) || r.skippedCause != "" && (r.members.present|r.members.unreachable).HasSlot(r.slot)
 	isReplaced := !r.isInPlace()
 	r.record, err = r.updateRecord(ctx, r.record, func(updated *pb.Volume) {
 		if replaced := updated.Members[r.slot]; isReplaced && mayBeNeeded && !isUnchecked(updated, replaced.DiskId) {
@@ -191,7 +192,7 @@ func (r *memberRepair) prepareTarget(ctx context.Context) (lossCount uint64, err
 		if !r.hasSources() && r.members.getMemberSize() > 0 {
 			// An empty member would replace a file that may become readable again.
 			return 0, object.NewError(object.ShardDamaged, "%d members answer, and a rebuild needs %d",
-				r.members.present.getCount(), r.record.Code.GetDataCount())
+				r.members.present.GetCount(), r.record.Code.GetDataCount())
 		}
 		if err := r.changeRecord(ctx, r.record.HasSkippedChunks); err != nil {
 			return 0, err

@@ -15,7 +15,7 @@ var errShardNotCopied = errors.New("only the stale member has the shard of its s
 // restorePass completes the present members from a stale one, which may have the last copy of a chunk.
 type restorePass struct {
 	*Worker
-	members *survey
+	members *memberStatusSet
 	stale   *pb.MemberID
 	// staleSlot is the slot that the stale member had. Its cursor is at staleIndex.
 	staleSlot, staleIndex int
@@ -31,7 +31,7 @@ type restorePass struct {
 // ShardDamaged if the stale member may still matter to one; that does not stop the others. After any error
 // the member must be kept.
 func (w *Worker) restoreChunks(
-	ctx context.Context, members *survey, stale *pb.MemberID, info *pb.MemberInfo, isRepairTarget bool,
+	ctx context.Context, members *memberStatusSet, stale *pb.MemberID, info *pb.MemberInfo, isRepairTarget bool,
 ) (restoredCount int, err error) {
 	p := &restorePass{
 		Worker: w, members: members, stale: stale, staleSlot: int(info.Slot), staleIndex: len(members.infos), isRepairTarget: isRepairTarget,
@@ -55,7 +55,7 @@ func (p *restorePass) getRequiredCount() int {
 	if p.isRepairTarget && !isUnchecked(p.members.record, p.stale.DiskId) {
 		return dataCount
 	}
-	return max(dataCount, p.members.present.getCount())
+	return max(dataCount, p.members.present.GetCount())
 }
 
 func (p *restorePass) restoreAll(ctx context.Context, cursors []*cursor) error {
@@ -69,7 +69,7 @@ func (p *restorePass) restoreAll(ctx context.Context, cursors []*cursor) error {
 			return err
 		case chunk == nil:
 			return p.restoreBatch(ctx, missing)
-		case !chunk.present.hasSlot(p.staleIndex) || (chunk.intact&p.members.present).getCount() >= requiredCount:
+		case !chunk.present.HasSlot(p.staleIndex) || (chunk.intact&p.members.present).GetCount() >= requiredCount:
 		case chunk.header.Chunk.GetOwner() != nil:
 			missing = append(missing, chunk)
 		case p.members.record.HasSkippedChunks && !chunk.isUnacknowledged && !p.isRepairTarget:
@@ -136,21 +136,21 @@ func (p *restorePass) restoreChunk(ctx context.Context, chunk *listedChunk) erro
 	}
 	defer shard.Release()
 	for slot := range record.Members {
-		if err == nil && (p.members.present &^ holders).hasSlot(slot) && (dataCount == 1 || slot == p.staleSlot) {
+		if err == nil && (p.members.present &^ holders).HasSlot(slot) && (dataCount == 1 || slot == p.staleSlot) {
 			if err := p.writeShard(ctx, chunk, slot, shard); err != nil {
 				return err
 			}
 			holders |= 1 << slot
 		}
 	}
-	if holders.getCount() < dataCount {
-		if err == nil && !holders.hasSlot(p.staleSlot) {
+	if holders.GetCount() < dataCount {
+		if err == nil && !holders.HasSlot(p.staleSlot) {
 			return errShardNotCopied
 		}
-		return object.NewError(object.ShardDamaged, "it has %d of %d required shards", holders.getCount(), dataCount)
+		return object.NewError(object.ShardDamaged, "it has %d of %d required shards", holders.GetCount(), dataCount)
 	}
 	for slot := range record.Members {
-		if !(p.members.present &^ holders).hasSlot(slot) {
+		if !(p.members.present &^ holders).HasSlot(slot) {
 			continue
 		}
 		rebuilt, err := p.reconstructShard(ctx, record, chunk, holders, slot)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/slotset"
 )
 
 const (
@@ -39,7 +40,7 @@ func (w *Worker) sweepVolume(ctx context.Context, request *pb.SweepVolumeRequest
 	if record.IsSealed {
 		method = rpc.SealMember
 	}
-	members := w.surveyMembers(ctx, record, slotSet(request.OfflineSlots), method)
+	members := w.collectMemberStatuses(ctx, record, slotset.Set(request.OfflineSlots), method)
 	result := &pb.VolumeTaskResult{Volume: record, MemberSize: members.getMemberSize()}
 	pass := sweepPass{quarantinedBytes: request.QuarantinedBytes}
 	digest := members.combineDigests()
@@ -73,7 +74,7 @@ func (w *Worker) sweepVolume(ctx context.Context, request *pb.SweepVolumeRequest
 }
 
 // combineDigests returns a nonzero value that changes with the inventory of any present member.
-func (s *survey) combineDigests() uint64 {
+func (s *memberStatusSet) combineDigests() uint64 {
 	digest := uint64(s.present)
 	for _, info := range s.infos {
 		digest = (digest^info.GetInventoryDigest())*0x9e3779b97f4a7c15 + info.GetShardCount()
@@ -82,7 +83,7 @@ func (s *survey) combineDigests() uint64 {
 }
 
 // runSweepPass checks the chunks behind the floor that any present member holds.
-func (w *Worker) runSweepPass(ctx context.Context, members *survey, floor commitFloor) (sweepPass, error) {
+func (w *Worker) runSweepPass(ctx context.Context, members *memberStatusSet, floor commitFloor) (sweepPass, error) {
 	var pass sweepPass
 	var batch []*listedChunk
 	cursors := members.openCursors()

@@ -66,16 +66,16 @@ func (p *rebuildPass) isProvenAbsent(chunk *listedChunk) bool {
 			lacking &^= 1 << slot
 		}
 	}
-	return chunk.isUnacknowledged || !p.record.HasSkippedChunks && 2*lacking.getCount() > len(p.record.Members)
+	return chunk.isUnacknowledged || !p.record.HasSkippedChunks && 2*lacking.GetCount() > len(p.record.Members)
 }
 
 // explainNeed returns why the target is incomplete without a chunk that is not reclaimable, or "".
 func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, checkErr error) string {
-	possibleCount := (chunk.present & p.members.present).getCount() + p.members.unreachable.getCount() + len(p.record.UncheckedMembers)
+	possibleCount := (chunk.present & p.members.present).GetCount() + p.members.unreachable.GetCount() + len(p.record.UncheckedMembers)
 	switch {
 	case state == pb.ChunkState_CHUNK_STATE_REFERENCED:
 		return "is referenced"
-	case p.isInPlace() && chunk.present.hasSlot(p.targetIndex) && checkErr == nil:
+	case p.isInPlace() && chunk.present.HasSlot(p.targetIndex) && checkErr == nil:
 		return "is unreferenced, but its damaged shard stays until it is reclaimable"
 	case chunk.isUnacknowledged:
 		// A commit needs every member's acknowledgment, and a sealed member never gave its own.
@@ -97,7 +97,7 @@ func (p *rebuildPass) skipChunk(chunk *listedChunk, reason string) {
 	reference := chunk.header.Chunk
 	p.firstSkipCause = fmt.Sprintf("chunk %x/%d of %s has %d of %d required shards and %s",
 		reference.GetWriteId(), reference.GetChunkIndex(),
-		keys.RangeKey(reference.GetOwner().GetRangeKey()), chunk.intact.getCount(), p.record.Code.GetDataCount(), reason)
+		keys.RangeKey(reference.GetOwner().GetRangeKey()), chunk.intact.GetCount(), p.record.Code.GetDataCount(), reason)
 }
 
 // describeSkippedChunks returns "" if the target has every chunk that it needs.
