@@ -148,22 +148,27 @@ type probe struct {
 	err     error
 }
 
-func (c *Client) probeNodes(ctx context.Context, addresses []string) []probe {
+// callConcurrently returns the result of call for each target. The calls share connectTimeout.
+func callConcurrently[Target, Result any](ctx context.Context, targets []Target, call func(context.Context, Target) Result) []Result {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	results := make([]probe, len(addresses))
+	results := make([]Result, len(targets))
 	var calls sync.WaitGroup
-	for index, address := range addresses {
-		calls.Go(func() {
-			status, err := getLocalStatus.Call(ctx, c.Transport, address, &pb.Empty{})
-			if errors.Is(err, context.DeadlineExceeded) {
-				err = describeSilence(address)
-			}
-			results[index] = probe{cmp.Or(status.GetAddress(), address), status, err}
-		})
+	for index, target := range targets {
+		calls.Go(func() { results[index] = call(ctx, target) })
 	}
 	calls.Wait()
 	return results
+}
+
+func (c *Client) probeNodes(ctx context.Context, addresses []string) []probe {
+	return callConcurrently(ctx, addresses, func(ctx context.Context, address string) probe {
+		status, err := getLocalStatus.Call(ctx, c.Transport, address, &pb.Empty{})
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = describeSilence(address)
+		}
+		return probe{cmp.Or(status.GetAddress(), address), status, err}
+	})
 }
 
 // probeCluster asks the join addresses, and then every peer that an answer names.

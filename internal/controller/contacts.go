@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -30,6 +31,11 @@ func (t *term) publishContacts() {
 	for _, node := range t.nodes.listNodes(pb.NodeRole_NODE_ROLE_METADATA) {
 		if node.IsLive {
 			contacts.MetadataAddresses = append(contacts.MetadataAddresses, node.Report.Address)
+		}
+	}
+	for _, node := range t.nodes.listNodes(pb.NodeRole_NODE_ROLE_STORAGE) {
+		if node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED && t.GetClusterVersion() >= clusterversion.Third {
+			contacts.StorageNodes = append(contacts.StorageNodes, &pb.NamedAddress{Name: node.Report.Name, Address: node.Report.Address})
 		}
 	}
 	t.contacts.Store(&publishedContacts{contacts, membership.ComputeDigest(contacts)})

@@ -1,13 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -23,10 +26,13 @@ const (
 // startContactExchange keeps the node and its join nodes able to find the system range. locateSystemRange
 // returns the node's own replica of that range, or nil.
 func (n *Node) startContactExchange(locateSystemRange func() *pb.RangeLocation) {
+	if n.server != nil {
+		admin.RegisterDescription(n.server, n.describeNode)
+	}
 	n.startWorker(func(ctx context.Context) {
 		for ; ctx.Err() == nil; _ = clock.WaitForDuration(ctx, contactsInterval) {
 			if n.member.IsReady() {
-				n.metadata.AnnounceToJoinNodes(n.member.GetContacts())
+				n.metadata.AnnounceToJoinNodes(omitStorageNodes(n.member.GetContacts()))
 			} else if location := locateSystemRange(); location != nil {
 				n.metadata.MergeContacts(&pb.Contacts{ClusterId: n.credentials.GetClusterID(), SystemLocation: location})
 			}
@@ -36,9 +42,27 @@ func (n *Node) startContactExchange(locateSystemRange func() *pb.RangeLocation) 
 
 func locateNoReplica() *pb.RangeLocation { return nil }
 
+// omitStorageNodes keeps the size of an announcement independent of the size of the storage tier.
+func omitStorageNodes(contacts *pb.Contacts) *pb.Contacts {
+	return &pb.Contacts{ClusterId: contacts.ClusterId, SystemLocation: contacts.SystemLocation, MetadataAddresses: contacts.MetadataAddresses}
+}
+
+// listStorageNodes returns the registered storage nodes according to the last controller that the node has reached, in any boot.
+func (n *Node) listStorageNodes() []*pb.NamedAddress {
+	return cmp.Or(n.member.GetContacts(), n.storedContacts.Load()).GetStorageNodes()
+}
+
+// describeNode needs no controller. It requires that the node has read its cluster ID from its disks.
+func (n *Node) describeNode() *pb.NodeDescription {
+	return &pb.NodeDescription{Name: n.options.Name, Role: n.role, Address: n.address, FailureDomain: n.options.FailureDomain,
+		ClusterId: n.credentials.GetClusterID(), HasController: n.member.IsReady(),
+		MetadataAddresses: slices.Concat(n.options.JoinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts())),
+		StorageNodes:      slices.Concat(n.listStorageNodes(), n.heartbeats.ListNodes())}
+}
+
 // announceContacts is how the controller reaches a node that sends no heartbeats.
 func (n *Node) announceContacts(ctx context.Context, target *pb.NodeReport, contacts *pb.Contacts) {
-	if target.Address != "" {
+	if contacts = omitStorageNodes(contacts); target.Address != "" {
 		n.metadata.StartExchange(target.Address, contacts)
 	} else if target.AdminUrl != "" {
 		// The gateway is usually down, and the controller repeats the call.
@@ -68,7 +92,9 @@ func (n *Node) runContactsFile(ctx context.Context, file contactsFile) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.options.Logger.Warn("the contacts file is unreadable, and will be replaced", "error", err)
 	}
-	n.metadata.MergeContacts(stored)
+	if n.metadata.MergeContacts(stored); len(stored.GetStorageNodes()) > 0 {
+		n.storedContacts.Store(stored)
+	}
 	for clock.WaitForDuration(ctx, contactsSaveInterval) == nil {
 		current := n.member.GetContacts()
 		if current == nil || current.EqualVT(stored) {

@@ -112,9 +112,16 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		Meter: n.meter, AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), CheckWitness: witnessed.CheckWitness})
 	startedController.Store(control)
 	control.NotifyLeadershipChange()
+	handleControl := func(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+		response, err := control.HandleRequest(ctx, request)
+		if err != nil {
+			n.heartbeats.RecordHeartbeat(request.GetHeartbeat())
+		}
+		return response, err
+	}
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger, Admission: n.admission,
 		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
-		AuditLogger: auditlog.DeriveLogger(logger), HandleControl: control.HandleRequest, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
+		AuditLogger: auditlog.DeriveLogger(logger), HandleControl: handleControl, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: store, GetBootObstacle: store.GetBoot().GetObstacle})
 	n.startWorker(witnessed.Run)

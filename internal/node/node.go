@@ -84,6 +84,9 @@ type Node struct {
 	// clusterKey is nil until the first configuration has arrived.
 	clusterKey        atomic.Pointer[clusterkey.Key]
 	wrappedClusterKey atomic.Pointer[[]byte]
+	// storedContacts is what a contacts file held at the start.
+	storedContacts atomic.Pointer[pb.Contacts]
+	heartbeats     admin.HeartbeatTable
 	// S3Address is the address of the S3 listener, if the node has one.
 	S3Address string
 

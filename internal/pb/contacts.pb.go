@@ -31,8 +31,10 @@ type Contacts struct {
 	SystemLocation *RangeLocation `protobuf:"bytes,2,opt,name=system_location,json=systemLocation,proto3" json:"system_location,omitempty"`
 	// The advertised addresses of the live metadata nodes.
 	MetadataAddresses []string `protobuf:"bytes,3,rep,name=metadata_addresses,json=metadataAddresses,proto3" json:"metadata_addresses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in heartbeat responses and contacts files, from cluster version 3: the storage nodes that may hold the metadata archive.
+	StorageNodes  []*NamedAddress `protobuf:"bytes,4,rep,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Contacts) Reset() {
@@ -86,17 +88,80 @@ func (x *Contacts) GetMetadataAddresses() []string {
 	return nil
 }
 
+func (x *Contacts) GetStorageNodes() []*NamedAddress {
+	if x != nil {
+		return x.StorageNodes
+	}
+	return nil
+}
+
+type NamedAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedAddress) Reset() {
+	*x = NamedAddress{}
+	mi := &file_contacts_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedAddress) ProtoMessage() {}
+
+func (x *NamedAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_contacts_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedAddress.ProtoReflect.Descriptor instead.
+func (*NamedAddress) Descriptor() ([]byte, []int) {
+	return file_contacts_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NamedAddress) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 var File_contacts_proto protoreflect.FileDescriptor
 
 const file_contacts_proto_rawDesc = "" +
 	"\n" +
 	"\x0econtacts.proto\x12\n" +
-	"rangestore\x1a\vrange.proto\"\x9c\x01\n" +
+	"rangestore\x1a\vrange.proto\"\xdb\x01\n" +
 	"\bContacts\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12B\n" +
 	"\x0fsystem_location\x18\x02 \x01(\v2\x19.rangestore.RangeLocationR\x0esystemLocation\x12-\n" +
-	"\x12metadata_addresses\x18\x03 \x03(\tR\x11metadataAddressesB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x12metadata_addresses\x18\x03 \x03(\tR\x11metadataAddresses\x12=\n" +
+	"\rstorage_nodes\x18\x04 \x03(\v2\x18.rangestore.NamedAddressR\fstorageNodes\"<\n" +
+	"\fNamedAddress\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddressB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_contacts_proto_rawDescOnce sync.Once
@@ -110,18 +175,20 @@ func file_contacts_proto_rawDescGZIP() []byte {
 	return file_contacts_proto_rawDescData
 }
 
-var file_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_contacts_proto_goTypes = []any{
 	(*Contacts)(nil),      // 0: rangestore.Contacts
-	(*RangeLocation)(nil), // 1: rangestore.RangeLocation
+	(*NamedAddress)(nil),  // 1: rangestore.NamedAddress
+	(*RangeLocation)(nil), // 2: rangestore.RangeLocation
 }
 var file_contacts_proto_depIdxs = []int32{
-	1, // 0: rangestore.Contacts.system_location:type_name -> rangestore.RangeLocation
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: rangestore.Contacts.system_location:type_name -> rangestore.RangeLocation
+	1, // 1: rangestore.Contacts.storage_nodes:type_name -> rangestore.NamedAddress
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_contacts_proto_init() }
@@ -136,7 +203,7 @@ func file_contacts_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_contacts_proto_rawDesc), len(file_contacts_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
