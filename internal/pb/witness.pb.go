@@ -639,7 +639,7 @@ type BootRequest struct {
 	Entry *BootEntry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Store nothing. Only entry.store_id is set.
 	IsReadOnly bool `protobuf:"varint,2,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
-	// The keys whose marks are requested.
+	// The keys whose marks are requested, each with the epoch of its history.
 	Spans         []*Claim `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -701,7 +701,9 @@ type BootResponse struct {
 	// The stored entry, if any. It is durable unless the request was read-only.
 	Entry *BootEntry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// The marks of spans that have a log position, without their keys.
-	Marks         []*Mark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	Marks []*Mark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	// The spans that have been fenced or rebuilt since the epoch in the request.
+	Fences        []*Mark `protobuf:"bytes,3,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +748,13 @@ func (x *BootResponse) GetEntry() *BootEntry {
 func (x *BootResponse) GetMarks() []*Mark {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *BootResponse) GetFences() []*Mark {
+	if x != nil {
+		return x.Fences
 	}
 	return nil
 }
@@ -1125,10 +1134,11 @@ const file_witness_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12 \n" +
 	"\fis_read_only\x18\x02 \x01(\bR\n" +
 	"isReadOnly\x12'\n" +
-	"\x05spans\x18\x03 \x03(\v2\x11.rangestore.ClaimR\x05spans\"c\n" +
+	"\x05spans\x18\x03 \x03(\v2\x11.rangestore.ClaimR\x05spans\"\x8d\x01\n" +
 	"\fBootResponse\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12&\n" +
-	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\"\x82\x01\n" +
+	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x12(\n" +
+	"\x06fences\x18\x03 \x03(\v2\x10.rangestore.MarkR\x06fences\"\x82\x01\n" +
 	"\fWitnessFrame\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +
@@ -1204,15 +1214,16 @@ var file_witness_proto_depIdxs = []int32{
 	5,  // 8: rangestore.BootRequest.spans:type_name -> rangestore.Claim
 	16, // 9: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
 	3,  // 10: rangestore.BootResponse.marks:type_name -> rangestore.Mark
-	3,  // 11: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
-	16, // 12: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
-	11, // 13: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
-	15, // 14: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 11: rangestore.BootResponse.fences:type_name -> rangestore.Mark
+	3,  // 12: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
+	16, // 13: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
+	11, // 14: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
+	15, // 15: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }

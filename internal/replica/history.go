@@ -62,6 +62,9 @@ type RangeHistory struct {
 	applied position
 }
 
+// IsRebuilt reports whether the range has been rebuilt, and has not begun an era since.
+func (h *RangeHistory) IsRebuilt() bool { return h.History.GetEpoch() != 0 && len(h.History.Eras) == 0 }
+
 // IsResumable reports whether ResumeRange can end the suspension.
 func (h *RangeHistory) IsResumable() bool {
 	return h.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES ||

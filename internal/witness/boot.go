@@ -25,6 +25,9 @@ func (t *Table) RegisterBoot(request *pb.BootRequest) (response *pb.BootResponse
 	response = &pb.BootResponse{Entry: stored}
 	for _, span := range request.Spans {
 		for _, mark := range t.listOverlapping(GetSpan(span)) {
+			if GetRebuildEpoch(mark.Epoch) > span.History.GetEpoch() {
+				response.Fences = append(response.Fences, MakeFence(GetSpan(mark), mark.Epoch))
+			}
 			if mark.RangeId != 0 {
 				response.Marks = append(response.Marks, &pb.Mark{Epoch: mark.Epoch, Progress: mark.Progress,
 					RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index, Eras: mark.Eras})

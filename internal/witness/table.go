@@ -1,42 +1,32 @@
 package witness
 
 import (
-	"bytes"
-
-	"github.com/tidwall/btree"
-
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// Table holds the highest mark of every key, as immutable marks with disjoint spans, by start key,
-// and the latest boot of every metadata store.
+// Table is the state of one witness.
 type Table struct {
-	entries btree.Map[string, *pb.Mark]
-	// boots holds immutable entries, by store ID.
+	// A fence leaves the marks of its span in place, so that a repeated recovery can still tell what is lost.
+	marks, fences MarkMap
+	// boots holds the immutable latest entry of every metadata store, by store ID.
 	boots map[uint64]*pb.BootEntry
 }
 
-func (t *Table) listOverlapping(span keys.Span) (overlapping []*pb.Mark) {
-	firstKey := string(span.Start)
-	t.entries.Descend(firstKey, func(key string, mark *pb.Mark) bool {
-		if span.Overlaps(GetSpan(mark)) {
-			firstKey = key
-		}
-		return false
-	})
-	t.entries.Ascend(firstKey, func(key string, mark *pb.Mark) bool {
-		if key >= string(span.End) {
-			return false
-		}
-		overlapping = append(overlapping, mark)
-		return true
-	})
-	return overlapping
+func (t *Table) listOverlapping(span keys.Span) []*pb.Mark {
+	return append(t.fences.ListOverlapping(span), t.marks.ListOverlapping(span)...)
 }
 
-// ListMarks returns the marks in key order.
-func (t *Table) ListMarks() []*pb.Mark { return t.entries.Values() }
+// ListMarks returns the marks in key order, and then the fences.
+func (t *Table) ListMarks() []*pb.Mark { return append(t.marks.ListMarks(), t.fences.ListMarks()...) }
+
+// MergeMark is MarkMap.MergeMark for a mark or a fence.
+func (t *Table) MergeMark(added *pb.Mark) (hasChanged bool) {
+	if isFence(added) {
+		return t.fences.MergeMark(added)
+	}
+	return t.marks.MergeMark(added)
+}
 
 // SubmitClaims returns the conflicts of the claims of request, and the marks that the other claims have raised.
 func (t *Table) SubmitClaims(request *pb.WitnessRequest) (conflicts, raised []*pb.Mark) {
@@ -58,31 +48,4 @@ func (t *Table) findConflict(claim *pb.Claim) *pb.Mark {
 		}
 	}
 	return nil
-}
-
-// MergeMark raises the keys of added that have a lower mark or none, and reports whether there were any.
-// The result does not depend on the order of the calls.
-func (t *Table) MergeMark(added *pb.Mark) (hasChanged bool) {
-	position := added.StartKey
-	for _, stored := range t.listOverlapping(GetSpan(added)) {
-		if CompareMarks(stored, added) >= 0 {
-			hasChanged = t.putSection(added, position, stored.StartKey) || hasChanged
-			position = stored.EndKey
-			continue
-		}
-		t.entries.Delete(string(stored.StartKey))
-		t.putSection(stored, stored.StartKey, added.StartKey)
-		t.putSection(stored, added.EndKey, stored.EndKey)
-	}
-	return t.putSection(added, position, added.EndKey) || hasChanged
-}
-
-// putSection stores mark for the keys from start to end, and reports whether there are any.
-func (t *Table) putSection(mark *pb.Mark, start, end []byte) bool {
-	if bytes.Compare(start, end) >= 0 {
-		return false
-	}
-	t.entries.Set(string(start), &pb.Mark{StartKey: start, EndKey: end, Epoch: mark.Epoch, EraId: mark.EraId, Progress: mark.Progress,
-		RangeId: mark.RangeId, Term: mark.Term, Index: mark.Index, Eras: mark.Eras})
-	return true
 }

@@ -54,7 +54,7 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Keeper serves witness.SubmitClaims and witness.RegisterBoot.
+// Keeper serves the methods of package witness.
 type Keeper struct {
 	options Options
 	// loaded is closed when the files of all disks have been read.
@@ -85,14 +85,13 @@ func New(options Options) *Keeper {
 		syncRequests: make(chan chan bool), unwrittenBoots: map[uint64]*pb.BootEntry{}}
 	witness.SubmitClaims.Handle(options.Server, k.submitClaims)
 	witness.RegisterBoot.Handle(options.Server, k.registerBoot)
+	witness.StoreFences.Handle(options.Server, k.storeFences)
 	return k
 }
 
 func (k *Keeper) submitClaims(ctx context.Context, request *pb.WitnessRequest) (*pb.WitnessResponse, error) {
-	select {
-	case <-k.loaded:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := k.waitForLoad(ctx); err != nil {
+		return nil, err
 	}
 	response := &pb.WitnessResponse{}
 	if request.IsReadOnly {
@@ -112,10 +111,8 @@ func (k *Keeper) submitClaims(ctx context.Context, request *pb.WitnessRequest) (
 }
 
 func (k *Keeper) registerBoot(ctx context.Context, request *pb.BootRequest) (*pb.BootResponse, error) {
-	select {
-	case <-k.loaded:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := k.waitForLoad(ctx); err != nil {
+		return nil, err
 	}
 	k.mutex.Lock()
 	response, hasChanged := k.table.RegisterBoot(request)
@@ -127,20 +124,55 @@ func (k *Keeper) registerBoot(ctx context.Context, request *pb.BootRequest) (*pb
 	if request.IsReadOnly || k.options.Disks.GetClusterID() == 0 {
 		return response, nil
 	}
+	return response, k.waitForSync(ctx)
+}
+
+func (k *Keeper) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb.WitnessFenceResponse, error) {
+	if err := k.waitForLoad(ctx); err != nil {
+		return nil, err
+	}
+	if clusterID := k.options.Disks.GetClusterID(); clusterID == 0 || clusterID != request.ClusterId {
+		return nil, object.NewError(object.Conflict, "the node's disks have the cluster ID %016x, expected %016x", clusterID, request.ClusterId)
+	}
+	k.mutex.Lock()
+	response, isStored := k.table.StoreFences(request)
+	if isStored {
+		for _, fence := range request.Fences {
+			k.unwritten[[2]string{string(fence.StartKey), string(fence.EndKey)}] = fence
+		}
+	}
+	k.mutex.Unlock()
+	if !isStored {
+		return response, nil
+	}
+	return response, k.waitForSync(ctx)
+}
+
+func (k *Keeper) waitForLoad(ctx context.Context) error {
+	select {
+	case <-k.loaded:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// waitForSync returns nil once the table is durable.
+func (k *Keeper) waitForSync(ctx context.Context) error {
 	isSynced := make(chan bool, 1)
 	select {
 	case k.syncRequests <- isSynced:
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 	select {
 	case isDurable := <-isSynced:
 		if !isDurable {
-			return nil, object.NewError(object.ServiceUnavailable, "the node cannot write its witness file")
+			return object.NewError(object.ServiceUnavailable, "the node cannot write its witness file")
 		}
-		return response, nil
+		return nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 }
 

@@ -1,0 +1,152 @@
+// Package rebuild replaces ranges that have lost their quorum, from the newer of the archive and a surviving replica.
+//
+// A coordinator works in rounds: FenceSpans, then PlanRanges, then RebuildRange for each plan. It keeps no state: whatever
+// a round leaves unfinished has no quorum, and is a surviving replica to the next one.
+//
+// Invariants:
+//
+//  1. A round has an epoch of its own, because a majority of the storage nodes has synced it as higher than any before.
+//  2. Sources are chosen after the fence, so no reachable replica acknowledges a write that the choice has not seen.
+//  3. A round builds each span from one request. The range ID is a hash of that request, and the build is deterministic,
+//     so replicas of one range are identical however often the request is repeated.
+//  4. A source that is not the newest known state has a defect in its plan.
+package rebuild
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+// fenceTimeout allows for one synced write for each of a store's replicas.
+const fenceTimeout = 2 * time.Minute
+
+// FenceOptions are the arguments of FenceSpans.
+type FenceOptions struct {
+	ClusterID uint64
+	// StorageAddresses are all storage nodes of the cluster, those that are down too. A majority must answer.
+	StorageAddresses []string
+	// MetadataAddresses are the running metadata nodes. All must answer, and the empty ones join the cluster.
+	MetadataAddresses []string
+	// Spans are disjoint. A range is fenced if its first key is in one of them.
+	Spans []keys.Span
+}
+
+// Round is the right to rebuild some spans under one epoch.
+type Round struct {
+	Epoch uint64
+	// Stores describes the metadata nodes after the fence, in the order of FenceOptions.MetadataAddresses.
+	Stores []*pb.StoreSurvey
+
+	options FenceOptions
+	fences  []*pb.Mark
+	marks   witness.MarkMap
+}
+
+// FenceSpans durably stops the ranges in options.Spans. Even after an error they may serve no more until a later round has rebuilt them.
+func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (*Round, error) {
+	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	round := &Round{options: options}
+	if err := round.chooseEpoch(ctx, client); err != nil {
+		return nil, err
+	}
+	for _, span := range options.Spans {
+		round.fences = append(round.fences, witness.MakeFence(span, round.Epoch))
+	}
+	request := &pb.FenceRequest{ClusterId: options.ClusterID, Fences: round.fences}
+	responses, err := callNodes(ctx, client, witness.StoreFences, options.StorageAddresses, request)
+	storedCount := 0
+	for _, response := range responses {
+		if response.HighestEpoch < round.Epoch {
+			storedCount++
+		} else {
+			err = fmt.Errorf("another recovery has taken epoch %x", response.HighestEpoch)
+		}
+		for _, mark := range response.Marks {
+			round.marks.MergeMark(mark)
+		}
+	}
+	if err := round.checkMajority(storedCount, err); err != nil {
+		return nil, err
+	}
+	if round.Stores, err = callNodes(ctx, client, fenceStore, options.MetadataAddresses, request); err != nil {
+		return nil, fmt.Errorf("fence the metadata nodes: %w", err)
+	}
+	return round, nil
+}
+
+func (r *Round) chooseEpoch(ctx context.Context, client *rpc.Client) error {
+	stores, err := callNodes(ctx, client, SurveyStore, r.options.MetadataAddresses, &pb.Empty{})
+	if err != nil {
+		return fmt.Errorf("survey the metadata nodes: %w", err)
+	}
+	var highestEpoch uint64
+	for _, store := range stores {
+		if clusterID := store.Identity.ClusterId; clusterID != 0 && clusterID != r.options.ClusterID {
+			return fmt.Errorf("metadata node %s belongs to cluster %016x, expected %016x", store.Identity.Address, clusterID, r.options.ClusterID)
+		}
+		highestEpoch = max(highestEpoch, store.HighestEpoch)
+	}
+	responses, err := callNodes(ctx, client, witness.StoreFences, r.options.StorageAddresses, &pb.FenceRequest{ClusterId: r.options.ClusterID})
+	for _, response := range responses {
+		highestEpoch = max(highestEpoch, response.HighestEpoch)
+	}
+	r.Epoch = witness.GetNextRebuildEpoch(highestEpoch)
+	return r.checkMajority(len(responses), err)
+}
+
+func (r *Round) checkMajority(count int, cause error) error {
+	if nodeCount := len(r.options.StorageAddresses); count <= nodeCount/2 {
+		return errors.Join(fmt.Errorf("%d of %d storage nodes accept the fence, and %d are required", count, nodeCount, nodeCount/2+1), cause)
+	}
+	return nil
+}
+
+// callNodes returns the responses of the nodes that have answered, in the order of addresses, and the errors of the others.
+func callNodes[Request, Response rpc.Message](ctx context.Context, client *rpc.Client, method rpc.Method[Request, Response],
+	addresses []string, request Request,
+) (answered []Response, _ error) {
+	responses, failures := make([]Response, len(addresses)), make([]error, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() { responses[index], failures[index] = method.Call(ctx, client, address, request) })
+	}
+	calls.Wait()
+	for index, err := range failures {
+		if err == nil {
+			answered = append(answered, responses[index])
+		} else {
+			failures[index] = fmt.Errorf("node %s: %w", addresses[index], err)
+		}
+	}
+	return answered, errors.Join(failures...)
+}
+
+// MakePlanRequest returns the argument of PlanRanges for the round's spans.
+func (r *Round) MakePlanRequest() *pb.PlanRequest {
+	request := &pb.PlanRequest{StorageAddresses: r.options.StorageAddresses, Spans: r.fences, Marks: r.marks.ListMarks()}
+	for _, store := range r.Stores {
+		fenced := slices.DeleteFunc(slices.Clone(store.Replicas), func(survivor *pb.SurvivingReplica) bool { return !survivor.IsFenced })
+		request.Stores = append(request.Stores, &pb.StoreSurvey{Identity: store.Identity, Replicas: fenced})
+	}
+	return request
+}
+
+// MakeRebuildRequest returns the argument of RebuildRange. targets are elements of r.Stores. Call it once for each plan:
+// other targets or another source require a new round.
+func (r *Round) MakeRebuildRequest(plan *pb.RangePlan, targets []*pb.StoreSurvey) *pb.RebuildRequest {
+	request := &pb.RebuildRequest{ClusterId: r.options.ClusterID, Epoch: r.Epoch, Plan: plan, StorageAddresses: r.options.StorageAddresses}
+	for _, target := range targets {
+		request.Targets = append(request.Targets, &pb.StoreSurvey{Identity: target.Identity, BootId: target.BootId})
+	}
+	return request
+}
