@@ -3,7 +3,7 @@
 // Invariants:
 //
 //  1. A cluster has one random key for life. It is stored and sent only wrapped by the cluster secret, which is on no data disk.
-//  2. Each purpose has its own derived key.
+//  2. Each purpose has its own derived key, or nonces that no other purpose uses.
 package clusterkey
 
 import (

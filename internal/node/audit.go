@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/gateway"
@@ -15,6 +16,16 @@ import (
 
 func (n *Node) getAuditLogger() *slog.Logger {
 	return auditlog.DeriveLogger(cmp.Or(n.options.AuditLogger, n.options.Logger))
+}
+
+// checkAccessLogPath keeps the names in the access log off the storage disks.
+func checkAccessLogPath(path string, dataDirectories []string) error {
+	for _, directory := range dataDirectories {
+		if relative, err := filepath.Rel(directory, path); path != "" && err == nil && filepath.IsLocal(relative) {
+			return fmt.Errorf("the access log %q has bucket names and object keys, and must be outside the data directory %q", path, directory)
+		}
+	}
+	return nil
 }
 
 // openAccessLog returns nil for an empty path.

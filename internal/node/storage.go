@@ -2,7 +2,9 @@ package node
 
 import (
 	"cmp"
+	"sync/atomic"
 
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/storage"
@@ -25,7 +27,12 @@ func StartStorage(options Options, storageOptions StorageOptions, gatewayOptions
 }
 
 func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOptions) error {
+	if err := checkAccessLogPath(gatewayOptions.AccessLogFile, options.Directories); err != nil {
+		return err
+	}
 	var service *storage.Service
+	// The witness needs the key before the system range serves.
+	var storedKey atomic.Pointer[clusterkey.Key]
 	n.joinCluster(membership.Options{OnConfig: func(config *pb.ClusterConfig) { service.SetClusterKey(config.WrappedClusterKey) }},
 		func(report *pb.NodeReport) { report.Disks = service.ListDisks() },
 		func(id uint64) error { return service.SetClusterID(id) })
@@ -35,7 +42,8 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		IsDiskSlow: n.slowNodes.HasSlowDisk, Meter: n.meter, Admission: n.admission,
 		BeforeMigration: func() error { return n.waitForUpgrade(nil) },
 		CheckClusterKey: func(wrapped []byte) error {
-			_, err := n.credentials.GetSecret().UnwrapKey(wrapped)
+			key, err := n.credentials.GetSecret().UnwrapKey(wrapped)
+			storedKey.CompareAndSwap(nil, key)
 			return err
 		}})
 	if err != nil {
@@ -48,9 +56,11 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	n.credentials.SetClusterID(service.GetClusterID())
 	volumes := n.startVolumeClient(n.address, gatewayOptions.CacheSize)
 	repairer := repair.New(repair.Options{Server: n.server, Client: n.client, Metadata: n.metadata.RequireMajority(), Volumes: volumes,
-		Cluster: n.member, ListDisks: service.ListDisks, Logger: n.options.Logger})
+		Cluster: n.member, ListDisks: service.ListDisks, GetKey: n.clusterKey.Load, Logger: n.options.Logger})
 	n.startWorker(service.Run)
-	n.startWorker(marks.New(marks.Options{Server: n.server, FS: options.FS, Disks: service, Logger: n.options.Logger}).Run)
+	n.startWorker(marks.New(marks.Options{Server: n.server, FS: options.FS, Disks: service, Logger: n.options.Logger,
+		GetKey:            func() *clusterkey.Key { return cmp.Or(n.clusterKey.Load(), storedKey.Load()) },
+		GetClusterVersion: n.member.GetClusterVersion}).Run)
 	n.startWorker(n.member.Run)
 	n.startContactExchange(locateNoReplica)
 	for _, directory := range options.Directories {

@@ -3566,12 +3566,14 @@ func (x *ListResult) GetNextKey() []byte {
 
 // ChunkOwner names the part record that would reference a chunk.
 type ChunkOwner struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RangeKey      []byte                 `protobuf:"bytes,1,opt,name=range_key,json=rangeKey,proto3" json:"range_key,omitempty"`
-	ContentId     []byte                 `protobuf:"bytes,2,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
-	PartNumber    uint32                 `protobuf:"varint,3,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RangeKey   []byte                 `protobuf:"bytes,1,opt,name=range_key,json=rangeKey,proto3" json:"range_key,omitempty"`
+	ContentId  []byte                 `protobuf:"bytes,2,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	PartNumber uint32                 `protobuf:"varint,3,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	// Replaces range_key in a shard header, from cluster version 3; see clusterkey.SealOwner.
+	SealedRangeKey []byte `protobuf:"bytes,9,opt,name=sealed_range_key,json=sealedRangeKey,proto3" json:"sealed_range_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChunkOwner) Reset() {
@@ -3623,6 +3625,13 @@ func (x *ChunkOwner) GetPartNumber() uint32 {
 		return x.PartNumber
 	}
 	return 0
+}
+
+func (x *ChunkOwner) GetSealedRangeKey() []byte {
+	if x != nil {
+		return x.SealedRangeKey
+	}
+	return nil
 }
 
 type ChunkReference struct {
@@ -4248,14 +4257,15 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"ListResult\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.rangestore.ListEntryR\aentries\x12\x19\n" +
-	"\bnext_key\x18\x02 \x01(\fR\anextKey\"i\n" +
+	"\bnext_key\x18\x02 \x01(\fR\anextKey\"\x93\x01\n" +
 	"\n" +
 	"ChunkOwner\x12\x1b\n" +
 	"\trange_key\x18\x01 \x01(\fR\brangeKey\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x02 \x01(\fR\tcontentId\x12\x1f\n" +
 	"\vpart_number\x18\x03 \x01(\rR\n" +
-	"partNumber\"z\n" +
+	"partNumber\x12(\n" +
+	"\x10sealed_range_key\x18\t \x01(\fR\x0esealedRangeKey\"z\n" +
 	"\x0eChunkReference\x12,\n" +
 	"\x05owner\x18\x01 \x01(\v2\x16.rangestore.ChunkOwnerR\x05owner\x12\x19\n" +
 	"\bwrite_id\x18\x02 \x01(\fR\awriteId\x12\x1f\n" +

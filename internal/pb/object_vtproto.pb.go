@@ -1360,6 +1360,11 @@ func (m *ChunkOwner) CloneVT() *ChunkOwner {
 		copy(tmpBytes, rhs)
 		r.ContentId = tmpBytes
 	}
+	if rhs := m.SealedRangeKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SealedRangeKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3556,6 +3561,9 @@ func (this *ChunkOwner) EqualVT(that *ChunkOwner) bool {
 		return false
 	}
 	if this.PartNumber != that.PartNumber {
+		return false
+	}
+	if string(this.SealedRangeKey) != string(that.SealedRangeKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6972,6 +6980,13 @@ func (m *ChunkOwner) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SealedRangeKey) > 0 {
+		i -= len(m.SealedRangeKey)
+		copy(dAtA[i:], m.SealedRangeKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SealedRangeKey)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.PartNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartNumber))
 		i--
@@ -8716,6 +8731,10 @@ func (m *ChunkOwner) SizeVT() (n int) {
 	}
 	if m.PartNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartNumber))
+	}
+	l = len(m.SealedRangeKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16543,6 +16562,40 @@ func (m *ChunkOwner) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedRangeKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealedRangeKey = append(m.SealedRangeKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.SealedRangeKey == nil {
+				m.SealedRangeKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -761,10 +761,12 @@ func (x *BootResponse) GetFences() []*Mark {
 
 // WitnessFrame is one record of a storage disk's witness file.
 type WitnessFrame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Marks         []*Mark                `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
-	Boots         []*BootEntry           `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Marks     []*Mark                `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	Boots     []*BootEntry           `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`
+	// From cluster version 3: an encrypted WitnessFrame with marks whose spans name objects.
+	SealedMarks   []byte `protobuf:"bytes,9,opt,name=sealed_marks,json=sealedMarks,proto3" json:"sealed_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +818,13 @@ func (x *WitnessFrame) GetMarks() []*Mark {
 func (x *WitnessFrame) GetBoots() []*BootEntry {
 	if x != nil {
 		return x.Boots
+	}
+	return nil
+}
+
+func (x *WitnessFrame) GetSealedMarks() []byte {
+	if x != nil {
+		return x.SealedMarks
 	}
 	return nil
 }
@@ -1138,12 +1147,13 @@ const file_witness_proto_rawDesc = "" +
 	"\fBootResponse\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.rangestore.BootEntryR\x05entry\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x12(\n" +
-	"\x06fences\x18\x03 \x03(\v2\x10.rangestore.MarkR\x06fences\"\x82\x01\n" +
+	"\x06fences\x18\x03 \x03(\v2\x10.rangestore.MarkR\x06fences\"\xa5\x01\n" +
 	"\fWitnessFrame\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\x12+\n" +
-	"\x05boots\x18\x03 \x03(\v2\x15.rangestore.BootEntryR\x05boots\"U\n" +
+	"\x05boots\x18\x03 \x03(\v2\x15.rangestore.BootEntryR\x05boots\x12!\n" +
+	"\fsealed_marks\x18\t \x01(\fR\vsealedMarks\"U\n" +
 	"\aWitness\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x17\n" +

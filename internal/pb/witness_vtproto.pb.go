@@ -299,6 +299,11 @@ func (m *WitnessFrame) CloneVT() *WitnessFrame {
 		}
 		r.Boots = tmpContainer
 	}
+	if rhs := m.SealedMarks; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SealedMarks = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -824,6 +829,9 @@ func (this *WitnessFrame) EqualVT(that *WitnessFrame) bool {
 				return false
 			}
 		}
+	}
+	if string(this.SealedMarks) != string(that.SealedMarks) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1607,6 +1615,13 @@ func (m *WitnessFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SealedMarks) > 0 {
+		i -= len(m.SealedMarks)
+		copy(dAtA[i:], m.SealedMarks)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SealedMarks)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if len(m.Boots) > 0 {
 		for iNdEx := len(m.Boots) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Boots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2145,6 +2160,10 @@ func (m *WitnessFrame) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.SealedMarks)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3898,6 +3917,40 @@ func (m *WitnessFrame) UnmarshalVT(dAtA []byte) error {
 			m.Boots = append(m.Boots, &BootEntry{})
 			if err := m.Boots[len(m.Boots)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedMarks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealedMarks = append(m.SealedMarks[:0], dAtA[iNdEx:postIndex]...)
+			if m.SealedMarks == nil {
+				m.SealedMarks = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 	"path/filepath"
-	"slices"
 
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volumefile"
@@ -54,15 +53,15 @@ func readFrames(fileSystem volumefile.FS, directory string) (frames []*pb.Witnes
 	return frames, err
 }
 
-// createFile atomically and durably replaces the file in directory by one with marks and boots.
-func createFile(fileSystem volumefile.FS, directory string, clusterID uint64, marks []*pb.Mark, boots []*pb.BootEntry) (*markFile, error) {
+// createFile atomically and durably replaces the file in directory by one with frames.
+func createFile(fileSystem volumefile.FS, directory string, frames []*pb.WitnessFrame) (*markFile, error) {
 	path := filepath.Join(directory, fileName)
 	created, err := fileSystem.CreateFile(path + ".new")
 	if err != nil {
 		return nil, err
 	}
 	file := &markFile{File: created}
-	if err = errors.Join(file.appendMarks(clusterID, marks, boots), file.Sync()); err == nil {
+	if err = errors.Join(file.appendFrames(frames), file.Sync()); err == nil {
 		err = errors.Join(fileSystem.RenameFile(path+".new", path), fileSystem.SyncDirectory(directory))
 	}
 	if err != nil {
@@ -72,15 +71,8 @@ func createFile(fileSystem volumefile.FS, directory string, clusterID uint64, ma
 	return file, nil
 }
 
-// appendMarks does not sync.
-func (f *markFile) appendMarks(clusterID uint64, marks []*pb.Mark, boots []*pb.BootEntry) error {
-	var frames []*pb.WitnessFrame
-	for batch := range slices.Chunk(marks, maxFrameMarkCount) {
-		frames = append(frames, &pb.WitnessFrame{ClusterId: clusterID, Marks: batch})
-	}
-	for batch := range slices.Chunk(boots, maxFrameMarkCount) {
-		frames = append(frames, &pb.WitnessFrame{ClusterId: clusterID, Boots: batch})
-	}
+// appendFrames does not sync.
+func (f *markFile) appendFrames(frames []*pb.WitnessFrame) error {
 	for _, frame := range frames {
 		end := frameHeaderSize + frame.SizeVT()
 		blocks := volumefile.AllocateBlocks(end)

@@ -7,6 +7,7 @@
 //  2. Losing marks, to damage or an old disk, can hide a rollback but never reports one. Leaders send
 //     all marks again after the node restarts.
 //  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot is synced before it is acknowledged.
+//  4. From cluster version 3, no file has an object key in plain text.
 package marks
 
 import (
@@ -20,6 +21,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -49,9 +52,13 @@ type Disks interface {
 type Options struct {
 	Server *rpc.Server
 	// FS is nil for the operating system's file system.
-	FS     volumefile.FS
-	Disks  Disks
-	Logger *slog.Logger
+	FS    volumefile.FS
+	Disks Disks
+	// GetKey returns the cluster key, or nil. If a disk holds the key, it does so before Run.
+	GetKey func() *clusterkey.Key
+	// GetClusterVersion returns 0 until the node has joined.
+	GetClusterVersion func() clusterversion.Version
+	Logger            *slog.Logger
 }
 
 // Keeper serves the methods of package witness.
@@ -69,11 +76,17 @@ type Keeper struct {
 	unwritten map[[2]string]*pb.Mark
 	// unwrittenBoots holds the entries that are not in the file, by store ID.
 	unwrittenBoots map[uint64]*pb.BootEntry
+	// loadedEncoding is the highest that a file had, and plainDirectories have a file with namesPlain.
+	loadedEncoding   nameEncoding
+	plainDirectories map[string]bool
+	hasUnopenedFrame bool
 
 	// These belong to the goroutine of Run. Each failure moves the file to the next disk.
 	file *markFile
 	// fileDisk holds file.
-	fileDisk     *pb.DiskReport
+	fileDisk *pb.DiskReport
+	// encoding is that of the last write.
+	encoding     nameEncoding
 	failureCount int
 	isFailing    bool
 }
@@ -82,7 +95,7 @@ type Keeper struct {
 func New(options Options) *Keeper {
 	options.FS = cmp.Or[volumefile.FS](options.FS, volumefile.OSFS{})
 	k := &Keeper{options: options, loaded: make(chan struct{}), changed: make(chan struct{}, 1), unwritten: map[[2]string]*pb.Mark{},
-		syncRequests: make(chan chan bool), unwrittenBoots: map[uint64]*pb.BootEntry{}}
+		syncRequests: make(chan chan bool), unwrittenBoots: map[uint64]*pb.BootEntry{}, plainDirectories: map[string]bool{}}
 	witness.SubmitClaims.Handle(options.Server, k.submitClaims)
 	witness.RegisterBoot.Handle(options.Server, k.registerBoot)
 	witness.StoreFences.Handle(options.Server, k.storeFences)
@@ -211,7 +224,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		case request := <-k.syncRequests:
 			k.syncForRequests(request)
 		case <-diskChecks.C:
-			if k.closeFileOnFailedDisk(); k.isFailing && syncDue == nil {
+			if k.closeFileOnFailedDisk(); (k.isFailing || k.selectEncoding() != k.encoding) && syncDue == nil {
 				syncDue = time.After(0)
 			}
 		case <-syncDue:
@@ -255,7 +268,7 @@ func (k *Keeper) loadMarks(ctx context.Context) {
 			k.mutex.Lock()
 			defer k.mutex.Unlock()
 			for _, frame := range slices.DeleteFunc(frames, func(frame *pb.WitnessFrame) bool { return frame.ClusterId != clusterID }) {
-				for _, mark := range frame.Marks {
+				for _, mark := range k.decodeMarks(directory, frame) {
 					k.table.MergeMark(mark)
 				}
 				for _, entry := range frame.Boots {
@@ -276,28 +289,33 @@ func (k *Keeper) loadMarks(ctx context.Context) {
 	}
 }
 
-// writeMarks appends the changed marks, or rewrites the whole table if the file is new, large or has failed.
+// writeMarks appends the changed marks, or rewrites the whole table if the file is new, large, outdated or has failed.
 func (k *Keeper) writeMarks(shouldSync bool) {
-	needsRewrite := k.file == nil || k.file.needsRewrite()
+	encoding := k.selectEncoding()
+	isOutdated := encoding != k.encoding
+	needsRewrite := k.file == nil || k.file.needsRewrite() || isOutdated
+	k.encoding = encoding
 	k.mutex.Lock()
 	marks, boots := slices.Collect(maps.Values(k.unwritten)), slices.Collect(maps.Values(k.unwrittenBoots))
 	clear(k.unwrittenBoots)
-	if clear(k.unwritten); needsRewrite && (len(marks)+len(boots) > 0 || k.isFailing) {
+	if clear(k.unwritten); needsRewrite && (len(marks)+len(boots) > 0 || k.isFailing || isOutdated) {
 		marks, boots = k.table.ListMarks(), k.table.ListBoots()
 	}
 	k.mutex.Unlock()
 
 	var err error
-	if disks, clusterID := k.listWorkingDisks(), k.options.Disks.GetClusterID(); len(disks) == 0 {
+	if disks, frames := k.listWorkingDisks(), k.encodeFrames(marks, boots); len(disks) == 0 {
 		k.closeFile()
 		k.isFailing = true
 		return
 	} else if needsRewrite && len(marks)+len(boots) > 0 {
 		k.closeFile()
 		k.fileDisk = disks[k.failureCount%len(disks)]
-		k.file, err = createFile(k.options.FS, k.fileDisk.Path, clusterID, marks, boots)
+		if k.file, err = createFile(k.options.FS, k.fileDisk.Path, frames); err == nil {
+			k.removePlainFiles(disks)
+		}
 	} else if k.file != nil {
-		if err = k.file.appendMarks(clusterID, marks, boots); err == nil && shouldSync {
+		if err = k.file.appendFrames(frames); err == nil && shouldSync {
 			err = k.file.Sync()
 		}
 	}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc/rpctest"
@@ -33,9 +35,18 @@ func (d fakeDisks) ListDisks() (reports []*pb.DiskReport) {
 	return reports
 }
 
+func makeOptions(t *testing.T, fileSystem volumefile.FS, disks fakeDisks) Options {
+	return Options{Server: rpctest.Start(t, "", nil).Server, FS: fileSystem, Disks: disks, Logger: slog.New(slog.DiscardHandler),
+		GetKey: func() *clusterkey.Key { return nil }, GetClusterVersion: func() clusterversion.Version { return 0 }}
+}
+
 // runKeeper starts a Keeper, submits the claims, stops it, and returns the conflicts.
 func runKeeper(t *testing.T, disks fakeDisks, claims ...*pb.Claim) []*pb.Mark {
-	k := New(Options{Server: rpctest.Start(t, "", nil).Server, Disks: disks, Logger: slog.New(slog.DiscardHandler)})
+	return runKeeperWithOptions(t, makeOptions(t, nil, disks), claims)
+}
+
+func runKeeperWithOptions(t *testing.T, options Options, claims []*pb.Claim) []*pb.Mark {
+	k := New(options)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { k.Run(ctx) })
@@ -93,7 +104,7 @@ func TestDamageLosesOneFrameAndInventsNoMark(t *testing.T) {
 
 func TestFileStaysSmallAndMovesOffAFailingDisk(t *testing.T) {
 	disks := fakeDisks{1, []string{filepath.Join(t.TempDir(), "missing"), t.TempDir()}}
-	k := New(Options{Server: rpctest.Start(t, "", nil).Server, Disks: disks, Logger: slog.New(slog.DiscardHandler)})
+	k := New(makeOptions(t, nil, disks))
 	k.loadMarks(t.Context())
 	const lastProgress = 3 * minRewriteSize / volumefile.BlockSize
 	for progress := range uint64(lastProgress + 1) {
@@ -109,12 +120,12 @@ func TestFileStaysSmallAndMovesOffAFailingDisk(t *testing.T) {
 func TestBootIsSyncedBeforeItIsAcknowledged(t *testing.T) {
 	fileSystem, disks := volumefile.NewMemoryFS(), fakeDisks{1, []string{"/"}}
 	registerBoot := func(fileSystem volumefile.FS, request *pb.BootRequest) (*pb.BootResponse, error) {
-		k := New(Options{Server: rpctest.Start(t, "", nil).Server, FS: fileSystem, Disks: disks, Logger: slog.New(slog.DiscardHandler)})
+		k := New(makeOptions(t, fileSystem, disks))
 		go k.Run(t.Context())
 		return k.registerBoot(t.Context(), request)
 	}
 	// The second entry is appended to the file that the first one has created.
-	k := New(Options{Server: rpctest.Start(t, "", nil).Server, FS: fileSystem, Disks: disks, Logger: slog.New(slog.DiscardHandler)})
+	k := New(makeOptions(t, fileSystem, disks))
 	go k.Run(t.Context())
 	for number := range uint64(2) {
 		_, err := k.registerBoot(t.Context(), &pb.BootRequest{Entry: &pb.BootEntry{StoreId: 5, Number: number + 1, BootId: 10 + number}})

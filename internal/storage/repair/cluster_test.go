@@ -207,6 +207,7 @@ func (c *cluster) startNode(index int) {
 	volumes := volume.NewClient(volume.Options{Client: client, Metadata: readOnlyMetadata{c.metadata}, LocalAddress: n.address, Logger: discardLogger})
 	worker := repair.New(repair.Options{
 		Server: server, Client: client, Metadata: c.metadata, Volumes: volumes, Cluster: c.metadata, ListDisks: service.ListDisks, Logger: discardLogger,
+		GetKey: c.key.Load,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -151,7 +151,9 @@ func compareChunks(a, b *pb.ChunkReference) int {
 // listedChunk is one chunk in the union of several inventories. The sets index the cursors.
 type listedChunk struct {
 	// header has no owner if every stored copy of it is unreadable.
-	header          *pb.ShardHeader
+	header *pb.ShardHeader
+	// reference is header.Chunk with its owner in plain text. checkChunks sets it, unless the owner fails authentication.
+	reference       *pb.ChunkReference
 	present, intact slotset.Set
 	// isUnacknowledged means that a complete member lacks the chunk. If that member is
 	// sealed, the chunk is either deleted already or can never be committed.

@@ -5,8 +5,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -27,6 +29,8 @@ type metadata struct {
 	queryCount, advanceCount int
 	// beforeMove, if set, runs before a MoveChunk command is applied.
 	beforeMove func(*pb.MoveChunk)
+	// key is the cluster key of all nodes, or nil.
+	key atomic.Pointer[clusterkey.Key]
 }
 
 func (m *metadata) runLocked(function func()) {

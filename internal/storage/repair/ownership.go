@@ -30,16 +30,19 @@ func (w *Worker) getCommitFloor() (commitFloor, error) {
 }
 
 // checkChunks asks the owner ranges about chunks, which all have an owner. It sorts chunks by owner,
-// and returns their states in that order.
+// and returns their states in that order. A chunk whose owner fails authentication counts as referenced.
 func (w *Worker) checkChunks(ctx context.Context, record *pb.Volume, chunks []*listedChunk) ([]pb.ChunkState, error) {
 	floor, err := w.getCommitFloor()
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(chunks, func(a, b *listedChunk) int {
-		return bytes.Compare(a.header.Chunk.Owner.RangeKey, b.header.Chunk.Owner.RangeKey)
-	})
-	states := make([]pb.ChunkState, 0, len(chunks))
+	failureCount, err := w.openOwners(record, chunks)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(chunks, compareOwners)
+	states := slices.Repeat([]pb.ChunkState{pb.ChunkState_CHUNK_STATE_REFERENCED}, failureCount)
+	chunks = chunks[failureCount:]
 	for querySize := maxQuerySize; len(chunks) > 0; {
 		covered, err := w.checkLeadingChunks(ctx, record, chunks[:min(querySize, len(chunks))], floor)
 		if err != nil {
@@ -50,6 +53,20 @@ func (w *Worker) checkChunks(ctx context.Context, record *pb.Volume, chunks []*l
 		querySize = min(max(2*len(covered), minQuerySize), maxQuerySize)
 	}
 	return states, nil
+}
+
+// compareOwners orders the chunks without a reference first.
+func compareOwners(a, b *listedChunk) int {
+	switch {
+	case a.reference == b.reference:
+		return 0
+	case a.reference == nil:
+		return -1
+	case b.reference == nil:
+		return 1
+	default:
+		return bytes.Compare(a.reference.Owner.RangeKey, b.reference.Owner.RangeKey)
+	}
 }
 
 // checkLeadingChunks returns the states of the leading chunks that one range owns. It advances the
@@ -67,7 +84,7 @@ func (w *Worker) checkLeadingChunks(ctx context.Context, record *pb.Volume, chun
 			Time:      w.options.Cluster.GetTime(),
 			Operation: &pb.Command_AdvanceFloor{AdvanceFloor: &pb.AdvanceFloor{LagUs: floor.lag}},
 		}
-		if _, err := w.options.Metadata.Propose(ctx, chunks[0].header.Chunk.Owner.RangeKey, command); err != nil {
+		if _, err := w.options.Metadata.Propose(ctx, chunks[0].reference.Owner.RangeKey, command); err != nil {
 			return nil, err
 		}
 		return w.queryChunks(ctx, record, chunks[:len(states)])
@@ -79,7 +96,7 @@ func (w *Worker) queryChunks(ctx context.Context, record *pb.Volume, chunks []*l
 	check := &pb.CheckChunks{VolumeId: record.Id, ReencodingUptimeUs: record.ReencodingUptimeUs}
 	check.Chunks = make([]*pb.ChunkReference, len(chunks))
 	for index, chunk := range chunks {
-		check.Chunks[index] = chunk.header.Chunk
+		check.Chunks[index] = chunk.reference
 	}
 	query := &pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: check}}
 	result, err := w.options.Metadata.Query(ctx, check.Chunks[0].Owner.RangeKey, query)

@@ -158,7 +158,7 @@ func (p *rebuildPass) rebuildChunk(ctx context.Context, chunk *listedChunk, hold
 		return readErr, nil
 	}
 	defer shard.Release()
-	request := &pb.WriteShardRequest{Member: p.target, Header: chunk.header, IsRepair: true}
+	request := &pb.WriteShardRequest{Member: p.target, Header: p.sealHeader(chunk.header), IsRepair: true}
 	if err = p.sendShard(ctx, rpc.LaneShard, p.address, request, shard); err != nil {
 		return nil, err
 	}

@@ -69,7 +69,7 @@ func (w *Worker) listLargeCopies(ctx context.Context, source *pb.Volume, result 
 	}
 	states, err := w.checkChunks(ctx, source, listed)
 	for index, state := range states {
-		if state == pb.ChunkState_CHUNK_STATE_REFERENCED {
+		if state == pb.ChunkState_CHUNK_STATE_REFERENCED && listed[index].reference != nil {
 			referenced, result.CopiedBytes = append(referenced, listed[index]), result.CopiedBytes+int64(listed[index].header.ChunkSize)
 		}
 		result.HasUndecidedCopies = result.HasUndecidedCopies || state == pb.ChunkState_CHUNK_STATE_UNDECIDED
@@ -121,11 +121,11 @@ func (w *Worker) moveChunk(ctx context.Context, source, target *pb.Volume, chunk
 		return false, ctx.Err()
 	}
 	defer data.Release()
-	if err := w.writeCodedShards(ctx, target, chunk.header, data); err != nil {
+	if err := w.writeCodedShards(ctx, target, w.sealHeader(chunk.header), data); err != nil {
 		return false, err
 	}
 	move := &pb.MoveChunk{
-		Chunk: chunk.header.Chunk, SourceVolumeId: source.Id, TargetVolumeId: target.Id, ReencodingUptimeUs: target.ReencodingUptimeUs,
+		Chunk: chunk.reference, SourceVolumeId: source.Id, TargetVolumeId: target.Id, ReencodingUptimeUs: target.ReencodingUptimeUs,
 	}
 	_, err = w.options.Metadata.Propose(ctx, move.Chunk.Owner.RangeKey, &pb.Command{
 		Time: w.options.Cluster.GetTime(), RequiredVersion: clusterversion.Third, Operation: &pb.Command_MoveChunk{MoveChunk: move},

@@ -167,7 +167,7 @@ func (p *restorePass) restoreChunk(ctx context.Context, chunk *listedChunk) erro
 
 func (p *restorePass) writeShard(ctx context.Context, chunk *listedChunk, slot int, shard buffer.Slice) error {
 	address := p.members.record.Members[slot].Address
-	write := &pb.WriteShardRequest{Member: getMemberID(p.members.record, slot), Header: chunk.header, IsRepair: true}
+	write := &pb.WriteShardRequest{Member: getMemberID(p.members.record, slot), Header: p.sealHeader(chunk.header), IsRepair: true}
 	if _, _, err := rpc.WriteShard.WithLane(rpc.LaneBulk).CallWithPayload(ctx, p.options.Client, address, write, shard); err != nil {
 		return object.NewError(object.ServiceUnavailable, "write to %s: %v", address, err)
 	}

@@ -121,7 +121,7 @@ func (w *Worker) sweepBatch(ctx context.Context, record *pb.Volume, cursors []*c
 		case pb.ChunkState_CHUNK_STATE_RECLAIMABLE:
 			reclaimable = append(reclaimable, batch[index])
 		case pb.ChunkState_CHUNK_STATE_REFERENCED:
-			pass.hasLargeCopies = pass.hasLargeCopies || isLargeCopy(record, batch[index])
+			pass.hasLargeCopies = pass.hasLargeCopies || batch[index].reference != nil && isLargeCopy(record, batch[index])
 		case pb.ChunkState_CHUNK_STATE_UNDECIDED:
 			pass.hasUndecided = true
 		case pb.ChunkState_CHUNK_STATE_QUARANTINED:

@@ -97,7 +97,7 @@ func (p *rebuildPass) skipChunk(chunk *listedChunk, reason string) {
 	reference := chunk.header.Chunk
 	p.firstSkipCause = fmt.Sprintf("chunk %x/%d of %s has %d of %d required shards and %s",
 		reference.GetWriteId(), reference.GetChunkIndex(),
-		keys.RangeKey(reference.GetOwner().GetRangeKey()), chunk.intact.GetCount(), p.record.Code.GetDataCount(), reason)
+		keys.RangeKey(chunk.reference.GetOwner().GetRangeKey()), chunk.intact.GetCount(), p.record.Code.GetDataCount(), reason)
 }
 
 // describeSkippedChunks returns "" if the target has every chunk that it needs.

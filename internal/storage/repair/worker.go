@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -29,10 +31,11 @@ var (
 // maxBufferedSize bounds the chunk bytes that all repairs of a node have in progress.
 const maxBufferedSize = 64 << 20
 
-// Cluster is the node's view of the cluster. Both methods return nil until the node has joined.
+// Cluster is the node's view of the cluster. Its methods return zero values until the node has joined.
 type Cluster interface {
 	GetTime() *pb.CommandTime
 	GetSettings() *pb.Settings
+	GetClusterVersion() clusterversion.Version
 }
 
 // Metadata is the part of *metadataclient.Client that a Worker uses.
@@ -57,7 +60,9 @@ type Options struct {
 	Volumes   ShardRebuilder
 	Cluster   Cluster
 	ListDisks func() []*pb.DiskReport
-	Logger    *slog.Logger
+	// GetKey returns the cluster key, or nil until the node has it. Shards are rebuilt without it.
+	GetKey func() *clusterkey.Key
+	Logger *slog.Logger
 }
 
 // Worker serves the tasks for one storage node.
