@@ -15,6 +15,8 @@ import (
 type rangeCommands struct {
 	List  rangeListCommand  `cmd:"" help:"List ranges with their leaders and replicas."`
 	Split rangeSplitCommand `cmd:"" help:"Split a range before an object key."`
+
+	ResumeDeletions rangeResumeCommand `cmd:"" help:"After a recovery, let the recovered ranges delete versions again."`
 }
 
 type rangeListCommand struct {
@@ -75,5 +77,23 @@ func (c *rangeSplitCommand) Run(ctx context.Context) error {
 	}
 	return c.printResult(map[string]string{"bucket": c.Bucket, "key": c.Key}, func() {
 		fmt.Printf("A range starts at key %q of bucket %s.\n", c.Key, c.Bucket)
+	})
+}
+
+type rangeResumeCommand struct {
+	adminFlags `embed:""`
+}
+
+func (c *rangeResumeCommand) Run(ctx context.Context) error {
+	client, err := c.connectCluster(ctx)
+	if err != nil {
+		return err
+	}
+	rangeCount, err := client.ResumeDeletions(ctx)
+	if err != nil {
+		return err
+	}
+	return c.printResult(map[string]uint64{"range_count": rangeCount}, func() {
+		fmt.Printf("Resumed deletions and lifecycle rules in %d ranges.\n", rangeCount)
 	})
 }

@@ -109,5 +109,8 @@ func (c *Cluster) GetCarriedTime() *pb.CarriedTime {
 	}
 	sample, elapsed := latest.sample, c.local.GetRawMonotonic()-latest.receivedAt+latest.age
 	// The controller rounds the age up by a microsecond.
-	return &pb.CarriedTime{WallUs: sample.WallUs + elapsed.Microseconds() - 1, UnverifiedOffsetUs: sample.UnverifiedOffsetUs, Epoch: sample.Epoch}
+	return &pb.CarriedTime{
+		WallUs: sample.WallUs + elapsed.Microseconds() - 1, UnverifiedOffsetUs: sample.UnverifiedOffsetUs, Epoch: sample.Epoch,
+		UptimeUs: sample.UptimeUs,
+	}
 }

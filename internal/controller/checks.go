@@ -50,6 +50,8 @@ const (
 	checkForeignCluster             = "foreign_cluster"
 	checkSecretWeak                 = "secret_weak"
 	checkWritesFailing              = "writes_failing"
+	checkRecoveryUnreconciled       = "recovery_unreconciled"
+	checkDeletionsHeld              = "deletions_held"
 )
 
 type checkDefinition struct {
@@ -115,6 +117,11 @@ func getCheckDefinition(code string) checkDefinition {
 		checkSecretWeak: {warning, false, "A cluster secret that can be guessed offline",
 			"The secret cannot be changed. Restrict access to the internal ports, and erase every disk that leaves the cluster. " +
 				"To end the risk, copy the objects to a new cluster with a random secret."},
+		checkRecoveryUnreconciled: {warning, true, "Recovered ranges that are being reconciled with the rest of the cluster",
+			"This ends within seconds once every range is available."},
+		checkDeletionsHeld: {warning, false, "Recovered ranges that refuse to delete versions and run no lifecycle rule",
+			"Repeat the retention extensions, legal holds and lifecycle changes that the recovery may have lost, " +
+				"and then run `rangestore range resume-deletions`."},
 		checkNodeRemovalBlocked: {warning, false, "Drains or decommissions that make no progress",
 			"Remove the cause, or cancel with `rangestore node activate NAME` or `rangestore disk activate NAME DISK`."},
 	}[code]
@@ -259,6 +266,9 @@ func (l *checkList) checkNode(node *pb.NodeStatus, topology *rangeplanner.Topolo
 	}
 	for _, cluster := range report.ForeignClusters {
 		l.addFinding(checkForeignCluster, 1, "%s: cluster %s at %s", report.Name, formatID(cluster.ClusterId), strings.Join(cluster.Peers, ", "))
+	}
+	if count := report.RecoveredRanges.GetHeldCount(); count > 0 {
+		l.addFinding(checkDeletionsHeld, uint64(count), "%s: %d ranges", report.Name, count)
 	}
 	l.checkIntegrity(report)
 	l.checkExclusions(node)

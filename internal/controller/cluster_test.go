@@ -134,6 +134,7 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 		node.index = index
 		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger, Secret: testSecret})
 		node.controller.proposeObject, node.controller.queryObject = c.proposeObject, c.queryObject
+		node.controller.querySystem = c.querySystem
 		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }
 		node.controller.newVolumePlanner = func(volumeplanner.Cluster) volumePlanner { return emptyVolumePlanner{} }
 		c.nodes = append(c.nodes, node)
@@ -243,6 +244,19 @@ func (c *testCluster) proposeObject(_ context.Context, key keys.RangeKey, comman
 	result, applyErr := c.applyCommand(key, encoded)
 	outcome := &pb.Outcome{}
 	return outcome, errors.Join(encodeErr, applyErr, outcome.UnmarshalVT(result), object.DecodeError(outcome.Error))
+}
+
+func (c *testCluster) querySystem(_ context.Context, key keys.RangeKey, query *pb.SystemQuery) (*pb.SystemResult, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	view, err := c.openView(key)
+	if err != nil {
+		return nil, err
+	}
+	encoded, encodeErr := query.MarshalVT()
+	encodedResult, queryErr := systemstate.RunQuery(view, key, encoded)
+	result := &pb.SystemResult{}
+	return result, errors.Join(encodeErr, queryErr, view.Iterator.Close(), result.UnmarshalVT(encodedResult), object.DecodeError(result.Error))
 }
 
 func (n *testNode) GetIdentity() *pb.StoreIdentity {

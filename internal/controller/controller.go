@@ -70,6 +70,7 @@ type Controller struct {
 
 	proposeObject    func(context.Context, keys.RangeKey, *pb.Command) (*pb.Outcome, error)
 	queryObject      func(context.Context, keys.RangeKey, *pb.Query) (*pb.QueryResult, error)
+	querySystem      func(context.Context, keys.RangeKey, *pb.SystemQuery) (*pb.SystemResult, error)
 	changeRange      func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error
 	announceContacts func(context.Context, *pb.NodeReport, *pb.Contacts)
 	checkWitness     func(ctx context.Context, address string) error
@@ -84,6 +85,7 @@ func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
 		secret: options.Secret, meter: options.Meter,
+		querySystem:   options.Metadata.QuerySystem,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query, checkWitness: options.CheckWitness,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)
@@ -214,6 +216,10 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 		err = t.setNodeState(operation.SetNodeState, request.RequestId)
 	case *pb.ControlRequest_ConfirmClock:
 		response.ClockConfirmation, err = t.confirmClock(ctx, operation.ConfirmClock)
+	case *pb.ControlRequest_Reconcile:
+		response.Reconciliation, err = t.reconcileCluster(ctx)
+	case *pb.ControlRequest_ResumeDeletions:
+		response.Reconciliation, err = t.resumeDeletions(ctx)
 	case *pb.ControlRequest_CheckSafeToStop:
 		response.StopSafety, err = t.checkSafeToStop(operation.CheckSafeToStop)
 	default:

@@ -19,7 +19,8 @@ const minReadInterval = 5 * time.Millisecond
 
 // confirmedState is an immutable result of a linearizable read.
 type confirmedState struct {
-	sample *pb.TimeSample
+	sample   *pb.TimeSample
+	recovery *pb.ClusterRecovery
 	// config is nil until the cluster is initialized.
 	config *pb.ClusterConfig
 }
@@ -80,7 +81,7 @@ func (t *term) loadConfirmedState(view statemachine.View) error {
 	if state.ControllerId != t.id {
 		return fmt.Errorf("controller %s has begun a later term", formatID(state.ControllerId))
 	}
-	next := &confirmedState{sample: state.Sample}
+	next := &confirmedState{sample: state.Sample, recovery: state.Recovery}
 	if previous := t.confirmed.Load(); previous != nil {
 		next.config = previous.config
 	}
@@ -128,6 +129,9 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	}
 	confirmed, err := t.confirmState(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := t.checkTimeReconciled(); err != nil && heartbeat.Node.Role != pb.NodeRole_NODE_ROLE_METADATA {
 		return nil, err
 	}
 	if err := t.checkContinuity(); err != nil {

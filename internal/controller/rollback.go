@@ -18,6 +18,9 @@ func (t *term) rollBackKeys(ctx context.Context, request *pb.RollbackRequest, ve
 		return nil, object.NewError(object.InvalidRequest, "a rollback needs cluster version %d and an action, but has version %d and %d actions",
 			clusterversion.Third, version, len(actions))
 	}
+	if err := t.checkTimeReconciled(); err != nil {
+		return nil, err
+	}
 	t.logAudit("rollback requested", "bucket", request.BucketName, "to", time.UnixMicro(request.TimeUs).UTC(), "key_count", len(actions),
 		"first_key", string(actions[0].ObjectKey), "last_key", string(actions[len(actions)-1].ObjectKey))
 	command := &pb.Command{

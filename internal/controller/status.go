@@ -28,6 +28,9 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	checks.checkDiskDrains(status.Volumes)
 	checks.checkPlacement(status, topology)
 	checks.checkClusterTime(now)
+	if t.needsReconciliation() {
+		checks.addFinding(checkRecoveryUnreconciled, 1, "requests may fail with 503 meanwhile")
+	}
 	if err := t.secret.CheckStrength(); err != nil {
 		checks.addFinding(checkSecretWeak, 1, "%v", err)
 	}

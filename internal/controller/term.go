@@ -41,6 +41,10 @@ type term struct {
 	ranges     *rangeplanner.Planner
 	volumes    volumePlanner
 	buckets    bucketQueues
+	// isTimeUnreconciled is that field of pb.ClusterRecovery. The term ends when it is cleared.
+	isTimeUnreconciled bool
+	// passSlot is held during a reconciliation pass.
+	passSlot chan struct{}
 	// haveQuotasChanged makes the quota monitor read the buckets again.
 	haveQuotasChanged atomic.Bool
 	reads             readRounds
@@ -65,6 +69,7 @@ func startTerm(ctx context.Context, controller *Controller) *term {
 		Controller: controller, id: object.NewRandomID(), startedAt: time.Now(), ranges: rangeplanner.New(),
 		loaded: make(chan struct{}), sampled: make(chan struct{}), readingArrived: make(chan struct{}, 1),
 		reads: readRounds{requested: make(chan struct{}, 1)}, removalStarts: make(map[string]removalStart),
+		passSlot: make(chan struct{}, 1),
 	}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	t.startTask(func() {
@@ -81,6 +86,7 @@ func (t *term) loadState() error {
 		return err
 	}
 	t.uptime = uptimeSource{base: result.State.GetSample().GetUptimeUs(), origin: clock.TakeReading(t.clock)}
+	t.isTimeUnreconciled = result.State.Recovery.GetIsTimeUnreconciled()
 	t.clusterID = t.store.GetIdentity().GetClusterId()
 
 	if err := t.prepareSystemRange(result.State); err != nil {
@@ -102,7 +108,9 @@ func (t *term) loadState() error {
 		return err
 	}
 	t.volumes = t.newVolumePlanner(t)
-	t.resumeBucketChanges(pendingChanges)
+	if !result.State.Recovery.GetAreBucketsUnreconciled() {
+		t.resumeBucketChanges(pendingChanges)
+	}
 	t.publishContacts()
 	close(t.loaded)
 	t.logger.Info("controller term began", "controller_id", formatID(t.id), "pending_bucket_changes", len(pendingChanges))
@@ -122,6 +130,7 @@ func (t *term) runPlanners() {
 	}
 	t.startTask(func() { t.volumes.Run(t.ctx) })
 	t.startTask(t.runNodeMaintenance)
+	t.startTask(t.runReconciler)
 	t.startTask(t.runSlowNodeDetector)
 	t.runRangePlanner()
 }

@@ -42,6 +42,8 @@ type clockReports struct {
 	byName map[string]*clockReport
 	// furthest is the recent report with the highest carried time.
 	furthest *clockReport
+	// highestUptime is that of the newest sample that any node has reported.
+	highestUptime int64
 }
 
 func (r *clockReports) addReport(heartbeat *pb.Heartbeat, uptime int64, isSampled bool) {
@@ -54,6 +56,7 @@ func (r *clockReports) addReport(heartbeat *pb.Heartbeat, uptime int64, isSample
 	if storeID := heartbeat.Node.StoreId; storeID != 0 {
 		r.byStoreID[storeID] = report
 	}
+	r.highestUptime = max(r.highestUptime, report.carried.GetUptimeUs())
 	if !isSampled {
 		r.byName[heartbeat.Node.Name] = report
 	}
@@ -71,6 +74,12 @@ func (r *clockReports) getWall(storeID uint64, uptime int64) (wall int64, isFres
 		return 0, false
 	}
 	return report.wall + uptime - report.receivedAt, report.getAge(uptime) < maxReadingAge
+}
+
+func (r *clockReports) getHighestUptime() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.highestUptime
 }
 
 // getFurthestCarriedTime returns nil if no node has recently reported one.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -17,6 +18,8 @@ const maxCachedBucketCount = 100_000
 type bucketCache struct {
 	mutex   sync.RWMutex
 	entries map[string]cachedBucket
+	// recoveryNumber is that of the newest configuration version that a request has had.
+	recoveryNumber atomic.Uint64
 }
 
 type cachedBucket struct {
@@ -62,6 +65,17 @@ func (c *bucketCache) swapConfigVersion(name string, expected, updated uint64) b
 	return true
 }
 
+// observeRecovery drops all entries after a recovery, because an ID may then belong to another name.
+func (c *bucketCache) observeRecovery(number uint64) {
+	if number <= c.recoveryNumber.Load() {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = nil
+	c.recoveryNumber.Store(max(number, c.recoveryNumber.Load()))
+}
+
 func (c *bucketCache) removeID(name string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -71,6 +85,7 @@ func (c *bucketCache) removeID(name string) {
 // GetCachedTenant returns the name of the tenant of a bucket without a lookup. It finds none if the caller has to call LoadTenant,
 // which one caller has to at each new version of the cluster configuration.
 func (g *Gateway) GetCachedTenant(ctx context.Context, name string, configVersion uint64) (tenant string, found bool) {
+	g.bucketIDs.observeRecovery(object.GetRecoveryNumber(configVersion))
 	entry, found := g.bucketIDs.getEntry(name)
 	if !found || checkNamedGrant(ctx, name, entry.bucket) != nil ||
 		entry.configVersion < configVersion && g.bucketIDs.swapConfigVersion(name, entry.configVersion, configVersion) {

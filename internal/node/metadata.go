@@ -102,6 +102,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), maintainer.GetReclaimBacklog()
 		report.Disks, report.Integrity = []*pb.DiskReport{store.DescribeDisk()}, store.DescribeIntegrity()
 		report.BootObstacle = store.GetBoot().GetObstacle()
+		report.RecoveredRanges = maintainer.GetRecoveredRanges()
 		disk.Store(report.Disks[0])
 	}, store.SetClusterID)
 	maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),

@@ -113,7 +113,10 @@ func checkBucketExists(bucket *pb.BucketConfig) error {
 	return nil
 }
 
-func checkBucketWritable(bucket *pb.BucketConfig) error {
+func (r *reader) checkBucketWritable(bucket *pb.BucketConfig) error {
+	if err := r.checkReconciled(); err != nil {
+		return err
+	}
 	if bucket.GetState() == pb.BucketState_BUCKET_STATE_FROZEN {
 		return object.NewError(object.SlowDown, "DeleteBucket is in progress")
 	}

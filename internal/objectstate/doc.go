@@ -24,6 +24,8 @@
 //     reclaimable, and afterward none moves there. So an address that was once reclaimable is never referenced.
 //  12. Versions share a content only within one key, and it becomes garbage only with the last of them. A rollback
 //     removes no version and changes no lock.
+//  13. A recovered range reuses no sequence, and reports no chunk as reclaimable that a lost command may have committed. It
+//     accepts no client write until it is reconciled, and holds deletions until an operator resumes them; see recovery.go.
 //
 // The rest describes format version 3. The protobuf values are in proto/object_record.proto, and docs/metadata-format.md has
 // the lifetimes and sizes of the records.

@@ -235,7 +235,7 @@ func (r *reader) getChunkState(request *pb.CheckChunks, chunk *pb.ChunkReference
 	case reencodingUptime != 0 && reencodingUptime >= r.state.FloorUptimeUs,
 		r.hasRecord(keys.ColumnGarbage, chunk.Owner.RangeKey, makeMovedChunkID(chunk, request.VolumeId)):
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED
-	case reencodingUptime != 0 && r.isQuarantined(reencodingUptime):
+	case reencodingUptime != 0 && r.isQuarantined(request.VolumeId, reencodingUptime):
 		return pb.ChunkState_CHUNK_STATE_QUARANTINED
 	}
 	return state
@@ -262,7 +262,7 @@ func (r *reader) getWriteState(volumeID uint64, chunk *pb.ChunkReference) pb.Chu
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED
 	}
 	switch isBehindFloor := r.isBehindFloor(writeID); {
-	case isBehindFloor && r.isQuarantined(writeID.GetStartUptime()):
+	case isBehindFloor && r.isQuarantined(volumeID, writeID.GetStartUptime()):
 		return pb.ChunkState_CHUNK_STATE_QUARANTINED
 	case isBehindFloor || r.hasRecord(keys.ColumnToken, owner.RangeKey, makeTokenSuffix(kindFence, chunk.WriteId)):
 		return pb.ChunkState_CHUNK_STATE_RECLAIMABLE

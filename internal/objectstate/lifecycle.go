@@ -68,7 +68,7 @@ func (r *reader) findLifecycleActions(key keys.RangeKey, cursor []byte, now comm
 		}
 	}
 	switch {
-	case len(scan.rules) == 0:
+	case len(scan.rules) == 0, r.state.Recovery.GetHoldsDeletions():
 	case column == keys.ColumnUpload:
 		nextCursor = scan.scanUploads(cursor, upper)
 	default:
@@ -110,6 +110,9 @@ func (s *lifecycleScan) scanUploads(cursor, upper []byte) (nextCursor []byte) {
 			return bytes.Clone(recordKey)
 		}
 		key, uploadID := s.parseRecordKey(nil, recordKey)
+		if s.mayHaveLostCompletion(uploadID) {
+			continue
+		}
 		var upload pb.UploadRecord
 		s.decodeMessage(&upload, value)
 		if index := slices.IndexFunc(s.rules, func(rule *pb.LifecycleRule) bool {

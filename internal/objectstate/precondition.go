@@ -67,7 +67,7 @@ func (r *reader) predictPut(key keys.RangeKey, command *pb.Command, bucket *pb.B
 	if record != nil {
 		return record.Outcome, false
 	}
-	if err := checkBucketWritable(bucket); err != nil {
+	if err := r.checkBucketWritable(bucket); err != nil {
 		return makeRejection(err), false
 	}
 	h := r.getHead(key)

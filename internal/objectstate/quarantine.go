@@ -36,7 +36,11 @@ func (t *transaction) resumeRange(request *pb.ResumeRange) {
 	t.state.Quarantines = intervals
 }
 
-func (r *reader) isQuarantined(start int64) bool {
+func (r *reader) isQuarantined(volumeID uint64, start int64) bool {
+	recovery := r.state.Recovery
+	if recovery != nil && volumeID <= recovery.LastQuarantinedVolumeId && start >= recovery.QuarantineStartUptimeUs {
+		return true
+	}
 	return slices.ContainsFunc(r.state.Quarantines, func(interval *pb.UptimeInterval) bool {
 		return interval.StartUs <= start && start <= interval.EndUs
 	})

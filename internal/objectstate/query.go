@@ -1,6 +1,7 @@
 package objectstate
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/rangestore/rangestore/internal/keys"
@@ -42,6 +43,9 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	if request := query.GetGetUsage(); request != nil {
 		return r.getUsage(key, request), nil
 	}
+	if request := query.GetInspectRange(); request != nil {
+		return &pb.QueryResult{Inspection: r.inspectRange(key, request)}, nil
+	}
 	if request := query.GetScanTokens(); request != nil {
 		return r.scanTokens(key, request), nil
 	}
@@ -60,7 +64,7 @@ func (r *reader) answerQuery(key keys.RangeKey, encodedQuery []byte) (result *pb
 	bucket := r.readBucket(key)
 	err := checkBucketExists(bucket)
 	if err != nil {
-		return &pb.QueryResult{Error: object.EncodeError(err)}, nil
+		return &pb.QueryResult{Error: object.EncodeError(cmp.Or(r.checkReconciled(), err))}, nil
 	}
 	result = &pb.QueryResult{Versioning: bucket.Versioning, IsLockEnabled: bucket.IsLockEnabled}
 	switch operation := query.Operation.(type) {

@@ -10,7 +10,7 @@ import (
 // rollBackKeys only adds versions. A duplicate of the command adds none, because each of its keys has a later version or its trace.
 func (t *transaction) rollBackKeys(request *pb.RollBackKeys) *pb.Outcome {
 	bucket := t.getBucket()
-	if err := checkRollbackAllowed(bucket); err != nil {
+	if err := t.checkRollbackAllowed(bucket); err != nil {
 		return makeRejection(err)
 	}
 	bucketID, _, _ := t.key.ParseObjectKey()

@@ -29,8 +29,8 @@ type keyTrace struct {
 	contentID []byte
 }
 
-func checkRollbackAllowed(bucket *pb.BucketConfig) error {
-	if err := checkBucketWritable(bucket); err != nil {
+func (r *reader) checkRollbackAllowed(bucket *pb.BucketConfig) error {
+	if err := r.checkBucketWritable(bucket); err != nil {
 		return err
 	}
 	if bucket.Versioning != pb.Versioning_VERSIONING_ENABLED {
@@ -125,7 +125,7 @@ func (r *reader) planKey(plan *pb.RollbackPlan, key keys.RangeKey, current, targ
 }
 
 func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, request *pb.PlanRollback) (*pb.RollbackPlan, error) {
-	if err := checkRollbackAllowed(bucket); err != nil {
+	if err := r.checkRollbackAllowed(bucket); err != nil {
 		return nil, err
 	}
 	bucketID, _, _ := startKey.ParseObjectKey()

@@ -101,7 +101,7 @@ func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte, execut
 		return record.Outcome, true
 	}
 	bucket := t.getBucket()
-	if err := checkBucketWritable(bucket); err != nil {
+	if err := t.checkBucketWritable(bucket); err != nil {
 		return makeRejection(err), false
 	}
 	if outcome, err = execute(bucket); err != nil {

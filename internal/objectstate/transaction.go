@@ -97,6 +97,12 @@ func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 	case *pb.Command_ResumeRange:
 		t.resumeRange(operation.ResumeRange)
 		return nil
+	case *pb.Command_MarkRecovered:
+		return t.markRecovered(operation.MarkRecovered.GetEpoch())
+	case *pb.Command_ReconcileRange:
+		return t.reconcileRange(operation.ReconcileRange)
+	case *pb.Command_ResumeDeletions:
+		return t.resumeDeletions(operation.ResumeDeletions)
 	case *pb.Command_RemoveGarbage:
 		t.removeGarbage(operation.RemoveGarbage)
 		return nil

@@ -136,6 +136,9 @@ func (t *transaction) removeVersion(h *head, v *version, bypassGovernance bool) 
 	if err := checkUnlocked(v.details, t.now, bypassGovernance); err != nil {
 		return err
 	}
+	if err := t.checkDeletionHold(v); err != nil {
+		return err
+	}
 	suffix := makeVersionSuffix(v.sequence)
 	t.deleteRecord(keys.ColumnVersion, h.key, suffix[:])
 	t.countVersion(h.key, v, -1)

@@ -29,8 +29,10 @@ type CarriedTime struct {
 	WallUs             int64                  `protobuf:"varint,1,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
 	UnverifiedOffsetUs int64                  `protobuf:"varint,2,opt,name=unverified_offset_us,json=unverifiedOffsetUs,proto3" json:"unverified_offset_us,omitempty"`
 	Epoch              uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// That of the sample itself.
+	UptimeUs      int64 `protobuf:"varint,4,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CarriedTime) Reset() {
@@ -80,6 +82,13 @@ func (x *CarriedTime) GetUnverifiedOffsetUs() int64 {
 func (x *CarriedTime) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CarriedTime) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
 	}
 	return 0
 }
@@ -196,11 +205,12 @@ var File_clock_proto protoreflect.FileDescriptor
 const file_clock_proto_rawDesc = "" +
 	"\n" +
 	"\vclock.proto\x12\n" +
-	"rangestore\"n\n" +
+	"rangestore\"\x8b\x01\n" +
 	"\vCarriedTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x120\n" +
 	"\x14unverified_offset_us\x18\x02 \x01(\x03R\x12unverifiedOffsetUs\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"'\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tuptime_us\x18\x04 \x01(\x03R\buptimeUs\"'\n" +
 	"\fConfirmClock\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\"\x88\x01\n" +
 	"\x11ClockConfirmation\x12\x17\n" +

@@ -967,6 +967,9 @@ type Command struct {
 	//	*Command_RollBackKeys
 	//	*Command_ResumeRange
 	//	*Command_MoveChunk
+	//	*Command_MarkRecovered
+	//	*Command_ReconcileRange
+	//	*Command_ResumeDeletions
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The sender may not change the bucket's lock configuration, so its default and maximum retention bind it.
 	IsRetentionBounded bool `protobuf:"varint,25,opt,name=is_retention_bounded,json=isRetentionBounded,proto3" json:"is_retention_bounded,omitempty"`
@@ -1227,6 +1230,33 @@ func (x *Command) GetMoveChunk() *MoveChunk {
 	return nil
 }
 
+func (x *Command) GetMarkRecovered() *MarkRecovered {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_MarkRecovered); ok {
+			return x.MarkRecovered
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReconcileRange() *ReconcileRange {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReconcileRange); ok {
+			return x.ReconcileRange
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetResumeDeletions() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ResumeDeletions); ok {
+			return x.ResumeDeletions
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetIsRetentionBounded() bool {
 	if x != nil {
 		return x.IsRetentionBounded
@@ -1353,6 +1383,20 @@ type Command_MoveChunk struct {
 	MoveChunk *MoveChunk `protobuf:"bytes,60,opt,name=move_chunk,json=moveChunk,proto3,oneof"`
 }
 
+type Command_MarkRecovered struct {
+	// These three are from cluster version 3, and return range_end_key.
+	MarkRecovered *MarkRecovered `protobuf:"bytes,140,opt,name=mark_recovered,json=markRecovered,proto3,oneof"`
+}
+
+type Command_ReconcileRange struct {
+	ReconcileRange *ReconcileRange `protobuf:"bytes,141,opt,name=reconcile_range,json=reconcileRange,proto3,oneof"`
+}
+
+type Command_ResumeDeletions struct {
+	// Clears RangeRecovery.holds_deletions if the range has this epoch.
+	ResumeDeletions uint64 `protobuf:"varint,142,opt,name=resume_deletions,json=resumeDeletions,proto3,oneof"`
+}
+
 func (*Command_PutObject) isCommand_Operation() {}
 
 func (*Command_CreateUpload) isCommand_Operation() {}
@@ -1394,6 +1438,12 @@ func (*Command_RollBackKeys) isCommand_Operation() {}
 func (*Command_ResumeRange) isCommand_Operation() {}
 
 func (*Command_MoveChunk) isCommand_Operation() {}
+
+func (*Command_MarkRecovered) isCommand_Operation() {}
+
+func (*Command_ReconcileRange) isCommand_Operation() {}
+
+func (*Command_ResumeDeletions) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
 type PutObject struct {
@@ -2719,6 +2769,7 @@ type Query struct {
 	//	*Query_ScanTokens
 	//	*Query_GetUsage
 	//	*Query_PlanRollback
+	//	*Query_InspectRange
 	//	*Query_CheckGarbage
 	//	*Query_FindOutcome
 	Operation     isQuery_Operation `protobuf_oneof:"operation"`
@@ -2826,6 +2877,15 @@ func (x *Query) GetPlanRollback() *PlanRollback {
 	return nil
 }
 
+func (x *Query) GetInspectRange() *InspectRange {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_InspectRange); ok {
+			return x.InspectRange
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetCheckGarbage() *CheckGarbage {
 	if x != nil {
 		if x, ok := x.Operation.(*Query_CheckGarbage); ok {
@@ -2877,6 +2937,10 @@ type Query_PlanRollback struct {
 	PlanRollback *PlanRollback `protobuf:"bytes,71,opt,name=plan_rollback,json=planRollback,proto3,oneof"`
 }
 
+type Query_InspectRange struct {
+	InspectRange *InspectRange `protobuf:"bytes,140,opt,name=inspect_range,json=inspectRange,proto3,oneof"`
+}
+
 type Query_CheckGarbage struct {
 	CheckGarbage *CheckGarbage `protobuf:"bytes,50,opt,name=check_garbage,json=checkGarbage,proto3,oneof"`
 }
@@ -2899,6 +2963,8 @@ func (*Query_ScanTokens) isQuery_Operation() {}
 func (*Query_GetUsage) isQuery_Operation() {}
 
 func (*Query_PlanRollback) isQuery_Operation() {}
+
+func (*Query_InspectRange) isQuery_Operation() {}
 
 func (*Query_CheckGarbage) isQuery_Operation() {}
 
@@ -3815,13 +3881,14 @@ type QueryResult struct {
 	Parts           []*Part `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
 	HasMoreParts    bool    `protobuf:"varint,9,opt,name=has_more_parts,json=hasMoreParts,proto3" json:"has_more_parts,omitempty"`
 	// get_object: when the version was committed. 0 from the second release.
-	CreatedUptimeUs int64         `protobuf:"varint,21,opt,name=created_uptime_us,json=createdUptimeUs,proto3" json:"created_uptime_us,omitempty"`
-	Upload          *Upload       `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
-	List            *ListResult   `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
-	ChunkStates     []ChunkState  `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
-	TokenPage       *TokenPage    `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
-	UsagePage       *UsagePage    `protobuf:"bytes,70,opt,name=usage_page,json=usagePage,proto3" json:"usage_page,omitempty"`
-	RollbackPlan    *RollbackPlan `protobuf:"bytes,71,opt,name=rollback_plan,json=rollbackPlan,proto3" json:"rollback_plan,omitempty"`
+	CreatedUptimeUs int64            `protobuf:"varint,21,opt,name=created_uptime_us,json=createdUptimeUs,proto3" json:"created_uptime_us,omitempty"`
+	Upload          *Upload          `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
+	List            *ListResult      `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
+	ChunkStates     []ChunkState     `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
+	TokenPage       *TokenPage       `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
+	UsagePage       *UsagePage       `protobuf:"bytes,70,opt,name=usage_page,json=usagePage,proto3" json:"usage_page,omitempty"`
+	RollbackPlan    *RollbackPlan    `protobuf:"bytes,71,opt,name=rollback_plan,json=rollbackPlan,proto3" json:"rollback_plan,omitempty"`
+	Inspection      *RangeInspection `protobuf:"bytes,140,opt,name=inspection,proto3" json:"inspection,omitempty"`
 	// check_garbage: the digest of each record and its chunks, or an empty one if there is no such record.
 	GarbageDigests [][]byte `protobuf:"bytes,50,rep,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
 	Outcome        *Outcome `protobuf:"bytes,20,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -3971,6 +4038,13 @@ func (x *QueryResult) GetRollbackPlan() *RollbackPlan {
 	return nil
 }
 
+func (x *QueryResult) GetInspection() *RangeInspection {
+	if x != nil {
+		return x.Inspection
+	}
+	return nil
+}
+
 func (x *QueryResult) GetGarbageDigests() [][]byte {
 	if x != nil {
 		return x.GarbageDigests
@@ -3990,7 +4064,7 @@ var File_object_proto protoreflect.FileDescriptor
 const file_object_proto_rawDesc = "" +
 	"\n" +
 	"\fobject.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x80\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x80\x01\n" +
 	"\bChecksum\x12;\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\talgorithm\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12!\n" +
@@ -4049,7 +4123,7 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xa5\r\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xe0\x0e\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -4078,7 +4152,10 @@ const file_object_proto_rawDesc = "" +
 	"\x0eroll_back_keys\x18G \x01(\v2\x18.rangestore.RollBackKeysH\x00R\frollBackKeys\x12<\n" +
 	"\fresume_range\x182 \x01(\v2\x17.rangestore.ResumeRangeH\x00R\vresumeRange\x126\n" +
 	"\n" +
-	"move_chunk\x18< \x01(\v2\x15.rangestore.MoveChunkH\x00R\tmoveChunk\x120\n" +
+	"move_chunk\x18< \x01(\v2\x15.rangestore.MoveChunkH\x00R\tmoveChunk\x12C\n" +
+	"\x0emark_recovered\x18\x8c\x01 \x01(\v2\x19.rangestore.MarkRecoveredH\x00R\rmarkRecovered\x12F\n" +
+	"\x0freconcile_range\x18\x8d\x01 \x01(\v2\x1a.rangestore.ReconcileRangeH\x00R\x0ereconcileRange\x12,\n" +
+	"\x10resume_deletions\x18\x8e\x01 \x01(\x04H\x00R\x0fresumeDeletions\x120\n" +
 	"\x14is_retention_bounded\x18\x19 \x01(\bR\x12isRetentionBounded\x12,\n" +
 	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
 	"\x11source_version_id\x18\x1b \x01(\tR\x0fsourceVersionId\x12)\n" +
@@ -4182,7 +4259,7 @@ const file_object_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.rangestore.TokenRecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vnext_suffix\x18\x03 \x01(\fR\n" +
-	"nextSuffix\"\x98\x04\n" +
+	"nextSuffix\"\xda\x04\n" +
 	"\x05Query\x126\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x15.rangestore.GetObjectH\x00R\tgetObject\x123\n" +
@@ -4192,7 +4269,8 @@ const file_object_proto_rawDesc = "" +
 	"\vscan_tokens\x18\x05 \x01(\v2\x16.rangestore.ScanTokensH\x00R\n" +
 	"scanTokens\x123\n" +
 	"\tget_usage\x18F \x01(\v2\x14.rangestore.GetUsageH\x00R\bgetUsage\x12?\n" +
-	"\rplan_rollback\x18G \x01(\v2\x18.rangestore.PlanRollbackH\x00R\fplanRollback\x12?\n" +
+	"\rplan_rollback\x18G \x01(\v2\x18.rangestore.PlanRollbackH\x00R\fplanRollback\x12@\n" +
+	"\rinspect_range\x18\x8c\x01 \x01(\v2\x18.rangestore.InspectRangeH\x00R\finspectRange\x12?\n" +
 	"\rcheck_garbage\x182 \x01(\v2\x18.rangestore.CheckGarbageH\x00R\fcheckGarbage\x12=\n" +
 	"\ffind_outcome\x18\n" +
 	" \x01(\v2\x18.rangestore.RequestTokenH\x00R\vfindOutcomeB\v\n" +
@@ -4276,7 +4354,7 @@ const file_object_proto_rawDesc = "" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\x120\n" +
 	"\x14reencoding_uptime_us\x18\x03 \x01(\x03R\x12reencodingUptimeUs\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xb1\x06\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xef\x06\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -4298,7 +4376,10 @@ const file_object_proto_rawDesc = "" +
 	"token_page\x18\r \x01(\v2\x15.rangestore.TokenPageR\ttokenPage\x124\n" +
 	"\n" +
 	"usage_page\x18F \x01(\v2\x15.rangestore.UsagePageR\tusagePage\x12=\n" +
-	"\rrollback_plan\x18G \x01(\v2\x18.rangestore.RollbackPlanR\frollbackPlan\x12'\n" +
+	"\rrollback_plan\x18G \x01(\v2\x18.rangestore.RollbackPlanR\frollbackPlan\x12<\n" +
+	"\n" +
+	"inspection\x18\x8c\x01 \x01(\v2\x1b.rangestore.RangeInspectionR\n" +
+	"inspection\x12'\n" +
 	"\x0fgarbage_digests\x182 \x03(\fR\x0egarbageDigests\x12-\n" +
 	"\aoutcome\x18\x14 \x01(\v2\x13.rangestore.OutcomeR\aoutcome*\xcb\x01\n" +
 	"\x11ChecksumAlgorithm\x12\x1b\n" +
@@ -4401,12 +4482,16 @@ var file_object_proto_goTypes = []any{
 	(*Error)(nil),            // 57: rangestore.Error
 	(*RollBackKeys)(nil),     // 58: rangestore.RollBackKeys
 	(*ResumeRange)(nil),      // 59: rangestore.ResumeRange
-	(Versioning)(0),          // 60: rangestore.Versioning
-	(*RollbackOutcome)(nil),  // 61: rangestore.RollbackOutcome
-	(*GetUsage)(nil),         // 62: rangestore.GetUsage
-	(*PlanRollback)(nil),     // 63: rangestore.PlanRollback
-	(*UsagePage)(nil),        // 64: rangestore.UsagePage
-	(*RollbackPlan)(nil),     // 65: rangestore.RollbackPlan
+	(*MarkRecovered)(nil),    // 60: rangestore.MarkRecovered
+	(*ReconcileRange)(nil),   // 61: rangestore.ReconcileRange
+	(Versioning)(0),          // 62: rangestore.Versioning
+	(*RollbackOutcome)(nil),  // 63: rangestore.RollbackOutcome
+	(*GetUsage)(nil),         // 64: rangestore.GetUsage
+	(*PlanRollback)(nil),     // 65: rangestore.PlanRollback
+	(*InspectRange)(nil),     // 66: rangestore.InspectRange
+	(*UsagePage)(nil),        // 67: rangestore.UsagePage
+	(*RollbackPlan)(nil),     // 68: rangestore.RollbackPlan
+	(*RangeInspection)(nil),  // 69: rangestore.RangeInspection
 }
 var file_object_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -4445,68 +4530,72 @@ var file_object_proto_depIdxs = []int32{
 	58, // 33: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
 	59, // 34: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
 	28, // 35: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
-	8,  // 36: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	9,  // 37: rangestore.PutObject.part:type_name -> rangestore.Part
-	8,  // 38: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	5,  // 39: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	9,  // 40: rangestore.CommitPart.part:type_name -> rangestore.Part
-	18, // 41: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	18, // 42: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	5,  // 43: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	10, // 44: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	10, // 45: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	7,  // 46: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	10, // 47: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,  // 48: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	10, // 49: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	53, // 50: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	26, // 51: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	48, // 52: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	57, // 53: rangestore.Outcome.error:type_name -> rangestore.Error
-	11, // 54: rangestore.Outcome.version:type_name -> rangestore.Version
-	60, // 55: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	9,  // 56: rangestore.Outcome.part:type_name -> rangestore.Part
-	61, // 57: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	32, // 58: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	11, // 59: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	33, // 60: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	33, // 61: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	41, // 62: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	42, // 63: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	44, // 64: rangestore.Query.list:type_name -> rangestore.List
-	49, // 65: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	35, // 66: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	62, // 67: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	63, // 68: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	50, // 69: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	12, // 70: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	57, // 71: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	10, // 72: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	40, // 73: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	5,  // 74: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	3,  // 75: rangestore.List.kind:type_name -> rangestore.ListKind
-	10, // 76: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,  // 77: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	45, // 78: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	47, // 79: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	48, // 80: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	26, // 81: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	57, // 82: rangestore.QueryResult.error:type_name -> rangestore.Error
-	11, // 83: rangestore.QueryResult.version:type_name -> rangestore.Version
-	60, // 84: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	9,  // 85: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	43, // 86: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	46, // 87: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,  // 88: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	36, // 89: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	64, // 90: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	65, // 91: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	31, // 92: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	60, // 36: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
+	61, // 37: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
+	8,  // 38: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	9,  // 39: rangestore.PutObject.part:type_name -> rangestore.Part
+	8,  // 40: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	5,  // 41: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	9,  // 42: rangestore.CommitPart.part:type_name -> rangestore.Part
+	18, // 43: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	18, // 44: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	5,  // 45: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	10, // 46: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	10, // 47: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	7,  // 48: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	10, // 49: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,  // 50: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	10, // 51: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	53, // 52: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	26, // 53: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	48, // 54: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	57, // 55: rangestore.Outcome.error:type_name -> rangestore.Error
+	11, // 56: rangestore.Outcome.version:type_name -> rangestore.Version
+	62, // 57: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	9,  // 58: rangestore.Outcome.part:type_name -> rangestore.Part
+	63, // 59: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	32, // 60: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	11, // 61: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	33, // 62: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	33, // 63: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	41, // 64: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	42, // 65: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	44, // 66: rangestore.Query.list:type_name -> rangestore.List
+	49, // 67: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	35, // 68: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	64, // 69: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	65, // 70: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	66, // 71: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	50, // 72: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	12, // 73: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	57, // 74: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	10, // 75: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	40, // 76: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	5,  // 77: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	3,  // 78: rangestore.List.kind:type_name -> rangestore.ListKind
+	10, // 79: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,  // 80: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	45, // 81: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	47, // 82: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	48, // 83: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	26, // 84: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	57, // 85: rangestore.QueryResult.error:type_name -> rangestore.Error
+	11, // 86: rangestore.QueryResult.version:type_name -> rangestore.Version
+	62, // 87: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	9,  // 88: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	43, // 89: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	46, // 90: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,  // 91: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	36, // 92: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	67, // 93: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	68, // 94: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	69, // 95: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	31, // 96: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -4516,6 +4605,7 @@ func file_object_proto_init() {
 	}
 	file_bucket_proto_init()
 	file_common_proto_init()
+	file_reconciliation_proto_init()
 	file_rollback_proto_init()
 	file_usage_proto_init()
 	file_witness_proto_init()
@@ -4541,6 +4631,9 @@ func file_object_proto_init() {
 		(*Command_RollBackKeys)(nil),
 		(*Command_ResumeRange)(nil),
 		(*Command_MoveChunk)(nil),
+		(*Command_MarkRecovered)(nil),
+		(*Command_ReconcileRange)(nil),
+		(*Command_ResumeDeletions)(nil),
 	}
 	file_object_proto_msgTypes[14].OneofWrappers = []any{}
 	file_object_proto_msgTypes[32].OneofWrappers = []any{
@@ -4551,6 +4644,7 @@ func file_object_proto_init() {
 		(*Query_ScanTokens)(nil),
 		(*Query_GetUsage)(nil),
 		(*Query_PlanRollback)(nil),
+		(*Query_InspectRange)(nil),
 		(*Query_CheckGarbage)(nil),
 		(*Query_FindOutcome)(nil),
 	}

@@ -59,7 +59,9 @@ type ObjectRangeState struct {
 	TraceStartUs    int64  `protobuf:"varint,15,opt,name=trace_start_us,json=traceStartUs,proto3" json:"trace_start_us,omitempty"`
 	TraceWriteCount uint64 `protobuf:"varint,16,opt,name=trace_write_count,json=traceWriteCount,proto3" json:"trace_write_count,omitempty"`
 	// For write IDs that began in these intervals, a missing record proves nothing. Sorted and disjoint.
-	Quarantines   []*UptimeInterval `protobuf:"bytes,50,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
+	Quarantines []*UptimeInterval `protobuf:"bytes,50,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
+	// Absent unless the range or an ancestor was rebuilt.
+	Recovery      *RangeRecovery `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *ObjectRangeState) GetTraceWriteCount() uint64 {
 func (x *ObjectRangeState) GetQuarantines() []*UptimeInterval {
 	if x != nil {
 		return x.Quarantines
+	}
+	return nil
+}
+
+func (x *ObjectRangeState) GetRecovery() *RangeRecovery {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -584,7 +593,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\rwitness.proto\"\xc6\x06\n" +
+	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xfe\x06\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -605,7 +614,8 @@ const file_object_record_proto_rawDesc = "" +
 	"\x12has_shared_content\x18\x0e \x01(\bR\x10hasSharedContent\x12$\n" +
 	"\x0etrace_start_us\x18\x0f \x01(\x03R\ftraceStartUs\x12*\n" +
 	"\x11trace_write_count\x18\x10 \x01(\x04R\x0ftraceWriteCount\x12<\n" +
-	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\"\xa0\x02\n" +
+	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\x126\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\"\xa0\x02\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
@@ -658,24 +668,26 @@ var file_object_record_proto_goTypes = []any{
 	(*GarbageRecord)(nil),    // 4: rangestore.GarbageRecord
 	(*MovedChunk)(nil),       // 5: rangestore.MovedChunk
 	(*UptimeInterval)(nil),   // 6: rangestore.UptimeInterval
-	(*ObjectAttributes)(nil), // 7: rangestore.ObjectAttributes
-	(*Checksum)(nil),         // 8: rangestore.Checksum
-	(*Retention)(nil),        // 9: rangestore.Retention
-	(*Outcome)(nil),          // 10: rangestore.Outcome
+	(*RangeRecovery)(nil),    // 7: rangestore.RangeRecovery
+	(*ObjectAttributes)(nil), // 8: rangestore.ObjectAttributes
+	(*Checksum)(nil),         // 9: rangestore.Checksum
+	(*Retention)(nil),        // 10: rangestore.Retention
+	(*Outcome)(nil),          // 11: rangestore.Outcome
 }
 var file_object_record_proto_depIdxs = []int32{
 	6,  // 0: rangestore.ObjectRangeState.quarantines:type_name -> rangestore.UptimeInterval
-	7,  // 1: rangestore.VersionDetails.attributes:type_name -> rangestore.ObjectAttributes
-	8,  // 2: rangestore.VersionDetails.checksum:type_name -> rangestore.Checksum
-	9,  // 3: rangestore.VersionDetails.requested_retention:type_name -> rangestore.Retention
-	1,  // 4: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
-	10, // 5: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
-	5,  // 6: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	7,  // 1: rangestore.ObjectRangeState.recovery:type_name -> rangestore.RangeRecovery
+	8,  // 2: rangestore.VersionDetails.attributes:type_name -> rangestore.ObjectAttributes
+	9,  // 3: rangestore.VersionDetails.checksum:type_name -> rangestore.Checksum
+	10, // 4: rangestore.VersionDetails.requested_retention:type_name -> rangestore.Retention
+	1,  // 5: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
+	11, // 6: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
+	5,  // 7: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_object_record_proto_init() }
@@ -684,6 +696,7 @@ func file_object_record_proto_init() {
 		return
 	}
 	file_object_proto_init()
+	file_reconciliation_proto_init()
 	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

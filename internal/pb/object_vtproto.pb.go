@@ -474,6 +474,33 @@ func (m *Command_MoveChunk) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_MarkRecovered) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_MarkRecovered)(nil)
+	}
+	r := new(Command_MarkRecovered)
+	r.MarkRecovered = m.MarkRecovered.CloneVT()
+	return r
+}
+
+func (m *Command_ReconcileRange) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_ReconcileRange)(nil)
+	}
+	r := new(Command_ReconcileRange)
+	r.ReconcileRange = m.ReconcileRange.CloneVT()
+	return r
+}
+
+func (m *Command_ResumeDeletions) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_ResumeDeletions)(nil)
+	}
+	r := new(Command_ResumeDeletions)
+	r.ResumeDeletions = m.ResumeDeletions
+	return r
+}
+
 func (m *PutObject) CloneVT() *PutObject {
 	if m == nil {
 		return (*PutObject)(nil)
@@ -1090,6 +1117,15 @@ func (m *Query_PlanRollback) CloneVT() isQuery_Operation {
 	return r
 }
 
+func (m *Query_InspectRange) CloneVT() isQuery_Operation {
+	if m == nil {
+		return (*Query_InspectRange)(nil)
+	}
+	r := new(Query_InspectRange)
+	r.InspectRange = m.InspectRange.CloneVT()
+	return r
+}
+
 func (m *Query_CheckGarbage) CloneVT() isQuery_Operation {
 	if m == nil {
 		return (*Query_CheckGarbage)(nil)
@@ -1466,6 +1502,7 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.TokenPage = m.TokenPage.CloneVT()
 	r.UsagePage = m.UsagePage.CloneVT()
 	r.RollbackPlan = m.RollbackPlan.CloneVT()
+	r.Inspection = m.Inspection.CloneVT()
 	r.Outcome = m.Outcome.CloneVT()
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*Part, len(rhs))
@@ -2386,6 +2423,73 @@ func (this *Command_RollBackKeys) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_MarkRecovered) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_MarkRecovered)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.MarkRecovered, that.MarkRecovered; p != q {
+		if p == nil {
+			p = &MarkRecovered{}
+		}
+		if q == nil {
+			q = &MarkRecovered{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_ReconcileRange) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_ReconcileRange)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReconcileRange, that.ReconcileRange; p != q {
+		if p == nil {
+			p = &ReconcileRange{}
+		}
+		if q == nil {
+			q = &ReconcileRange{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_ResumeDeletions) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_ResumeDeletions)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ResumeDeletions != that.ResumeDeletions {
+		return false
+	}
+	return true
+}
+
 func (this *PutObject) EqualVT(that *PutObject) bool {
 	if this == that {
 		return true
@@ -3270,6 +3374,31 @@ func (this *Query_PlanRollback) EqualVT(thatIface isQuery_Operation) bool {
 	return true
 }
 
+func (this *Query_InspectRange) EqualVT(thatIface isQuery_Operation) bool {
+	that, ok := thatIface.(*Query_InspectRange)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.InspectRange, that.InspectRange; p != q {
+		if p == nil {
+			p = &InspectRange{}
+		}
+		if q == nil {
+			q = &InspectRange{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *CopyClaim) EqualVT(that *CopyClaim) bool {
 	if this == that {
 		return true
@@ -3757,6 +3886,9 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 		return false
 	}
 	if !this.RollbackPlan.EqualVT(that.RollbackPlan) {
+		return false
+	}
+	if !this.Inspection.EqualVT(that.Inspection) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4909,6 +5041,62 @@ func (m *Command_RollBackKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0xba
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_MarkRecovered) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_MarkRecovered) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.MarkRecovered != nil {
+		size, err := m.MarkRecovered.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ReconcileRange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ReconcileRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReconcileRange != nil {
+		size, err := m.ReconcileRange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ResumeDeletions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ResumeDeletions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeDeletions))
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0xf0
 	return len(dAtA) - i, nil
 }
 func (m *PutObject) MarshalVT() (dAtA []byte, err error) {
@@ -6355,6 +6543,27 @@ func (m *Query_PlanRollback) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Query_InspectRange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_InspectRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.InspectRange != nil {
+		size, err := m.InspectRange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *CopyClaim) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7194,6 +7403,18 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Inspection != nil {
+		size, err := m.Inspection.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.RollbackPlan != nil {
 		size, err := m.RollbackPlan.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7904,6 +8125,39 @@ func (m *Command_RollBackKeys) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_MarkRecovered) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MarkRecovered != nil {
+		l = m.MarkRecovered.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_ReconcileRange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReconcileRange != nil {
+		l = m.ReconcileRange.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_ResumeDeletions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeDeletions))
+	return n
+}
 func (m *PutObject) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8487,6 +8741,18 @@ func (m *Query_PlanRollback) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Query_InspectRange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.InspectRange != nil {
+		l = m.InspectRange.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *CopyClaim) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8875,6 +9141,10 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.RollbackPlan != nil {
 		l = m.RollbackPlan.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Inspection != nil {
+		l = m.Inspection.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -11552,6 +11822,108 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_RollBackKeys{RollBackKeys: v}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkRecovered", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_MarkRecovered); ok {
+				if err := oneof.MarkRecovered.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &MarkRecovered{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_MarkRecovered{MarkRecovered: v}
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReconcileRange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_ReconcileRange); ok {
+				if err := oneof.ReconcileRange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReconcileRange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_ReconcileRange{ReconcileRange: v}
+			}
+			iNdEx = postIndex
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeDeletions", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &Command_ResumeDeletions{ResumeDeletions: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14953,6 +15325,47 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Query_PlanRollback{PlanRollback: v}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InspectRange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Query_InspectRange); ok {
+				if err := oneof.InspectRange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &InspectRange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Query_InspectRange{InspectRange: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17550,6 +17963,42 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				m.RollbackPlan = &RollbackPlan{}
 			}
 			if err := m.RollbackPlan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inspection", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Inspection == nil {
+				m.Inspection = &RangeInspection{}
+			}
+			if err := m.Inspection.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

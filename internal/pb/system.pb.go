@@ -456,8 +456,10 @@ type NodeReport struct {
 	// Garbage records that await reclaiming in the ranges that the node leads.
 	ReclaimBacklog uint64           `protobuf:"varint,15,opt,name=reclaim_backlog,json=reclaimBacklog,proto3" json:"reclaim_backlog,omitempty"`
 	Integrity      *IntegrityStatus `protobuf:"bytes,70,opt,name=integrity,proto3" json:"integrity,omitempty"`
-	Disks          []*DiskReport    `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
-	Traffic        *TrafficReport   `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// Absent unless the node leads a recovered range.
+	RecoveredRanges *RecoveredRanges `protobuf:"bytes,140,opt,name=recovered_ranges,json=recoveredRanges,proto3" json:"recovered_ranges,omitempty"`
+	Disks           []*DiskReport    `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
+	Traffic         *TrafficReport   `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// How long the node's goroutines wait for a CPU.
 	SchedulingDelayUs int64             `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
 	ForeignClusters   []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
@@ -607,6 +609,13 @@ func (x *NodeReport) GetReclaimBacklog() uint64 {
 func (x *NodeReport) GetIntegrity() *IntegrityStatus {
 	if x != nil {
 		return x.Integrity
+	}
+	return nil
+}
+
+func (x *NodeReport) GetRecoveredRanges() *RecoveredRanges {
+	if x != nil {
+		return x.RecoveredRanges
 	}
 	return nil
 }
@@ -1322,6 +1331,8 @@ type ControlRequest struct {
 	//	*ControlRequest_ConfirmClock
 	//	*ControlRequest_RollBackKeys
 	//	*ControlRequest_RecordKeyUses
+	//	*ControlRequest_Reconcile
+	//	*ControlRequest_ResumeDeletions
 	Operation isControlRequest_Operation `protobuf_oneof:"operation"`
 	// Random, and the same on every retry of update_settings, change_access_key or set_node_state,
 	// which then take effect once. Optional.
@@ -1533,6 +1544,24 @@ func (x *ControlRequest) GetRecordKeyUses() *KeyUses {
 	return nil
 }
 
+func (x *ControlRequest) GetReconcile() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_Reconcile); ok {
+			return x.Reconcile
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetResumeDeletions() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ResumeDeletions); ok {
+			return x.ResumeDeletions
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
@@ -1646,6 +1675,15 @@ type ControlRequest_RecordKeyUses struct {
 	RecordKeyUses *KeyUses `protobuf:"bytes,170,opt,name=record_key_uses,json=recordKeyUses,proto3,oneof"`
 }
 
+type ControlRequest_Reconcile struct {
+	// These two return reconciliation.
+	Reconcile *Empty `protobuf:"bytes,140,opt,name=reconcile,proto3,oneof"`
+}
+
+type ControlRequest_ResumeDeletions struct {
+	ResumeDeletions *Empty `protobuf:"bytes,141,opt,name=resume_deletions,json=resumeDeletions,proto3,oneof"`
+}
+
 func (*ControlRequest_Heartbeat) isControlRequest_Operation() {}
 
 func (*ControlRequest_LookupRanges) isControlRequest_Operation() {}
@@ -1681,6 +1719,10 @@ func (*ControlRequest_ConfirmClock) isControlRequest_Operation() {}
 func (*ControlRequest_RollBackKeys) isControlRequest_Operation() {}
 
 func (*ControlRequest_RecordKeyUses) isControlRequest_Operation() {}
+
+func (*ControlRequest_Reconcile) isControlRequest_Operation() {}
+
+func (*ControlRequest_ResumeDeletions) isControlRequest_Operation() {}
 
 type Initialize struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2419,6 +2461,7 @@ type ControlResponse struct {
 	Witnesses         *WitnessList       `protobuf:"bytes,50,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Rollback          *RollbackOutcome   `protobuf:"bytes,181,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	ClockConfirmation *ClockConfirmation `protobuf:"bytes,40,opt,name=clock_confirmation,json=clockConfirmation,proto3" json:"clock_confirmation,omitempty"`
+	Reconciliation    *Reconciliation    `protobuf:"bytes,140,opt,name=reconciliation,proto3" json:"reconciliation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2558,6 +2601,13 @@ func (x *ControlResponse) GetClockConfirmation() *ClockConfirmation {
 	return nil
 }
 
+func (x *ControlResponse) GetReconciliation() *Reconciliation {
+	if x != nil {
+		return x.Reconciliation
+	}
+	return nil
+}
+
 // SystemState is the one record of the system range that every heartbeat reads.
 type SystemState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2573,8 +2623,10 @@ type SystemState struct {
 	WrappedClusterKey []byte `protobuf:"bytes,15,opt,name=wrapped_cluster_key,json=wrappedClusterKey,proto3" json:"wrapped_cluster_key,omitempty"`
 	// Every bucket has a header record. Format 1 has none.
 	HasBucketHeaders bool `protobuf:"varint,20,opt,name=has_bucket_headers,json=hasBucketHeaders,proto3" json:"has_bucket_headers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent unless a range was rebuilt.
+	Recovery      *ClusterRecovery `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SystemState) Reset() {
@@ -2663,6 +2715,13 @@ func (x *SystemState) GetHasBucketHeaders() bool {
 	return false
 }
 
+func (x *SystemState) GetRecovery() *ClusterRecovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 // NodeRecord is a node's registration. Its report holds identity only, no measurements.
 type NodeRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2733,8 +2792,10 @@ type PendingBucketChange struct {
 	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// If the change creates a bucket: the last deleted bucket of that name, whose tokens it inherits, or 0.
 	PredecessorId uint64 `protobuf:"fixed64,4,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If reconciliation has begun this deletion: the finding to record if the bucket is not empty.
+	NonemptyFinding string `protobuf:"bytes,140,opt,name=nonempty_finding,json=nonemptyFinding,proto3" json:"nonempty_finding,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PendingBucketChange) Reset() {
@@ -2793,6 +2854,13 @@ func (x *PendingBucketChange) GetPredecessorId() uint64 {
 		return x.PredecessorId
 	}
 	return 0
+}
+
+func (x *PendingBucketChange) GetNonemptyFinding() string {
+	if x != nil {
+		return x.NonemptyFinding
+	}
+	return ""
 }
 
 type BeginBucketChange struct {
@@ -2999,6 +3067,10 @@ type SystemCommand struct {
 	//	*SystemCommand_BeginBucketChange
 	//	*SystemCommand_AdvanceBucketChange
 	//	*SystemCommand_RecordKeyUses
+	//	*SystemCommand_MarkRecovered
+	//	*SystemCommand_AdvanceRecovery
+	//	*SystemCommand_ReconcileBucket
+	//	*SystemCommand_DeleteFindings
 	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
 	// System range: every command but begin_term is refused unless this is the current controller.
 	ControllerId uint64 `protobuf:"fixed64,20,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
@@ -3182,6 +3254,42 @@ func (x *SystemCommand) GetRecordKeyUses() *KeyUses {
 	return nil
 }
 
+func (x *SystemCommand) GetMarkRecovered() *MarkRecovered {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_MarkRecovered); ok {
+			return x.MarkRecovered
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetAdvanceRecovery() *AdvanceRecovery {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_AdvanceRecovery); ok {
+			return x.AdvanceRecovery
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetReconcileBucket() *ReconcileBucket {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_ReconcileBucket); ok {
+			return x.ReconcileBucket
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetDeleteFindings() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_DeleteFindings); ok {
+			return x.DeleteFindings
+		}
+	}
+	return 0
+}
+
 func (x *SystemCommand) GetControllerId() uint64 {
 	if x != nil {
 		return x.ControllerId
@@ -3275,6 +3383,26 @@ type SystemCommand_RecordKeyUses struct {
 	RecordKeyUses *KeyUses `protobuf:"bytes,32,opt,name=record_key_uses,json=recordKeyUses,proto3,oneof"`
 }
 
+type SystemCommand_MarkRecovered struct {
+	// The system range and volume ranges. It needs no controller_id.
+	MarkRecovered *MarkRecovered `protobuf:"bytes,140,opt,name=mark_recovered,json=markRecovered,proto3,oneof"`
+}
+
+type SystemCommand_AdvanceRecovery struct {
+	// Returns state.
+	AdvanceRecovery *AdvanceRecovery `protobuf:"bytes,141,opt,name=advance_recovery,json=advanceRecovery,proto3,oneof"`
+}
+
+type SystemCommand_ReconcileBucket struct {
+	// Returns pending_change.
+	ReconcileBucket *ReconcileBucket `protobuf:"bytes,142,opt,name=reconcile_bucket,json=reconcileBucket,proto3,oneof"`
+}
+
+type SystemCommand_DeleteFindings struct {
+	// Deletes the findings up to this epoch.
+	DeleteFindings uint64 `protobuf:"varint,143,opt,name=delete_findings,json=deleteFindings,proto3,oneof"`
+}
+
 func (*SystemCommand_PutVolume) isSystemCommand_Operation() {}
 
 func (*SystemCommand_BeginTerm) isSystemCommand_Operation() {}
@@ -3305,6 +3433,14 @@ func (*SystemCommand_AdvanceBucketChange) isSystemCommand_Operation() {}
 
 func (*SystemCommand_RecordKeyUses) isSystemCommand_Operation() {}
 
+func (*SystemCommand_MarkRecovered) isSystemCommand_Operation() {}
+
+func (*SystemCommand_AdvanceRecovery) isSystemCommand_Operation() {}
+
+func (*SystemCommand_ReconcileBucket) isSystemCommand_Operation() {}
+
+func (*SystemCommand_DeleteFindings) isSystemCommand_Operation() {}
+
 type SystemQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -3314,6 +3450,7 @@ type SystemQuery struct {
 	//	*SystemQuery_ScanVolumes
 	//	*SystemQuery_FindOutcome
 	//	*SystemQuery_GetWrappedClusterKey
+	//	*SystemQuery_GetRecoveryEpoch
 	Operation isSystemQuery_Operation `protobuf_oneof:"operation"`
 	// These two extend get_bucket.
 	IncludesTags      bool `protobuf:"varint,20,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
@@ -3404,6 +3541,15 @@ func (x *SystemQuery) GetGetWrappedClusterKey() *Empty {
 	return nil
 }
 
+func (x *SystemQuery) GetGetRecoveryEpoch() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemQuery_GetRecoveryEpoch); ok {
+			return x.GetRecoveryEpoch
+		}
+	}
+	return nil
+}
+
 func (x *SystemQuery) GetIncludesTags() bool {
 	if x != nil {
 		return x.IncludesTags
@@ -3447,6 +3593,11 @@ type SystemQuery_GetWrappedClusterKey struct {
 	GetWrappedClusterKey *Empty `protobuf:"bytes,100,opt,name=get_wrapped_cluster_key,json=getWrappedClusterKey,proto3,oneof"`
 }
 
+type SystemQuery_GetRecoveryEpoch struct {
+	// Volume ranges: returns recovery_epoch.
+	GetRecoveryEpoch *Empty `protobuf:"bytes,140,opt,name=get_recovery_epoch,json=getRecoveryEpoch,proto3,oneof"`
+}
+
 func (*SystemQuery_GetBucket) isSystemQuery_Operation() {}
 
 func (*SystemQuery_ListBuckets) isSystemQuery_Operation() {}
@@ -3456,6 +3607,8 @@ func (*SystemQuery_ScanVolumes) isSystemQuery_Operation() {}
 func (*SystemQuery_FindOutcome) isSystemQuery_Operation() {}
 
 func (*SystemQuery_GetWrappedClusterKey) isSystemQuery_Operation() {}
+
+func (*SystemQuery_GetRecoveryEpoch) isSystemQuery_Operation() {}
 
 type ListBuckets struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3541,8 +3694,10 @@ type SystemResult struct {
 	IsDeposed bool `protobuf:"varint,9,opt,name=is_deposed,json=isDeposed,proto3" json:"is_deposed,omitempty"`
 	// Only in the record of a token ID: the request that has used the token.
 	TokenRequestId []byte `protobuf:"bytes,20,opt,name=token_request_id,json=tokenRequestId,proto3" json:"token_request_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// 0 unless the range or an ancestor was rebuilt.
+	RecoveryEpoch uint64 `protobuf:"varint,140,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SystemResult) Reset() {
@@ -3645,12 +3800,19 @@ func (x *SystemResult) GetTokenRequestId() []byte {
 	return nil
 }
 
+func (x *SystemResult) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
 var File_system_proto protoreflect.FileDescriptor
 
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x0erollback.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -3672,7 +3834,7 @@ const file_system_proto_rawDesc = "" +
 	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
 	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
 	"\aKeyUses\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xbb\a\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x84\b\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3692,7 +3854,8 @@ const file_system_proto_rawDesc = "" +
 	"\vstore_bytes\x18\x0e \x01(\x03R\n" +
 	"storeBytes\x12'\n" +
 	"\x0freclaim_backlog\x18\x0f \x01(\x04R\x0ereclaimBacklog\x129\n" +
-	"\tintegrity\x18F \x01(\v2\x1b.rangestore.IntegrityStatusR\tintegrity\x12,\n" +
+	"\tintegrity\x18F \x01(\v2\x1b.rangestore.IntegrityStatusR\tintegrity\x12G\n" +
+	"\x10recovered_ranges\x18\x8c\x01 \x01(\v2\x1b.rangestore.RecoveredRangesR\x0frecoveredRanges\x12,\n" +
 	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\x123\n" +
 	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12.\n" +
 	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12E\n" +
@@ -3766,7 +3929,8 @@ const file_system_proto_rawDesc = "" +
 	"handlingUs\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xf3\t\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xe8\n" +
+	"\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -3790,7 +3954,9 @@ const file_system_proto_rawDesc = "" +
 	"\x0elist_witnesses\x182 \x01(\rH\x00R\rlistWitnesses\x12?\n" +
 	"\rconfirm_clock\x18( \x01(\v2\x18.rangestore.ConfirmClockH\x00R\fconfirmClock\x12D\n" +
 	"\x0eroll_back_keys\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackRequestH\x00R\frollBackKeys\x12>\n" +
-	"\x0frecord_key_uses\x18\xaa\x01 \x01(\v2\x13.rangestore.KeyUsesH\x00R\rrecordKeyUses\x12\x1d\n" +
+	"\x0frecord_key_uses\x18\xaa\x01 \x01(\v2\x13.rangestore.KeyUsesH\x00R\rrecordKeyUses\x122\n" +
+	"\treconcile\x18\x8c\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\treconcile\x12?\n" +
+	"\x10resume_deletions\x18\x8d\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x0fresumeDeletions\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
 	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoining\x12G\n" +
@@ -3854,7 +4020,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xa8\x06\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.rangestore.HealthCheckR\x06checks\"\xed\x06\n" +
 	"\x0fControlResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1d.rangestore.HeartbeatResponseR\theartbeat\x121\n" +
@@ -3873,7 +4039,8 @@ const file_system_proto_rawDesc = "" +
 	"stopSafety\x125\n" +
 	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\x128\n" +
 	"\brollback\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12L\n" +
-	"\x12clock_confirmation\x18( \x01(\v2\x1d.rangestore.ClockConfirmationR\x11clockConfirmation\"\xe2\x02\n" +
+	"\x12clock_confirmation\x18( \x01(\v2\x1d.rangestore.ClockConfirmationR\x11clockConfirmation\x12C\n" +
+	"\x0ereconciliation\x18\x8c\x01 \x01(\v2\x1a.rangestore.ReconciliationR\x0ereconciliation\"\x9c\x03\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
@@ -3882,18 +4049,20 @@ const file_system_proto_rawDesc = "" +
 	"\vroot_key_id\x18\x06 \x01(\tR\trootKeyId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
 	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\x12,\n" +
-	"\x12has_bucket_headers\x18\x14 \x01(\bR\x10hasBucketHeaders\"\x96\x01\n" +
+	"\x12has_bucket_headers\x18\x14 \x01(\bR\x10hasBucketHeaders\x128\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x1b.rangestore.ClusterRecoveryR\brecovery\"\x96\x01\n" +
 	"\n" +
 	"NodeRecord\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.rangestore.NodeReportR\x06report\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.rangestore.NodeStateR\x05state\x12+\n" +
-	"\x11draining_disk_ids\x18\x8c\x01 \x03(\x06R\x0fdrainingDiskIds\"\xb0\x01\n" +
+	"\x11draining_disk_ids\x18\x8c\x01 \x03(\x06R\x0fdrainingDiskIds\"\xdc\x01\n" +
 	"\x13PendingBucketChange\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
 	"\x06target\x18\x02 \x01(\v2\x12.rangestore.BucketR\x06target\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.rangestore.ErrorR\x05error\x12%\n" +
-	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\"\xd1\x01\n" +
+	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\x12*\n" +
+	"\x10nonempty_finding\x18\x8c\x01 \x01(\tR\x0fnonemptyFinding\"\xd1\x01\n" +
 	"\x11BeginBucketChange\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x18.rangestore.BucketChangeR\x06change\x12\"\n" +
 	"\rnew_bucket_id\x18\x02 \x01(\x06R\vnewBucketId\x12+\n" +
@@ -3908,7 +4077,8 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xaf\b\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xb6\n" +
+	"\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -3931,19 +4101,24 @@ const file_system_proto_rawDesc = "" +
 	"\x13begin_bucket_change\x18\n" +
 	" \x01(\v2\x1d.rangestore.BeginBucketChangeH\x00R\x11beginBucketChange\x12U\n" +
 	"\x15advance_bucket_change\x18\v \x01(\v2\x1f.rangestore.AdvanceBucketChangeH\x00R\x13advanceBucketChange\x12=\n" +
-	"\x0frecord_key_uses\x18  \x01(\v2\x13.rangestore.KeyUsesH\x00R\rrecordKeyUses\x12#\n" +
+	"\x0frecord_key_uses\x18  \x01(\v2\x13.rangestore.KeyUsesH\x00R\rrecordKeyUses\x12C\n" +
+	"\x0emark_recovered\x18\x8c\x01 \x01(\v2\x19.rangestore.MarkRecoveredH\x00R\rmarkRecovered\x12I\n" +
+	"\x10advance_recovery\x18\x8d\x01 \x01(\v2\x1b.rangestore.AdvanceRecoveryH\x00R\x0fadvanceRecovery\x12I\n" +
+	"\x10reconcile_bucket\x18\x8e\x01 \x01(\v2\x1b.rangestore.ReconcileBucketH\x00R\x0freconcileBucket\x12*\n" +
+	"\x0fdelete_findings\x18\x8f\x01 \x01(\x04H\x00R\x0edeleteFindings\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
-	"\toperation\"\xe3\x02\n" +
+	"\toperation\"\xa7\x03\n" +
 	"\vSystemQuery\x12\x1f\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\tH\x00R\tgetBucket\x12<\n" +
 	"\flist_buckets\x18\x02 \x01(\v2\x17.rangestore.ListBucketsH\x00R\vlistBuckets\x12#\n" +
 	"\fscan_volumes\x18\x03 \x01(\rH\x00R\vscanVolumes\x12#\n" +
 	"\ffind_outcome\x18\x04 \x01(\fH\x00R\vfindOutcome\x12J\n" +
-	"\x17get_wrapped_cluster_key\x18d \x01(\v2\x11.rangestore.EmptyH\x00R\x14getWrappedClusterKey\x12#\n" +
+	"\x17get_wrapped_cluster_key\x18d \x01(\v2\x11.rangestore.EmptyH\x00R\x14getWrappedClusterKey\x12B\n" +
+	"\x12get_recovery_epoch\x18\x8c\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x10getRecoveryEpoch\x12#\n" +
 	"\rincludes_tags\x18\x14 \x01(\bR\fincludesTags\x12-\n" +
 	"\x12includes_lifecycle\x18\x15 \x01(\bR\x11includesLifecycleB\v\n" +
 	"\toperation\"p\n" +
@@ -3952,7 +4127,7 @@ const file_system_proto_rawDesc = "" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05names\x18\x04 \x03(\tR\x05names\"\xd9\x03\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\"\x81\x04\n" +
 	"\fSystemResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12,\n" +
 	"\abuckets\x18\x02 \x03(\v2\x12.rangestore.BucketR\abuckets\x12,\n" +
@@ -3965,7 +4140,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0epending_change\x18\b \x01(\v2\x1f.rangestore.PendingBucketChangeR\rpendingChange\x12\x1d\n" +
 	"\n" +
 	"is_deposed\x18\t \x01(\bR\tisDeposed\x12(\n" +
-	"\x10token_request_id\x18\x14 \x01(\fR\x0etokenRequestId*P\n" +
+	"\x10token_request_id\x18\x14 \x01(\fR\x0etokenRequestId\x12&\n" +
+	"\x0erecovery_epoch\x18\x8c\x01 \x01(\x04R\rrecoveryEpoch*P\n" +
 	"\bNodeRole\x12\x15\n" +
 	"\x11NODE_ROLE_GATEWAY\x10\x00\x12\x16\n" +
 	"\x12NODE_ROLE_METADATA\x10\x01\x12\x15\n" +
@@ -4031,142 +4207,157 @@ var file_system_proto_goTypes = []any{
 	(*SystemResult)(nil),          // 33: rangestore.SystemResult
 	nil,                           // 34: rangestore.TrafficReport.ErrorCountsEntry
 	(*IntegrityStatus)(nil),       // 35: rangestore.IntegrityStatus
-	(*DiskReport)(nil),            // 36: rangestore.DiskReport
-	(*LatencyReport)(nil),         // 37: rangestore.LatencyReport
-	(BootObstacle)(0),             // 38: rangestore.BootObstacle
-	(*Exclusion)(nil),             // 39: rangestore.Exclusion
-	(*RangeReport)(nil),           // 40: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 41: rangestore.CarriedTime
-	(*Settings)(nil),              // 42: rangestore.Settings
-	(*TimeSample)(nil),            // 43: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 44: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 45: rangestore.Contacts
-	(*ExclusionList)(nil),         // 46: rangestore.ExclusionList
-	(*BucketChange)(nil),          // 47: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 48: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 49: rangestore.Empty
-	(*ConfirmClock)(nil),          // 50: rangestore.ConfirmClock
-	(*RollbackRequest)(nil),       // 51: rangestore.RollbackRequest
-	(*BucketRequester)(nil),       // 52: rangestore.BucketRequester
-	(*VolumeStatus)(nil),          // 53: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 54: rangestore.Redundancy
-	(*Error)(nil),                 // 55: rangestore.Error
-	(*RangeLocation)(nil),         // 56: rangestore.RangeLocation
-	(*Bucket)(nil),                // 57: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 58: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 59: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 60: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 61: rangestore.ClockConfirmation
-	(*CommandTime)(nil),           // 62: rangestore.CommandTime
-	(*Volume)(nil),                // 63: rangestore.Volume
+	(*RecoveredRanges)(nil),       // 36: rangestore.RecoveredRanges
+	(*DiskReport)(nil),            // 37: rangestore.DiskReport
+	(*LatencyReport)(nil),         // 38: rangestore.LatencyReport
+	(BootObstacle)(0),             // 39: rangestore.BootObstacle
+	(*Exclusion)(nil),             // 40: rangestore.Exclusion
+	(*RangeReport)(nil),           // 41: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 42: rangestore.CarriedTime
+	(*Settings)(nil),              // 43: rangestore.Settings
+	(*TimeSample)(nil),            // 44: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 45: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 46: rangestore.Contacts
+	(*ExclusionList)(nil),         // 47: rangestore.ExclusionList
+	(*BucketChange)(nil),          // 48: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 49: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 50: rangestore.Empty
+	(*ConfirmClock)(nil),          // 51: rangestore.ConfirmClock
+	(*RollbackRequest)(nil),       // 52: rangestore.RollbackRequest
+	(*BucketRequester)(nil),       // 53: rangestore.BucketRequester
+	(*VolumeStatus)(nil),          // 54: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 55: rangestore.Redundancy
+	(*Error)(nil),                 // 56: rangestore.Error
+	(*RangeLocation)(nil),         // 57: rangestore.RangeLocation
+	(*Bucket)(nil),                // 58: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 59: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 60: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 61: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 62: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 63: rangestore.Reconciliation
+	(*ClusterRecovery)(nil),       // 64: rangestore.ClusterRecovery
+	(*CommandTime)(nil),           // 65: rangestore.CommandTime
+	(*Volume)(nil),                // 66: rangestore.Volume
+	(*MarkRecovered)(nil),         // 67: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 68: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 69: rangestore.ReconcileBucket
 }
 var file_system_proto_depIdxs = []int32{
 	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
 	4,   // 1: rangestore.KeyUses.keys:type_name -> rangestore.AccessKey
 	0,   // 2: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
 	35,  // 3: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
-	36,  // 4: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
-	8,   // 5: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
-	7,   // 6: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
-	37,  // 7: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
-	38,  // 8: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
-	34,  // 9: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
-	6,   // 10: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,   // 11: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	39,  // 12: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
-	6,   // 13: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	40,  // 14: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	41,  // 15: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	42,  // 16: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,   // 17: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	43,  // 18: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	11,  // 19: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,   // 20: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	44,  // 21: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	45,  // 22: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	46,  // 23: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	10,  // 24: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	13,  // 25: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	47,  // 26: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	48,  // 27: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	15,  // 28: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	49,  // 29: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	49,  // 30: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	42,  // 31: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	16,  // 32: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	49,  // 33: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	49,  // 34: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	17,  // 35: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	18,  // 36: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	50,  // 37: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	51,  // 38: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	5,   // 39: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	52,  // 40: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	42,  // 41: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,   // 42: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,   // 43: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,   // 44: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,   // 45: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,   // 46: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 47: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 48: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 49: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19,  // 50: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,   // 51: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	53,  // 52: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20,  // 53: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	43,  // 54: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	54,  // 55: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	19,  // 56: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	55,  // 57: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12,  // 58: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	56,  // 59: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	57,  // 60: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	58,  // 61: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	42,  // 62: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,   // 63: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21,  // 64: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	40,  // 65: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22,  // 66: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	59,  // 67: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	60,  // 68: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	61,  // 69: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	43,  // 70: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	42,  // 71: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	6,   // 72: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 73: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	57,  // 74: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	55,  // 75: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	47,  // 76: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	62,  // 77: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	52,  // 78: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 79: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	63,  // 80: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	49,  // 81: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	43,  // 82: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 83: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	42,  // 84: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 85: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 86: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 87: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 88: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 89: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 90: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 91: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	32,  // 92: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	49,  // 93: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	55,  // 94: rangestore.SystemResult.error:type_name -> rangestore.Error
-	57,  // 95: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	63,  // 96: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 97: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 98: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 99: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 100: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	101, // [101:101] is the sub-list for method output_type
-	101, // [101:101] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	36,  // 4: rangestore.NodeReport.recovered_ranges:type_name -> rangestore.RecoveredRanges
+	37,  // 5: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	8,   // 6: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
+	7,   // 7: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
+	38,  // 8: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
+	39,  // 9: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
+	34,  // 10: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
+	6,   // 11: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,   // 12: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	40,  // 13: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
+	6,   // 14: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	41,  // 15: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	42,  // 16: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	43,  // 17: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,   // 18: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	44,  // 19: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	11,  // 20: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,   // 21: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	45,  // 22: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	46,  // 23: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	47,  // 24: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	10,  // 25: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	13,  // 26: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	48,  // 27: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	49,  // 28: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	15,  // 29: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	50,  // 30: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	50,  // 31: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	43,  // 32: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	16,  // 33: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	50,  // 34: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	50,  // 35: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	17,  // 36: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	18,  // 37: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	51,  // 38: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	52,  // 39: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	5,   // 40: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	50,  // 41: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	50,  // 42: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	53,  // 43: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	43,  // 44: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,   // 45: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,   // 46: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,   // 47: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,   // 48: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,   // 49: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 50: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 51: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 52: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19,  // 53: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,   // 54: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	54,  // 55: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20,  // 56: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	44,  // 57: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	55,  // 58: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	19,  // 59: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	56,  // 60: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12,  // 61: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	57,  // 62: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	58,  // 63: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	59,  // 64: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	43,  // 65: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,   // 66: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21,  // 67: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	41,  // 68: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22,  // 69: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	60,  // 70: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	61,  // 71: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	62,  // 72: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	63,  // 73: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	44,  // 74: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	43,  // 75: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	64,  // 76: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	6,   // 77: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 78: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	58,  // 79: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	56,  // 80: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	48,  // 81: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	65,  // 82: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	53,  // 83: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 84: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	66,  // 85: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	50,  // 86: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	44,  // 87: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 88: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	43,  // 89: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 90: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 91: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 92: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 93: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 94: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 95: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 96: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	67,  // 97: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	68,  // 98: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	69,  // 99: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	32,  // 100: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	50,  // 101: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	50,  // 102: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	56,  // 103: rangestore.SystemResult.error:type_name -> rangestore.Error
+	58,  // 104: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	66,  // 105: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 106: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 107: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 108: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 109: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4181,6 +4372,7 @@ func file_system_proto_init() {
 	file_evidence_proto_init()
 	file_integrity_proto_init()
 	file_range_proto_init()
+	file_reconciliation_proto_init()
 	file_rollback_proto_init()
 	file_slow_node_proto_init()
 	file_storage_proto_init()
@@ -4205,6 +4397,8 @@ func file_system_proto_init() {
 		(*ControlRequest_ConfirmClock)(nil),
 		(*ControlRequest_RollBackKeys)(nil),
 		(*ControlRequest_RecordKeyUses)(nil),
+		(*ControlRequest_Reconcile)(nil),
+		(*ControlRequest_ResumeDeletions)(nil),
 	}
 	file_system_proto_msgTypes[13].OneofWrappers = []any{
 		(*AccessKeyChange_Create)(nil),
@@ -4230,6 +4424,10 @@ func file_system_proto_init() {
 		(*SystemCommand_BeginBucketChange)(nil),
 		(*SystemCommand_AdvanceBucketChange)(nil),
 		(*SystemCommand_RecordKeyUses)(nil),
+		(*SystemCommand_MarkRecovered)(nil),
+		(*SystemCommand_AdvanceRecovery)(nil),
+		(*SystemCommand_ReconcileBucket)(nil),
+		(*SystemCommand_DeleteFindings)(nil),
 	}
 	file_system_proto_msgTypes[28].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),
@@ -4237,6 +4435,7 @@ func file_system_proto_init() {
 		(*SystemQuery_ScanVolumes)(nil),
 		(*SystemQuery_FindOutcome)(nil),
 		(*SystemQuery_GetWrappedClusterKey)(nil),
+		(*SystemQuery_GetRecoveryEpoch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -127,6 +127,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.StoreBytes = m.StoreBytes
 	r.ReclaimBacklog = m.ReclaimBacklog
 	r.Integrity = m.Integrity.CloneVT()
+	r.RecoveredRanges = m.RecoveredRanges.CloneVT()
 	r.Traffic = m.Traffic.CloneVT()
 	r.SchedulingDelayUs = m.SchedulingDelayUs
 	r.Latency = m.Latency.CloneVT()
@@ -562,6 +563,24 @@ func (m *ControlRequest_RecordKeyUses) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_Reconcile) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_Reconcile)(nil)
+	}
+	r := new(ControlRequest_Reconcile)
+	r.Reconcile = m.Reconcile.CloneVT()
+	return r
+}
+
+func (m *ControlRequest_ResumeDeletions) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_ResumeDeletions)(nil)
+	}
+	r := new(ControlRequest_ResumeDeletions)
+	r.ResumeDeletions = m.ResumeDeletions.CloneVT()
+	return r
+}
+
 func (m *Initialize) CloneVT() *Initialize {
 	if m == nil {
 		return (*Initialize)(nil)
@@ -834,6 +853,7 @@ func (m *ControlResponse) CloneVT() *ControlResponse {
 	r.Witnesses = m.Witnesses.CloneVT()
 	r.Rollback = m.Rollback.CloneVT()
 	r.ClockConfirmation = m.ClockConfirmation.CloneVT()
+	r.Reconciliation = m.Reconciliation.CloneVT()
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*RangeLocation, len(rhs))
 		for k, v := range rhs {
@@ -883,6 +903,7 @@ func (m *SystemState) CloneVT() *SystemState {
 	r.RootKeyId = m.RootKeyId
 	r.ClusterVersion = m.ClusterVersion
 	r.HasBucketHeaders = m.HasBucketHeaders
+	r.Recovery = m.Recovery.CloneVT()
 	if rhs := m.WrappedClusterKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -930,6 +951,7 @@ func (m *PendingBucketChange) CloneVT() *PendingBucketChange {
 	r.Target = m.Target.CloneVT()
 	r.Error = m.Error.CloneVT()
 	r.PredecessorId = m.PredecessorId
+	r.NonemptyFinding = m.NonemptyFinding
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1176,6 +1198,42 @@ func (m *SystemCommand_RecordKeyUses) CloneVT() isSystemCommand_Operation {
 	return r
 }
 
+func (m *SystemCommand_MarkRecovered) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_MarkRecovered)(nil)
+	}
+	r := new(SystemCommand_MarkRecovered)
+	r.MarkRecovered = m.MarkRecovered.CloneVT()
+	return r
+}
+
+func (m *SystemCommand_AdvanceRecovery) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_AdvanceRecovery)(nil)
+	}
+	r := new(SystemCommand_AdvanceRecovery)
+	r.AdvanceRecovery = m.AdvanceRecovery.CloneVT()
+	return r
+}
+
+func (m *SystemCommand_ReconcileBucket) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_ReconcileBucket)(nil)
+	}
+	r := new(SystemCommand_ReconcileBucket)
+	r.ReconcileBucket = m.ReconcileBucket.CloneVT()
+	return r
+}
+
+func (m *SystemCommand_DeleteFindings) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_DeleteFindings)(nil)
+	}
+	r := new(SystemCommand_DeleteFindings)
+	r.DeleteFindings = m.DeleteFindings
+	return r
+}
+
 func (m *SystemQuery) CloneVT() *SystemQuery {
 	if m == nil {
 		return (*SystemQuery)(nil)
@@ -1248,6 +1306,15 @@ func (m *SystemQuery_GetWrappedClusterKey) CloneVT() isSystemQuery_Operation {
 	return r
 }
 
+func (m *SystemQuery_GetRecoveryEpoch) CloneVT() isSystemQuery_Operation {
+	if m == nil {
+		return (*SystemQuery_GetRecoveryEpoch)(nil)
+	}
+	r := new(SystemQuery_GetRecoveryEpoch)
+	r.GetRecoveryEpoch = m.GetRecoveryEpoch.CloneVT()
+	return r
+}
+
 func (m *ListBuckets) CloneVT() *ListBuckets {
 	if m == nil {
 		return (*ListBuckets)(nil)
@@ -1283,6 +1350,7 @@ func (m *SystemResult) CloneVT() *SystemResult {
 	r.Node = m.Node.CloneVT()
 	r.PendingChange = m.PendingChange.CloneVT()
 	r.IsDeposed = m.IsDeposed
+	r.RecoveryEpoch = m.RecoveryEpoch
 	if rhs := m.Buckets; rhs != nil {
 		tmpContainer := make([]*Bucket, len(rhs))
 		for k, v := range rhs {
@@ -1552,6 +1620,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if !this.Latency.EqualVT(that.Latency) {
+		return false
+	}
+	if !this.RecoveredRanges.EqualVT(that.RecoveredRanges) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2327,6 +2398,56 @@ func (this *ControlRequest_FinalizeUpgrade) EqualVT(thatIface isControlRequest_O
 	return true
 }
 
+func (this *ControlRequest_Reconcile) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_Reconcile)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Reconcile, that.Reconcile; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *ControlRequest_ResumeDeletions) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_ResumeDeletions)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ResumeDeletions, that.ResumeDeletions; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ControlRequest_RecordKeyUses) EqualVT(thatIface isControlRequest_Operation) bool {
 	that, ok := thatIface.(*ControlRequest_RecordKeyUses)
 	if !ok {
@@ -2906,6 +3027,9 @@ func (this *ControlResponse) EqualVT(that *ControlResponse) bool {
 	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
+	if !this.Reconciliation.EqualVT(that.Reconciliation) {
+		return false
+	}
 	if !this.Rollback.EqualVT(that.Rollback) {
 		return false
 	}
@@ -2947,6 +3071,9 @@ func (this *SystemState) EqualVT(that *SystemState) bool {
 		return false
 	}
 	if this.HasBucketHeaders != that.HasBucketHeaders {
+		return false
+	}
+	if !this.Recovery.EqualVT(that.Recovery) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3006,6 +3133,9 @@ func (this *PendingBucketChange) EqualVT(that *PendingBucketChange) bool {
 		return false
 	}
 	if this.PredecessorId != that.PredecessorId {
+		return false
+	}
+	if this.NonemptyFinding != that.NonemptyFinding {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3495,6 +3625,98 @@ func (this *SystemCommand_RecordKeyUses) EqualVT(thatIface isSystemCommand_Opera
 	return true
 }
 
+func (this *SystemCommand_MarkRecovered) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_MarkRecovered)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.MarkRecovered, that.MarkRecovered; p != q {
+		if p == nil {
+			p = &MarkRecovered{}
+		}
+		if q == nil {
+			q = &MarkRecovered{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *SystemCommand_AdvanceRecovery) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_AdvanceRecovery)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AdvanceRecovery, that.AdvanceRecovery; p != q {
+		if p == nil {
+			p = &AdvanceRecovery{}
+		}
+		if q == nil {
+			q = &AdvanceRecovery{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *SystemCommand_ReconcileBucket) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_ReconcileBucket)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReconcileBucket, that.ReconcileBucket; p != q {
+		if p == nil {
+			p = &ReconcileBucket{}
+		}
+		if q == nil {
+			q = &ReconcileBucket{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *SystemCommand_DeleteFindings) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_DeleteFindings)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.DeleteFindings != that.DeleteFindings {
+		return false
+	}
+	return true
+}
+
 func (this *SystemQuery) EqualVT(that *SystemQuery) bool {
 	if this == that {
 		return true
@@ -3630,6 +3852,31 @@ func (this *SystemQuery_GetWrappedClusterKey) EqualVT(thatIface isSystemQuery_Op
 	return true
 }
 
+func (this *SystemQuery_GetRecoveryEpoch) EqualVT(thatIface isSystemQuery_Operation) bool {
+	that, ok := thatIface.(*SystemQuery_GetRecoveryEpoch)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GetRecoveryEpoch, that.GetRecoveryEpoch; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ListBuckets) EqualVT(that *ListBuckets) bool {
 	if this == that {
 		return true
@@ -3726,6 +3973,9 @@ func (this *SystemResult) EqualVT(that *SystemResult) bool {
 		return false
 	}
 	if string(this.TokenRequestId) != string(that.TokenRequestId) {
+		return false
+	}
+	if this.RecoveryEpoch != that.RecoveryEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3997,6 +4247,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveredRanges != nil {
+		size, err := m.RecoveredRanges.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Latency != nil {
 		size, err := m.Latency.MarshalToSizedBufferVT(dAtA[:i])
@@ -5170,6 +5432,48 @@ func (m *ControlRequest_FinalizeUpgrade) MarshalToSizedBufferVT(dAtA []byte) (in
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ControlRequest_Reconcile) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Reconcile != nil {
+		size, err := m.Reconcile.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *ControlRequest_ResumeDeletions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_ResumeDeletions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ResumeDeletions != nil {
+		size, err := m.ResumeDeletions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ControlRequest_RecordKeyUses) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -5911,6 +6215,18 @@ func (m *ControlResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
+	if m.Reconciliation != nil {
+		size, err := m.Reconciliation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
@@ -6088,6 +6404,18 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Recovery != nil {
+		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.HasBucketHeaders {
 		i--
 		if m.HasBucketHeaders {
@@ -6241,6 +6569,15 @@ func (m *PendingBucketChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NonemptyFinding) > 0 {
+		i -= len(m.NonemptyFinding)
+		copy(dAtA[i:], m.NonemptyFinding)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NonemptyFinding)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.PredecessorId != 0 {
 		i -= 8
@@ -6795,6 +7132,83 @@ func (m *SystemCommand_RecordKeyUses) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_MarkRecovered) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_MarkRecovered) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.MarkRecovered != nil {
+		size, err := m.MarkRecovered.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_AdvanceRecovery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_AdvanceRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AdvanceRecovery != nil {
+		size, err := m.AdvanceRecovery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_ReconcileBucket) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_ReconcileBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReconcileBucket != nil {
+		size, err := m.ReconcileBucket.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_DeleteFindings) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_DeleteFindings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeleteFindings))
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0xf8
+	return len(dAtA) - i, nil
+}
 func (m *SystemQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6941,6 +7355,27 @@ func (m *SystemQuery_GetWrappedClusterKey) MarshalToSizedBufferVT(dAtA []byte) (
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SystemQuery_GetRecoveryEpoch) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemQuery_GetRecoveryEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetRecoveryEpoch != nil {
+		size, err := m.GetRecoveryEpoch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ListBuckets) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7031,6 +7466,13 @@ func (m *SystemResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryEpoch))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.TokenRequestId) > 0 {
 		i -= len(m.TokenRequestId)
@@ -7318,6 +7760,10 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.Latency != nil {
 		l = m.Latency.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecoveredRanges != nil {
+		l = m.RecoveredRanges.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7782,6 +8228,30 @@ func (m *ControlRequest_FinalizeUpgrade) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ControlRequest_Reconcile) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Reconcile != nil {
+		l = m.Reconcile.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *ControlRequest_ResumeDeletions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ResumeDeletions != nil {
+		l = m.ResumeDeletions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ControlRequest_RecordKeyUses) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8159,6 +8629,10 @@ func (m *ControlResponse) SizeVT() (n int) {
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
+	if m.Reconciliation != nil {
+		l = m.Reconciliation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Rollback != nil {
 		l = m.Rollback.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8200,6 +8674,10 @@ func (m *SystemState) SizeVT() (n int) {
 	}
 	if m.HasBucketHeaders {
 		n += 3
+	}
+	if m.Recovery != nil {
+		l = m.Recovery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8245,6 +8723,10 @@ func (m *PendingBucketChange) SizeVT() (n int) {
 	}
 	if m.PredecessorId != 0 {
 		n += 9
+	}
+	l = len(m.NonemptyFinding)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8510,6 +8992,51 @@ func (m *SystemCommand_RecordKeyUses) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *SystemCommand_MarkRecovered) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MarkRecovered != nil {
+		l = m.MarkRecovered.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SystemCommand_AdvanceRecovery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AdvanceRecovery != nil {
+		l = m.AdvanceRecovery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SystemCommand_ReconcileBucket) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReconcileBucket != nil {
+		l = m.ReconcileBucket.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SystemCommand_DeleteFindings) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.DeleteFindings))
+	return n
+}
 func (m *SystemQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8578,6 +9105,18 @@ func (m *SystemQuery_GetWrappedClusterKey) SizeVT() (n int) {
 	_ = l
 	if m.GetWrappedClusterKey != nil {
 		l = m.GetWrappedClusterKey.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SystemQuery_GetRecoveryEpoch) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetRecoveryEpoch != nil {
+		l = m.GetRecoveryEpoch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -8657,6 +9196,9 @@ func (m *SystemResult) SizeVT() (n int) {
 	l = len(m.TokenRequestId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecoveryEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9846,6 +10388,42 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				m.Latency = &LatencyReport{}
 			}
 			if err := m.Latency.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredRanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RecoveredRanges == nil {
+				m.RecoveredRanges = &RecoveredRanges{}
+			}
+			if err := m.RecoveredRanges.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12246,6 +12824,88 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AreNodesJoining = bool(v != 0)
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconcile", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_Reconcile); ok {
+				if err := oneof.Reconcile.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_Reconcile{Reconcile: v}
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeDeletions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_ResumeDeletions); ok {
+				if err := oneof.ResumeDeletions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_ResumeDeletions{ResumeDeletions: v}
+			}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BucketRequester", wireType)
@@ -14443,6 +15103,42 @@ func (m *ControlResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconciliation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Reconciliation == nil {
+				m.Reconciliation = &Reconciliation{}
+			}
+			if err := m.Reconciliation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 181:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rollback", wireType)
@@ -14736,6 +15432,42 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasBucketHeaders = bool(v != 0)
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Recovery == nil {
+				m.Recovery = &ClusterRecovery{}
+			}
+			if err := m.Recovery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15061,6 +15793,38 @@ func (m *PendingBucketChange) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PredecessorId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NonemptyFinding", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NonemptyFinding = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16138,6 +16902,149 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &SystemCommand_RecordKeyUses{RecordKeyUses: v}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkRecovered", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_MarkRecovered); ok {
+				if err := oneof.MarkRecovered.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &MarkRecovered{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_MarkRecovered{MarkRecovered: v}
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdvanceRecovery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_AdvanceRecovery); ok {
+				if err := oneof.AdvanceRecovery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AdvanceRecovery{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_AdvanceRecovery{AdvanceRecovery: v}
+			}
+			iNdEx = postIndex
+		case 142:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReconcileBucket", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_ReconcileBucket); ok {
+				if err := oneof.ReconcileBucket.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReconcileBucket{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_ReconcileBucket{ReconcileBucket: v}
+			}
+			iNdEx = postIndex
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteFindings", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &SystemCommand_DeleteFindings{DeleteFindings: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16394,6 +17301,47 @@ func (m *SystemQuery) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &SystemQuery_GetWrappedClusterKey{GetWrappedClusterKey: v}
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetRecoveryEpoch", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemQuery_GetRecoveryEpoch); ok {
+				if err := oneof.GetRecoveryEpoch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Empty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemQuery_GetRecoveryEpoch{GetRecoveryEpoch: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -16949,6 +17897,25 @@ func (m *SystemResult) UnmarshalVT(dAtA []byte) error {
 				m.TokenRequestId = []byte{}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEpoch", wireType)
+			}
+			m.RecoveryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -356,8 +356,12 @@ type VolumeStatus struct {
 	// Replicated volumes whose large chunks await re-encoding, and the chunk bytes re-encoded in this term.
 	ReencodingCount uint64 `protobuf:"varint,161,opt,name=reencoding_count,json=reencodingCount,proto3" json:"reencoding_count,omitempty"`
 	ReencodedBytes  int64  `protobuf:"varint,162,opt,name=reencoded_bytes,json=reencodedBytes,proto3" json:"reencoded_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest ID that a volume of object bytes may have.
+	LastVolumeId uint64 `protobuf:"varint,145,opt,name=last_volume_id,json=lastVolumeId,proto3" json:"last_volume_id,omitempty"`
+	// After a recovery: every member on a live disk has been offered to the record of its volume.
+	AreMembersAdopted bool `protobuf:"varint,146,opt,name=are_members_adopted,json=areMembersAdopted,proto3" json:"are_members_adopted,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -523,6 +527,20 @@ func (x *VolumeStatus) GetReencodedBytes() int64 {
 	return 0
 }
 
+func (x *VolumeStatus) GetLastVolumeId() uint64 {
+	if x != nil {
+		return x.LastVolumeId
+	}
+	return 0
+}
+
+func (x *VolumeStatus) GetAreMembersAdopted() bool {
+	if x != nil {
+		return x.AreMembersAdopted
+	}
+	return false
+}
+
 // DiskDrain is the progress of a disk whose members are moving away.
 type DiskDrain struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -685,7 +703,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x10get_open_volumes\x18\x01 \x01(\v2\x1a.rangestore.GetOpenVolumesH\x00R\x0egetOpenVolumesB\v\n" +
 	"\toperation\"S\n" +
 	"\x15VolumeControlResponse\x12:\n" +
-	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\x8d\a\n" +
+	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\"\xe5\a\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -710,7 +728,9 @@ const file_volume_control_proto_rawDesc = "" +
 	"redundancy\x18\xaa\x01 \x01(\v2\x16.rangestore.RedundancyR\n" +
 	"redundancy\x12*\n" +
 	"\x10reencoding_count\x18\xa1\x01 \x01(\x04R\x0freencodingCount\x12(\n" +
-	"\x0freencoded_bytes\x18\xa2\x01 \x01(\x03R\x0ereencodedBytes\x1a?\n" +
+	"\x0freencoded_bytes\x18\xa2\x01 \x01(\x03R\x0ereencodedBytes\x12%\n" +
+	"\x0elast_volume_id\x18\x91\x01 \x01(\x04R\flastVolumeId\x12/\n" +
+	"\x13are_members_adopted\x18\x92\x01 \x01(\bR\x11areMembersAdopted\x1a?\n" +
 	"\x11MemberCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x01\n" +

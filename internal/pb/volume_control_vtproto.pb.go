@@ -172,6 +172,8 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.Redundancy = m.Redundancy.CloneVT()
 	r.ReencodingCount = m.ReencodingCount
 	r.ReencodedBytes = m.ReencodedBytes
+	r.LastVolumeId = m.LastVolumeId
+	r.AreMembersAdopted = m.AreMembersAdopted
 	if rhs := m.MemberCounts; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -524,6 +526,12 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 				return false
 			}
 		}
+	}
+	if this.LastVolumeId != that.LastVolumeId {
+		return false
+	}
+	if this.AreMembersAdopted != that.AreMembersAdopted {
+		return false
 	}
 	if this.WriteFailure != that.WriteFailure {
 		return false
@@ -990,6 +998,25 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.AreMembersAdopted {
+		i--
+		if m.AreMembersAdopted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.LastVolumeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVolumeId))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.DiskDrains) > 0 {
 		for iNdEx := len(m.DiskDrains) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DiskDrains[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1400,6 +1427,12 @@ func (m *VolumeStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LastVolumeId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastVolumeId))
+	}
+	if m.AreMembersAdopted {
+		n += 3
 	}
 	l = len(m.WriteFailure)
 	if l > 0 {
@@ -2686,6 +2719,45 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastVolumeId", wireType)
+			}
+			m.LastVolumeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastVolumeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 146:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreMembersAdopted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreMembersAdopted = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WriteFailure", wireType)

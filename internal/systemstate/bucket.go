@@ -24,6 +24,9 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 	if outcome := t.getOutcome(change.RequestId); outcome != nil {
 		return outcome, nil
 	}
+	if t.state.Recovery.GetAreBucketsUnreconciled() {
+		return nil, object.NewError(object.SlowDown, "the recovered bucket records are not reconciled with the object ranges yet")
+	}
 	if pending := (&pb.PendingBucketChange{}); t.getRecord(makeRecordKey(kindPendingChange, change.Name), pending) {
 		return &pb.SystemResult{PendingChange: pending}, nil
 	}
@@ -88,6 +91,9 @@ func (t *transaction) advanceBucketChange(report *pb.AdvanceBucketChange) *pb.Sy
 		t.deleteRecord(makeRecordKey(kindPendingChange, report.Name))
 		return t.publishChange(pending, true)
 	case report.IsNotEmpty:
+		if pending.NonemptyFinding != "" {
+			t.putFinding(pending.Target.Id, pending.NonemptyFinding)
+		}
 		config.State = pb.BucketState_BUCKET_STATE_ACTIVE
 		pending.Error = object.EncodeError(object.NewError(object.BucketNotEmpty,
 			"bucket %q holds versions, delete markers or multipart uploads", report.Name))

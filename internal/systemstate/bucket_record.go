@@ -32,8 +32,11 @@ func makeHeader(bucket *pb.Bucket) *pb.Bucket {
 
 // visitRecords calls visit with each record of a kind, one at a time. It does not see the writes of visit.
 func visitRecords[Record any, Pointer messagePointer[Record]](t *transaction, kind recordKind, visit func(*Record)) {
-	lower := makeRecordKey(kind, "")
-	iterator, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: makeRecordKey(kind+1, "")})
+	visitBounds[Record, Pointer](t, makeRecordKey(kind, ""), makeRecordKey(kind+1, ""), visit)
+}
+
+func visitBounds[Record any, Pointer messagePointer[Record]](t *transaction, lower, upper []byte, visit func(*Record)) {
+	iterator, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		t.recordFailure("scan from", lower, err)
 		return

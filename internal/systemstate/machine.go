@@ -14,9 +14,11 @@
 //  6. A request ID has one outcome, and a token ID one request, for at least outcomeEpochDuration of uptime.
 //  7. The grants on a bucket's name end with the bucket, except those of keys that may create it. From cluster
 //     version 3, a grant covers a later bucket of that name only if its own key creates it; see object.NamedGrant.
+//  8. After a recovery, the configuration version and every generation continue above those that lost commands can have used.
 package systemstate
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -33,8 +35,11 @@ import (
 var CommandSchema = clusterversion.NewSchema(&pb.SystemCommand{})
 
 type machine struct {
-	// formatVersion is the whole range state: the highest version that an applied command has required.
+	span keys.Span
+	// formatVersion is the first byte of the range state: the highest version that an applied command has required.
 	formatVersion clusterversion.Version
+	// recoveryEpoch follows it as a varint, unless it is 0.
+	recoveryEpoch uint64
 }
 
 // NewMachine is the statemachine.Factory of the system and volume key spaces. Commands are
@@ -48,7 +53,7 @@ func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
 		return nil, fmt.Errorf("%w: range at %v has format version %d, but this build reads only up to version %d",
 			clusterversion.ErrUnsupported, span.Start, formatVersion, clusterversion.Latest)
 	}
-	return &machine{formatVersion: formatVersion}, nil
+	return &machine{span: span, formatVersion: formatVersion, recoveryEpoch: DecodeRecoveryEpoch(state)}, nil
 }
 
 func (m *machine) Apply(batch *pebble.Batch, key keys.RangeKey, encoded []byte, _ bool) ([]byte, error) {
@@ -58,6 +63,10 @@ func (m *machine) Apply(batch *pebble.Batch, key keys.RangeKey, encoded []byte, 
 	}
 	m.formatVersion = max(m.formatVersion, command.RequiredVersion)
 	transaction := &transaction{batch: batch}
+	if mark := command.GetMarkRecovered(); mark != nil {
+		m.markRecovered(transaction, mark)
+		return []byte{}, transaction.err
+	}
 	result, rejection := transaction.applyCommand(key, command)
 	if transaction.err != nil {
 		return nil, transaction.err
@@ -65,7 +74,13 @@ func (m *machine) Apply(batch *pebble.Batch, key keys.RangeKey, encoded []byte, 
 	return makeResult(result, rejection).MarshalVT()
 }
 
-func (m *machine) EncodeState() []byte { return []byte{byte(m.formatVersion)} }
+func (m *machine) EncodeState() []byte {
+	state := []byte{byte(m.formatVersion)}
+	if m.recoveryEpoch != 0 {
+		state = binary.AppendUvarint(state, m.recoveryEpoch)
+	}
+	return state
+}
 
 func (*machine) Split(*pebble.Batch, keys.RangeKey) error { return nil }
 
@@ -140,6 +155,13 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 		return t.beginBucketChange(operation.BeginBucketChange)
 	case *pb.SystemCommand_AdvanceBucketChange:
 		return t.advanceBucketChange(operation.AdvanceBucketChange), nil
+	case *pb.SystemCommand_AdvanceRecovery:
+		return t.advanceRecovery(operation.AdvanceRecovery), nil
+	case *pb.SystemCommand_ReconcileBucket:
+		return t.reconcileBucket(operation.ReconcileBucket), nil
+	case *pb.SystemCommand_DeleteFindings:
+		t.deleteFindings(operation.DeleteFindings)
+		return nil, nil
 	default:
 		return nil, object.NewError(object.InvalidArgument, "the system range does not accept operation %T", operation)
 	}

@@ -22,6 +22,8 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 	var err, rejection error
 	_, isVolumeQuery := query.Operation.(*pb.SystemQuery_ScanVolumes)
 	switch list := query.GetListBuckets(); {
+	case query.GetGetRecoveryEpoch() != nil:
+		result.RecoveryEpoch = DecodeRecoveryEpoch(view.State)
 	case query.Operation == nil || isVolumeQuery != (key.GetSpace() == keys.SpaceVolume):
 		rejection = object.NewError(object.InvalidArgument, "the range of key %v does not answer query %T", key, query.Operation)
 	case isVolumeQuery:

@@ -160,6 +160,9 @@ func (w *Worker) askWitnesses(ctx context.Context, addresses []string, claims []
 func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolumeID uint64) (_ keys.RangeKey, command []byte, err error) {
 	span := witness.GetSpan(history.Range)
 	switch volumeKey := keys.MakeVolumeKey(highestVolumeID); {
+	case history.IsRebuilt():
+		command, err = encodeRecoveryMark(span.Start.GetSpace(), &pb.MarkRecovered{Epoch: history.History.Epoch, HighestVolumeId: highestVolumeID})
+		return span.Start, command, err
 	case history.History == nil || history.IsIntact:
 		// The range is new, has served only with a release that had no witnesses, or has lost nothing.
 		return nil, nil, nil
@@ -188,4 +191,13 @@ func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolume
 	operation := &pb.Command_ResumeRange{ResumeRange: &pb.ResumeRange{Quarantine: quarantine}}
 	command, err = clusterversion.EncodeCommand(&pb.Command{Operation: operation})
 	return span.Start, command, err
+}
+
+func encodeRecoveryMark(space keys.Space, mark *pb.MarkRecovered) ([]byte, error) {
+	if space == keys.SpaceObject {
+		operation := &pb.Command_MarkRecovered{MarkRecovered: mark}
+		return clusterversion.EncodeCommand(&pb.Command{RequiredVersion: clusterversion.Third, Operation: operation})
+	}
+	operation := &pb.SystemCommand_MarkRecovered{MarkRecovered: mark}
+	return clusterversion.EncodeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: operation})
 }

@@ -120,7 +120,9 @@ type Worker struct {
 	jobs    [jobCount]job
 	backoff volumeBackoff
 	backlog atomic.Uint64
-	passes  sync.WaitGroup
+	// recovered is nil unless the store leads a recovered range.
+	recovered atomic.Pointer[pb.RecoveredRanges]
+	passes    sync.WaitGroup
 	// ranges is used only by Run.
 	ranges map[uint64]*[jobCount]task
 	// mutex guards the tasks.
@@ -140,6 +142,9 @@ func New(options Options) *Worker {
 // GetReclaimBacklog returns the approximate count of garbage records in the ranges that the store
 // leads, including those in their grace period.
 func (w *Worker) GetReclaimBacklog() uint64 { return w.backlog.Load() }
+
+// GetRecoveredRanges returns the read-only result of the last poll, or nil.
+func (w *Worker) GetRecoveredRanges() *pb.RecoveredRanges { return w.recovered.Load() }
 
 // Run works until ctx ends, and returns after every pass has stopped.
 func (w *Worker) Run(ctx context.Context) {
@@ -165,10 +170,15 @@ func (w *Worker) pollRanges(ctx context.Context) {
 	storeID := w.options.Store.GetIdentity().GetStoreId()
 	ledRanges := make(map[uint64]*[jobCount]task, len(w.ranges))
 	var backlog uint64
+	var recovered *pb.RecoveredRanges
 	for _, report := range w.options.Store.ListReplicas() {
 		descriptor := report.Location.GetRange()
 		startKey := keys.RangeKey(descriptor.GetStartKey())
-		if report.Location.GetLeaderStoreId() != storeID || startKey.GetSpace() != keys.SpaceObject {
+		if report.Location.GetLeaderStoreId() != storeID || startKey.GetSpace() == keys.SpaceSystem {
+			continue
+		}
+		if startKey.GetSpace() == keys.SpaceVolume {
+			recovered = w.addVolumeRange(recovered, startKey)
 			continue
 		}
 		var state *pb.ObjectRangeState
@@ -179,6 +189,7 @@ func (w *Worker) pollRanges(ctx context.Context) {
 			w.logFailure(ctx, "poll", startKey, err)
 			continue
 		}
+		recovered = addObjectRange(recovered, state.Recovery)
 		tasks := w.ranges[descriptor.RangeId]
 		if tasks == nil {
 			tasks = w.newTasks()
@@ -203,6 +214,7 @@ func (w *Worker) pollRanges(ctx context.Context) {
 	}
 	w.ranges = ledRanges
 	w.backlog.Store(backlog)
+	w.recovered.Store(recovered)
 }
 
 func (w *Worker) newTasks() *[jobCount]task {

@@ -1,0 +1,187 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+const (
+	reconciliationInterval = 250 * time.Millisecond
+	// uptimeInspectionTimeout is how long a range that does not answer keeps the gateways from serving the other ranges.
+	uptimeInspectionTimeout = 30 * time.Second
+)
+
+var (
+	errUptimeRaised     = errors.New("the uptime was reconciled after a recovery")
+	errVolumesRecovered = errors.New("a volume range was recovered, so the planner's records may be newer than the stored ones")
+)
+
+// runReconciler reconciles recovered ranges without a request, because `rangestore recover` may be interrupted.
+func (t *term) runReconciler() {
+	for t.waitForEvent(t.ctx, t.sampled) == nil && t.ctx.Err() == nil {
+		if t.needsReconciliation() {
+			result, err := t.reconcileCluster(t.ctx)
+			t.logger.Debug("reconciliation pass ended", "pending_cause", result.GetPendingCause(), "error", err)
+		}
+		t.sleepFor(reconciliationInterval)
+	}
+}
+
+// needsReconciliation uses the last heartbeats, which lag behind the ranges by up to 2 s.
+func (t *term) needsReconciliation() bool {
+	recovery := t.confirmed.Load().recovery
+	return recovery.GetIsTimeUnreconciled() || recovery.GetAreBucketsUnreconciled() ||
+		recovery.GetVolumeEpoch() > recovery.GetReconciledVolumeEpoch() ||
+		slices.ContainsFunc(t.nodes.listNodes(pb.NodeRole_NODE_ROLE_METADATA), func(node *pb.NodeStatus) bool {
+			ranges := node.Report.RecoveredRanges
+			return node.IsLive && (ranges.GetUnreconciledCount() > 0 || ranges.GetVolumeEpoch() > recovery.GetVolumeEpoch())
+		})
+}
+
+// reconcileCluster runs one pass, which continues if ctx ends.
+func (t *term) reconcileCluster(ctx context.Context) (*pb.Reconciliation, error) {
+	return t.runInspectedPass(ctx, func(inspection *clusterInspection) (*pb.Reconciliation, error) {
+		result := &pb.Reconciliation{HeldRangeCount: uint64(len(inspection.listRanges((*pb.RangeRecovery).GetHoldsDeletions)))}
+		if err := t.resolveDifferences(inspection); err != nil {
+			result.PendingCause = err.Error()
+		}
+		return result, t.readView(func(view statemachine.View) (err error) {
+			result.Findings, err = systemstate.ReadFindings(view)
+			return err
+		})
+	})
+}
+
+// runInspectedPass calls pass with a new inspection of all ranges. Passes do not overlap.
+func (t *term) runInspectedPass(ctx context.Context, pass func(*clusterInspection) (*pb.Reconciliation, error)) (*pb.Reconciliation, error) {
+	if version := t.GetClusterVersion(); version < clusterversion.Third {
+		return nil, object.NewError(object.InvalidRequest, "no range can be recovered at cluster version %d", version)
+	}
+	select {
+	case t.passSlot <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-t.ctx.Done():
+		return nil, t.ctx.Err()
+	}
+	var result *pb.Reconciliation
+	var passErr error
+	done := make(chan struct{})
+	t.startTask(func() {
+		result, passErr = pass(t.inspectCluster())
+		<-t.passSlot
+		close(done)
+	})
+	if err := t.waitForEvent(ctx, done); err != nil {
+		return nil, err
+	}
+	return result, passErr
+}
+
+// resolveDifferences returns what remains to be done. Every step can be repeated, also by a later term.
+func (t *term) resolveDifferences(inspection *clusterInspection) error {
+	if t.isTimeUnreconciled && (inspection.err == nil || time.Since(t.startedAt) > uptimeInspectionTimeout) {
+		return t.reconcileTime(inspection)
+	}
+	if inspection.err != nil {
+		return inspection.err
+	}
+	confirmed, err := t.confirmState(t.ctx)
+	if err != nil {
+		return err
+	}
+	recovery := confirmed.recovery
+	if hasNewVolumes := inspection.volumeEpoch > recovery.GetVolumeEpoch(); hasNewVolumes || inspection.epoch > recovery.GetEpoch() {
+		if err := t.advanceRecovery(&pb.AdvanceRecovery{Epoch: inspection.epoch, VolumeEpoch: inspection.volumeEpoch}); err != nil {
+			return err
+		}
+		if t.waitForDistribution(t.ctx, inspection.epoch); hasNewVolumes {
+			t.cancel(errVolumesRecovered)
+			return errVolumesRecovered
+		}
+	}
+	unreconciled := inspection.listRanges((*pb.RangeRecovery).GetIsUnreconciled)
+	if len(unreconciled) > 0 || recovery.GetAreBucketsUnreconciled() {
+		if err := t.reconcileBuckets(inspection.buckets, recovery); err != nil {
+			return fmt.Errorf("reconcile buckets: %w", err)
+		}
+	}
+	volumes := t.volumes.GetStatus()
+	if !volumes.IsLoaded {
+		return errors.New("the volume records are being loaded")
+	}
+	err = t.proposeToRanges(unreconciled, func(epoch uint64) *pb.Command {
+		request := &pb.ReconcileRange{Epoch: epoch, LastVolumeId: volumes.LastVolumeId, FloorLagUs: t.GetSettings().CommitFloorUs}
+		return &pb.Command{Operation: &pb.Command_ReconcileRange{ReconcileRange: request}}
+	})
+	if err != nil || recovery.GetVolumeEpoch() <= recovery.GetReconciledVolumeEpoch() {
+		return err
+	}
+	if !volumes.AreMembersAdopted {
+		return errors.New("the volume records are being compared with the storage disks")
+	}
+	return t.advanceRecovery(&pb.AdvanceRecovery{ReconciledVolumeEpoch: recovery.VolumeEpoch})
+}
+
+// reconcileTime continues from the highest uptime that was committed before the recovery, which shortens no lock: the
+// old ones count from samples of that same timeline, and no gateway has received a sample for a new one. The next
+// term starts from there.
+func (t *term) reconcileTime(inspection *clusterInspection) error {
+	t.timeline.mutex.Lock()
+	defer t.timeline.mutex.Unlock()
+	sample, newest := extrapolateSample(t.timeline.latest, t.getUptime()), inspection.newestSample
+	if newest.GetUptimeUs() > sample.UptimeUs && newest.WallUs > sample.WallUs {
+		moveWall(sample, newest.WallUs)
+	}
+	sample.UptimeUs = max(sample.UptimeUs, newest.GetUptimeUs(), t.timeline.reports.getHighestUptime())
+	request := &pb.AdvanceRecovery{ReconciledSample: sample}
+	if inspection.err == nil {
+		request.Epoch, request.VolumeEpoch = inspection.epoch, inspection.volumeEpoch
+	}
+	if err := t.advanceRecovery(request); err != nil {
+		return err
+	}
+	t.cancel(errUptimeRaised)
+	return errUptimeRaised
+}
+
+func (t *term) checkTimeReconciled() error {
+	if t.isTimeUnreconciled {
+		return object.NewError(object.ServiceUnavailable, "the recovered cluster time is not reconciled with the object ranges yet")
+	}
+	return nil
+}
+
+func (t *term) advanceRecovery(request *pb.AdvanceRecovery) error {
+	operation := &pb.SystemCommand_AdvanceRecovery{AdvanceRecovery: request}
+	_, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: operation})
+	return err
+}
+
+// resumeDeletions ends the hold of every recovered range, and deletes the findings.
+func (t *term) resumeDeletions(ctx context.Context) (*pb.Reconciliation, error) {
+	return t.runInspectedPass(ctx, func(inspection *clusterInspection) (*pb.Reconciliation, error) {
+		if err := t.resolveDifferences(inspection); err != nil {
+			return nil, object.NewError(object.InvalidRequest, "the reconciliation of the recovered ranges is not finished: %v", err)
+		}
+		held := inspection.listRanges((*pb.RangeRecovery).GetHoldsDeletions)
+		t.logAudit("deletions resumed", "range_count", len(held))
+		err := t.proposeToRanges(held, func(epoch uint64) *pb.Command {
+			return &pb.Command{Operation: &pb.Command_ResumeDeletions{ResumeDeletions: epoch}}
+		})
+		if err == nil {
+			operation := &pb.SystemCommand_DeleteFindings{DeleteFindings: t.confirmed.Load().recovery.GetEpoch()}
+			_, err = t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: operation})
+		}
+		return &pb.Reconciliation{HeldRangeCount: uint64(len(held))}, err
+	})
+}

@@ -1,0 +1,104 @@
+package objectstate
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// sequencesPerRecovery exceeds what a range allocates between two recoveries. The first sequence of a recovered range
+	// follows from the recovery's number, because two recoveries may start from the same archived state.
+	sequencesPerRecovery    = 1 << 44
+	maxInspectedBucketCount = 4096
+)
+
+// markRecovered makes the loss of any number of commands harmless. It needs no cluster time: the uptime of the lost
+// commands is unknown, so the quarantine ends at a volume ID.
+func (t *transaction) markRecovered(epoch uint64) *pb.Outcome {
+	if previous := t.state.Recovery; epoch > previous.GetEpoch() {
+		t.state.Recovery = &pb.RangeRecovery{
+			Epoch: epoch, IsUnreconciled: true, HoldsDeletions: true, LastSequence: t.state.Sequence,
+			QuarantineStartUptimeUs: t.state.FloorUptimeUs, LastQuarantinedVolumeId: math.MaxUint64,
+		}
+		if previous != nil {
+			t.state.Recovery.QuarantineStartUptimeUs = previous.QuarantineStartUptimeUs
+		}
+		t.state.Sequence = max(t.state.Sequence/sequencesPerRecovery+1, object.GetRecoveryNumber(epoch)) * sequencesPerRecovery
+	}
+	return &pb.Outcome{RangeEndKey: t.span.End}
+}
+
+// reconcileRange also advances the floor, beyond any lost floor behind which a chunk may have been swept.
+func (t *transaction) reconcileRange(request *pb.ReconcileRange) *pb.Outcome {
+	if recovery := t.state.Recovery; recovery.GetIsUnreconciled() && recovery.Epoch == request.GetEpoch() {
+		if err := t.advanceFloor(request.FloorLagUs); err != nil {
+			return makeRejection(err)
+		}
+		recovery.IsUnreconciled, recovery.LastQuarantinedVolumeId = false, request.LastVolumeId
+	}
+	return &pb.Outcome{RangeEndKey: t.span.End}
+}
+
+// resumeDeletions ignores a command from before the range's last recovery.
+func (t *transaction) resumeDeletions(epoch uint64) *pb.Outcome {
+	if err := t.checkReconciled(); err != nil {
+		return makeRejection(err)
+	}
+	if recovery := t.state.Recovery; recovery != nil && recovery.Epoch == epoch {
+		recovery.HoldsDeletions = false
+	}
+	return &pb.Outcome{RangeEndKey: t.span.End}
+}
+
+func (r *reader) checkReconciled() error {
+	if r.state.Recovery.GetIsUnreconciled() {
+		return object.NewError(object.SlowDown, "the range was recovered, and its bucket configurations are not reconciled yet")
+	}
+	return nil
+}
+
+// checkDeletionHold exempts the null version in a bucket without object lock, because every write of its key replaces it.
+func (t *transaction) checkDeletionHold(v *version) error {
+	if !t.state.Recovery.GetHoldsDeletions() || v.isNull && !t.getBucket().GetIsLockEnabled() {
+		return nil
+	}
+	return object.NewError(object.AccessDenied,
+		"deleting versions is suspended after a metadata recovery, until an operator runs `rangestore range resume-deletions`")
+}
+
+func (r *reader) mayHaveLostCompletion(uploadID []byte) bool {
+	return r.state.Recovery != nil && len(uploadID) == object.IDSize && binary.BigEndian.Uint64(uploadID) <= r.state.Recovery.LastSequence
+}
+
+func (r *reader) inspectRange(key keys.RangeKey, request *pb.InspectRange) *pb.RangeInspection {
+	page := &pb.RangeInspection{
+		Recovery: r.state.Recovery, Sample: &pb.TimeSample{WallUs: r.state.WallUs, UptimeUs: r.state.UptimeUs}, NextKey: r.span.End,
+	}
+	if bucketKey, ok := r.getBucketKey(key); ok {
+		key = bucketKey
+	}
+	for r.span.Contains(key) && r.err == nil {
+		if count := len(page.Copies); count == maxInspectedBucketCount || count == 1 && request.IncludesLifecycle {
+			page.NextKey = key
+			break
+		}
+		recordKey := r.findFirstRecordKey(keys.Span{Start: key, End: r.span.End}.GetBounds(keys.ColumnBucket))
+		if recordKey == nil {
+			break
+		}
+		bucketKey, _ := r.parseRecordKey(nil, recordKey)
+		bucketID, _, _ := bucketKey.ParseObjectKey()
+		config := r.readBucket(bucketKey)
+		if r.checkDecoded(config != nil, "bucket", recordKey); config != nil && request.IncludesLifecycle {
+			if rules := r.readLifecycleRules(bucketKey); len(rules) > 0 {
+				config.Lifecycle = &pb.Lifecycle{Rules: rules}
+			}
+		}
+		page.Copies, key = append(page.Copies, &pb.BucketCopy{BucketId: bucketID, Config: config}), keys.GetBucketSpan(bucketID).End
+	}
+	return page
+}

@@ -1,0 +1,96 @@
+package systemstate
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+const (
+	kindFinding recordKind = 48 // by epoch and bucket ID: pb.RecoveryFinding
+
+	maxListedFindingCount = 10_000
+	// skippedVolumeCount covers the volumes whose members are all on storage nodes that were not asked.
+	skippedVolumeCount = 1 << 16
+)
+
+// DecodeRecoveryEpoch returns the epoch in the state of the system range or a volume range, or 0 if it was never rebuilt.
+func DecodeRecoveryEpoch(state []byte) uint64 {
+	epoch, _ := binary.Uvarint(state[min(1, len(state)):])
+	return epoch
+}
+
+func (m *machine) markRecovered(t *transaction, mark *pb.MarkRecovered) {
+	if mark.Epoch <= m.recoveryEpoch {
+		return
+	}
+	if m.recoveryEpoch = mark.Epoch; m.span.Start.GetSpace() == keys.SpaceVolume {
+		t.markVolumesRecovered(m.span, mark)
+	} else {
+		t.markSystemRecovered(mark.Epoch)
+	}
+}
+
+// markVolumesRecovered makes every compare-and-set from before the recovery fail, and skips the IDs that may be in use.
+func (t *transaction) markVolumesRecovered(span keys.Span, mark *pb.MarkRecovered) {
+	putVolume := func(volume *pb.Volume) {
+		t.putRecord(keys.AppendRecordKey(nil, keys.ColumnVolume, keys.MakeVolumeKey(volume.Id)), volume)
+	}
+	highestID := mark.HighestVolumeId
+	lower, upper := span.GetBounds(keys.ColumnVolume)
+	visitBounds(t, lower, upper, func(volume *pb.Volume) {
+		volume.Generation, volume.IsSealed = max(volume.Generation+1, mark.Epoch), true
+		if putVolume(volume); !object.IsArchiveVolume(volume.Id) {
+			highestID = max(highestID, volume.Id)
+		}
+	})
+	// The planner allocates above the highest record.
+	if id := highestID + skippedVolumeCount; span.Contains(keys.MakeVolumeKey(id)) {
+		putVolume(&pb.Volume{Id: id, Generation: mark.Epoch, IsSealed: true, IsSwept: true})
+	}
+}
+
+func (t *transaction) markSystemRecovered(epoch uint64) {
+	t.state = &pb.SystemState{}
+	t.getRecord(makeRecordKey(kindState, ""), t.state)
+	t.state.Recovery = cmp.Or(t.state.Recovery, &pb.ClusterRecovery{})
+	t.state.Recovery.SystemEpoch, t.state.Recovery.IsTimeUnreconciled, t.state.Recovery.AreBucketsUnreconciled = epoch, true, true
+	t.state.ClusterVersion = max(t.state.ClusterVersion, clusterversion.Third)
+	t.advanceRecovery(&pb.AdvanceRecovery{Epoch: epoch})
+}
+
+func (t *transaction) advanceRecovery(request *pb.AdvanceRecovery) *pb.SystemResult {
+	recovery := cmp.Or(t.state.Recovery, &pb.ClusterRecovery{})
+	recovery.Epoch = max(recovery.Epoch, request.GetEpoch())
+	recovery.VolumeEpoch = max(recovery.VolumeEpoch, request.GetVolumeEpoch())
+	recovery.ReconciledVolumeEpoch = max(recovery.ReconciledVolumeEpoch, request.GetReconciledVolumeEpoch())
+	recovery.AreBucketsUnreconciled = recovery.AreBucketsUnreconciled && !request.GetAreBucketsReconciled()
+	// No node has this version for other keys, and gateways drop their cached buckets when they see it.
+	t.state.Recovery, t.state.ConfigVersion = recovery, max(t.state.ConfigVersion, recovery.Epoch)
+	if sample := request.GetReconciledSample(); sample != nil {
+		recovery.IsTimeUnreconciled = false
+		return t.putSample(sample)
+	}
+	return t.putState()
+}
+
+func (t *transaction) putFinding(bucketID uint64, description string) {
+	epoch := t.state.Recovery.GetEpoch()
+	key := binary.BigEndian.AppendUint64(makeNumberedKey(kindFinding, epoch), bucketID)
+	t.putRecord(key, &pb.RecoveryFinding{Epoch: epoch, Description: description})
+}
+
+func (t *transaction) deleteFindings(lastEpoch uint64) {
+	end := makeNumberedKey(kindFinding, lastEpoch+1)
+	t.recordFailure("delete findings before", end, t.batch.DeleteRange(makeRecordKey(kindFinding, ""), end, nil))
+}
+
+// ReadFindings returns the oldest findings of reconciliation.
+func ReadFindings(view statemachine.View) ([]*pb.RecoveryFinding, error) {
+	return scanRecords[pb.RecoveryFinding](view, makeRecordKey(kindFinding, ""), makeRecordKey(kindFinding+1, ""), maxListedFindingCount)
+}
