@@ -20,7 +20,7 @@ var (
 	claimRecovery = rpc.NewMethod[pb.CopyClaim, pb.CopyClaimResult](162, rpc.LaneCommand)
 )
 
-// RegisterDescription makes a node of either tier describe itself to Recover, and grant its lease to one run at a time.
+// RegisterDescription makes a node of either tier describe itself to RecoverRanges, and grant its lease to one run at a time.
 func RegisterDescription(server *rpc.Server, describe func() *pb.NodeDescription) {
 	describeNode.Handle(server, func(context.Context, *pb.Empty) (*pb.NodeDescription, error) { return describe(), nil })
 	var claims metadata.ClaimTable

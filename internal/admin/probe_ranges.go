@@ -55,26 +55,41 @@ func assessRanges(probes []probe) []*probedRange {
 		}
 	}
 	for _, assessed := range ranges {
-		// The margins count present minus absent voters, in both halves of a joint configuration.
-		outgoingMargin, incomingMargin := 0, 0
-		for _, replica := range assessed.descriptor.Replicas {
-			if replica.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER {
-				continue
-			}
-			weight := 1
-			if absence := describeAbsence(replica, statuses[replica.Address]); absence != "" {
-				weight, assessed.absences = -1, append(assessed.absences, absence)
-			}
-			if replica.Role != pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER {
-				outgoingMargin += weight
-			}
-			if replica.Role != pb.ReplicaRole_REPLICA_ROLE_OUTGOING_VOTER {
-				incomingMargin += weight
+		isPresent := map[uint64]bool{}
+		for _, voter := range listVoters(assessed.descriptor) {
+			absence := describeAbsence(voter, statuses[voter.Address])
+			if isPresent[voter.StoreId] = absence == ""; absence != "" {
+				assessed.absences = append(assessed.absences, absence)
 			}
 		}
-		assessed.hasMajority = min(outgoingMargin, incomingMargin) > 0
+		assessed.hasMajority = hasMajority(assessed.descriptor, isPresent)
 	}
 	return slices.Collect(maps.Values(ranges))
+}
+
+func listVoters(descriptor *pb.RangeDescriptor) []*pb.ReplicaDescriptor {
+	return slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(replica *pb.ReplicaDescriptor) bool {
+		return replica.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER
+	})
+}
+
+// hasMajority takes the present voters by store ID.
+func hasMajority(descriptor *pb.RangeDescriptor, isPresent map[uint64]bool) bool {
+	// The margins count present minus absent voters, in both halves of a joint configuration.
+	outgoingMargin, incomingMargin := 0, 0
+	for _, voter := range listVoters(descriptor) {
+		weight := -1
+		if isPresent[voter.StoreId] {
+			weight = 1
+		}
+		if voter.Role != pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER {
+			outgoingMargin += weight
+		}
+		if voter.Role != pb.ReplicaRole_REPLICA_ROLE_OUTGOING_VOTER {
+			incomingMargin += weight
+		}
+	}
+	return min(outgoingMargin, incomingMargin) > 0
 }
 
 func (r *probedRange) lacksMajority() bool { return !r.hasMajority }

@@ -90,23 +90,26 @@ func planRanges(stores []*pb.StoreIdentity) *pb.BootstrapPlan {
 	}
 	plan := &pb.BootstrapPlan{ClusterId: object.NewRandomID()}
 	for index, span := range append(spans, remainder) {
-		replicas := chooseReplicas(stores, index)
+		var replicas []*pb.ReplicaDescriptor
+		for _, chosen := range ChooseStores(stores, index) {
+			replicas = append(replicas, &pb.ReplicaDescriptor{ReplicaId: uint64(len(replicas)) + 1, StoreId: chosen.StoreId, Address: chosen.Address})
+		}
 		plan.Ranges = append(plan.Ranges, &pb.RangeDescriptor{RangeId: object.NewRandomID(), StartKey: span.Start, EndKey: span.End,
 			Generation: 1, Replicas: replicas, NextReplicaId: uint64(len(replicas)) + 1})
 	}
 	return plan
 }
 
-// chooseReplicas takes stores in rotation from firstIndex, preferring unused failure domains.
-func chooseReplicas(stores []*pb.StoreIdentity, firstIndex int) (replicas []*pb.ReplicaDescriptor) {
+// ChooseStores returns the first voters of a range. It takes stores in rotation from firstIndex, preferring unused failure domains.
+func ChooseStores(stores []*pb.StoreIdentity, firstIndex int) (voters []*pb.StoreIdentity) {
 	candidates := slices.Concat(stores[firstIndex%len(stores):], stores[:firstIndex%len(stores)])
 	usedDomains := map[string]bool{}
-	for len(candidates) > 0 && len(replicas) < initialReplicaCount {
+	for len(candidates) > 0 && len(voters) < initialReplicaCount {
 		index := max(0, slices.IndexFunc(candidates, func(store *pb.StoreIdentity) bool { return !usedDomains[store.FailureDomain] }))
 		chosen := candidates[index]
 		usedDomains[chosen.FailureDomain] = chosen.FailureDomain != ""
 		candidates = slices.Delete(candidates, index, index+1)
-		replicas = append(replicas, &pb.ReplicaDescriptor{ReplicaId: uint64(len(replicas)) + 1, StoreId: chosen.StoreId, Address: chosen.Address})
+		voters = append(voters, chosen)
 	}
-	return replicas
+	return voters
 }

@@ -370,7 +370,9 @@ type RangeReport struct {
 	// The replica has not finished restart recovery, or has not caught up with the logs that it found there.
 	IsRecovering bool `protobuf:"varint,5,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// Reported by the leader.
-	Suspension    Suspension `protobuf:"varint,50,opt,name=suspension,proto3,enum=rangestore.Suspension" json:"suspension,omitempty"`
+	Suspension Suspension `protobuf:"varint,50,opt,name=suspension,proto3,enum=rangestore.Suspension" json:"suspension,omitempty"`
+	// The checksums of the live replicas differ, and form no majority.
+	IsDiverged    bool `protobuf:"varint,51,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +447,13 @@ func (x *RangeReport) GetSuspension() Suspension {
 		return x.Suspension
 	}
 	return Suspension_SUSPENSION_NONE
+}
+
+func (x *RangeReport) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
+	}
+	return false
 }
 
 // RangeRequest is served by the leader of the range that contains key.
@@ -1063,7 +1072,7 @@ const file_range_proto_rawDesc = "" +
 	"\rRangeLocation\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x91\x02\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xb2\x02\n" +
 	"\vRangeReport\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.rangestore.RangeLocationR\blocation\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12.\n" +
@@ -1072,7 +1081,9 @@ const file_range_proto_rawDesc = "" +
 	"\ris_recovering\x18\x05 \x01(\bR\fisRecovering\x126\n" +
 	"\n" +
 	"suspension\x182 \x01(\x0e2\x16.rangestore.SuspensionR\n" +
-	"suspension\"a\n" +
+	"suspension\x12\x1f\n" +
+	"\vis_diverged\x183 \x01(\bR\n" +
+	"isDiverged\"a\n" +
 	"\fRangeRequest\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.rangestore.RequestKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +

@@ -104,6 +104,7 @@ func (m *RangeReport) CloneVT() *RangeReport {
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.IsRecovering = m.IsRecovering
 	r.Suspension = m.Suspension
+	r.IsDiverged = m.IsDiverged
 	if rhs := m.LaggingStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -472,6 +473,9 @@ func (this *RangeReport) EqualVT(that *RangeReport) bool {
 		return false
 	}
 	if this.Suspension != that.Suspension {
+		return false
+	}
+	if this.IsDiverged != that.IsDiverged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -988,6 +992,18 @@ func (m *RangeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiverged {
+		i--
+		if m.IsDiverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Suspension != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Suspension))
@@ -1699,6 +1715,9 @@ func (m *RangeReport) SizeVT() (n int) {
 	}
 	if m.Suspension != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Suspension))
+	}
+	if m.IsDiverged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2604,6 +2623,26 @@ func (m *RangeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -116,7 +116,7 @@ func (s *Store) ListReplicas() []*pb.RangeReport {
 		reports[index] = &pb.RangeReport{
 			Location: s.makeLocation(&current), Size: current.size, LaggingStoreIds: slices.Clone(current.laggingStoreIDs), IsRecovering: current.isRecovering,
 		}
-		reports[index].Suspension = current.history.suspension
+		reports[index].Suspension, reports[index].IsDiverged = current.history.suspension, current.isDiverged
 		if tick <= current.rateTick+2*ticksPerSecond {
 			reports[index].RequestsPerSecond = current.requestRate
 		}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/admin"
+)
+
+type recoverCommand struct {
+	SkipAbsentNodes bool `env:"-" help:"Also rebuild ranges that wait for metadata nodes that do not answer. Their unarchived writes are lost."`
+	AcceptLoss      bool `env:"-" help:"Use the newest state that remains if a part of the archive is gone for good. All later writes are lost."`
+	adminFlags      `embed:""`
+}
+
+func (c *recoverCommand) Run(ctx context.Context) error {
+	client, err := c.newClient()
+	if err != nil {
+		return err
+	}
+	result, err := client.RecoverRanges(ctx, admin.RecoverOptions{SkipsAbsentNodes: c.SkipAbsentNodes, AcceptsLoss: c.AcceptLoss,
+		OnProgress: func(text string) { fmt.Fprintln(os.Stderr, text) }})
+	if err != nil && len(result.Ranges) == 0 {
+		return err
+	}
+	return errors.Join(err, c.printResult(result, func() {
+		if len(result.Ranges) == 0 {
+			fmt.Println("The cluster serves, and no range needs to be rebuilt.")
+			return
+		}
+		fmt.Printf("Rebuilt %d ranges with %d versions. These changes may be lost:\n\n", len(result.Ranges), result.VersionCount)
+		printLosses(result.Ranges)
+		if err == nil {
+			printNextSteps(result)
+		}
+	}))
+}
+
+// printLosses has a row for each bucket, with the earliest time of its ranges.
+func printLosses(ranges []admin.RecoveredRange) {
+	byContent, defects := map[string][]admin.RecoveredRange{}, []string{}
+	for _, recovered := range ranges {
+		contents := map[string][]string{"system": {"(buckets, keys, settings)"}, "volume": {"(volumes)"}, "object": recovered.Buckets}
+		for _, content := range contents[recovered.Space] {
+			byContent[content] = append(byContent[content], recovered)
+		}
+		for _, defect := range recovered.AcceptedDefects {
+			defects = append(defects, fmt.Sprintf("Accepted loss from %s to %s: %s\n", recovered.StartKey, recovered.EndKey, defect))
+		}
+	}
+	table := newTable("BUCKET\tRANGES\tCHANGES SINCE\tLOG ENTRIES KNOWN TO BE LOST")
+	for _, content := range slices.Sorted(maps.Keys(byContent)) {
+		since, lostCount := byContent[content][0].CompleteUntil, uint64(0)
+		for _, recovered := range byContent[content] {
+			if lostCount += recovered.LostEntryCount; recovered.CompleteUntil.Before(since) {
+				since = recovered.CompleteUntil
+			}
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%d\n", content, len(byContent[content]), admin.FormatArchiveTime(since), lostCount)
+	}
+	table.Flush()
+	fmt.Println(strings.Join(defects, ""))
+}
+
+func printNextSteps(result admin.Recovery) {
+	steps := []string{
+		"Run `rangestore verify BUCKET` for these buckets.",
+		"Repeat the backups, lock extensions, legal holds and key revocations since those times.",
+		"Run `rangestore deletions resume`. Until then the rebuilt ranges delete no version.",
+	}
+	if len(result.AbsentNodes) > 0 {
+		steps = append(steps, "Start or decommission the nodes at "+strings.Join(result.AbsentNodes, ", ")+".")
+	}
+	fmt.Println("The cluster serves again. Next steps:")
+	for index, step := range steps {
+		fmt.Printf("%d. %s\n", index+1, step)
+	}
+}

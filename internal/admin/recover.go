@@ -1,0 +1,215 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata/rebuild"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	surveyInterval = 250 * time.Millisecond
+	// Spans are rebuilt once they have been lost for lossDelay, because a survey is no snapshot. Those that refuse or are
+	// unreachable get refusalDelay, which exceeds a restart recovery and the timeouts by which nodes notice a failure.
+	lossDelay    = 500 * time.Millisecond
+	refusalDelay = 6 * time.Second
+	// waitingTimeout bounds the time in which no further range begins to serve, and resumptionTimeout that after a rebuild.
+	waitingTimeout    = 15 * time.Second
+	resumptionTimeout = 90 * time.Second
+	// maxFailedRoundCount bounds the consecutive rounds that rebuild nothing.
+	maxFailedRoundCount = 5
+)
+
+// RecoverOptions are the arguments of RecoverRanges.
+type RecoverOptions struct {
+	// SkipsAbsentNodes also rebuilds the ranges that might resume if the metadata nodes that do not answer returned.
+	SkipsAbsentNodes bool
+	// AcceptsLoss rebuilds a range although its newest archived state may be unreadable.
+	AcceptsLoss bool
+	// OnProgress receives one line of text at a time.
+	OnProgress func(string)
+}
+
+// recovery is one call of RecoverRanges.
+type recovery struct {
+	*Client
+	RecoverOptions
+	// nodes, tier and spans are the result of the last survey.
+	nodes nodeSet
+	tier  tierSurvey
+	spans []assessedSpan
+
+	rebuilt       []rebuiltRange
+	failedSources []*pb.RebuildSource
+	lastProgress  string
+}
+
+// refusalError is a failure that another round would repeat.
+type refusalError struct{ error }
+
+// RecoverRanges rebuilds every range that has lost its quorum or refuses for good, and returns nil once the cluster serves. It keeps
+// no state outside the nodes, so a later call continues an interrupted one. The result is valid after an error too.
+func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Recovery, error) {
+	r := &recovery{Client: c, RecoverOptions: options}
+	err := r.surveyCluster(ctx)
+	if err == nil {
+		answering := slices.DeleteFunc(slices.Clone(r.nodes), func(node foundNode) bool { return node.err != nil })
+		err = c.runUnderLease(ctx, answering.listAddresses(), func() { r.reportProgress("Waiting for another `rangestore recover` to end.") },
+			r.runRounds)
+	}
+	return r.makeReport(ctx), err
+}
+
+func (r *recovery) reportProgress(format string, arguments ...any) {
+	if text := fmt.Sprintf(format, arguments...); text != r.lastProgress {
+		r.lastProgress = text
+		r.OnProgress(text)
+	}
+}
+
+func (r *recovery) runRounds(ctx context.Context) error {
+	if err := r.addInterruptedRebuilds(ctx); err != nil {
+		return err
+	}
+	for failedCount := 0; ; {
+		spans, err := r.waitForServiceOrLoss(ctx)
+		if err != nil || len(spans) == 0 {
+			return err
+		}
+		previousCount := len(r.rebuilt)
+		err = r.runRound(ctx, spans)
+		if failedCount++; err != nil && len(r.rebuilt) > previousCount {
+			failedCount = 0
+		}
+		if _, isRefusal := errors.AsType[refusalError](err); isRefusal || ctx.Err() != nil || failedCount == maxFailedRoundCount {
+			return cmp.Or(err, ctx.Err(), errors.New("rebuilt ranges keep losing their quorum; see `rangestore status`"))
+		}
+		if err != nil {
+			r.reportProgress("Retrying after an error: %v", err)
+		}
+	}
+}
+
+func (r *recovery) surveyCluster(ctx context.Context) (err error) {
+	if r.nodes, err = r.discoverCluster(ctx); err != nil {
+		return err
+	}
+	r.tier = tierSurvey{stores: map[string]*pb.StoreSurvey{}}
+	type answer struct {
+		store *pb.StoreSurvey
+		err   error
+	}
+	for index, received := range callConcurrently(ctx, r.nodes, func(ctx context.Context, node foundNode) answer {
+		if node.err != nil || node.Role != pb.NodeRole_NODE_ROLE_METADATA {
+			return answer{nil, node.err}
+		}
+		store, err := rebuild.SurveyStore.Call(ctx, r.Transport, node.Address, &pb.Empty{})
+		return answer{store, err}
+	}) {
+		node := &r.nodes[index]
+		if node.err = received.err; received.store != nil {
+			r.tier.stores[node.Address] = received.store
+		} else if node.Role == pb.NodeRole_NODE_ROLE_METADATA {
+			r.tier.absentCount++
+			r.tier.hasAbsentJoinNode = r.tier.hasAbsentJoinNode || slices.Contains(r.joinAddresses, node.Address)
+		}
+	}
+	r.spans = r.tier.assessSpans()
+	return ctx.Err()
+}
+
+// waitForServiceOrLoss returns the spans to rebuild, or none once the cluster serves.
+func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error) {
+	var lost []keys.Span
+	changedAt, maxServingCount := time.Now(), 0
+	for ; ; _ = clock.WaitForDuration(ctx, surveyInterval) {
+		if err := r.surveyCluster(ctx); err != nil {
+			return nil, err
+		}
+		current, servingCount := mergeSpans(r.spans, assessedSpan.needsRebuild), countSpans(r.spans, spanServing)
+		if !reflect.DeepEqual(current, lost) || servingCount > maxServingCount {
+			lost, changedAt, maxServingCount = current, time.Now(), max(maxServingCount, servingCount)
+		}
+		if servingCount == len(r.spans) && r.isServing(ctx) {
+			return nil, nil
+		}
+		timeout := waitingTimeout
+		switch {
+		case len(lost) > 0 && !r.nodes.hasStorageData():
+			r.reportProgress("Waiting for the storage nodes to contact the metadata nodes.")
+			timeout = discoveryTimeout
+		case countSpans(r.spans, spanRefusing) > 0 || len(lost) > 0 && r.tier.absentCount > 0:
+			r.reportProgress("Waiting %s for ranges that may resume by themselves.", refusalDelay)
+			timeout = refusalDelay
+		case len(lost) > 0:
+			timeout = lossDelay
+		case len(r.rebuilt) > 0:
+			r.reportProgress("Waiting for the cluster to serve.")
+			timeout = resumptionTimeout
+		default:
+			r.reportProgress("Every range has a quorum. Waiting for the cluster to serve.")
+		}
+		if time.Since(changedAt) < timeout {
+			continue
+		}
+		if len(lost) == 0 {
+			return nil, r.describeOutage(ctx)
+		}
+		return lost, r.checkAbsentMetadataNodes(ctx)
+	}
+}
+
+func (r *recovery) getStatus(ctx context.Context) (*Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return GetStatus(ctx, r.Metadata)
+}
+
+func (r *recovery) isServing(ctx context.Context) bool {
+	status, err := r.getStatus(ctx)
+	return err == nil && len(status.ReadFailures)+len(status.WriteFailures) == 0 &&
+		!slices.ContainsFunc(status.Checks, func(check Check) bool { return check.Code == "controller_starting" }) &&
+		!slices.ContainsFunc(r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), func(node foundNode) bool { return !node.HasController })
+}
+
+// describeOutage explains why a cluster does not serve although no range needs a rebuild.
+func (r *recovery) describeOutage(ctx context.Context) error {
+	status, err := r.getStatus(ctx)
+	if err != nil {
+		status = diagnoseProbes(r.probeFrom(ctx, r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, true).listAddresses()))
+	}
+	lines := []string{"every range has a quorum, but not all requests are served. " + status.Description}
+	for _, check := range status.Checks {
+		lines = append(lines, check.Code+": "+check.Remedy)
+	}
+	return errors.New(strings.Join(lines, "\n"))
+}
+
+// checkAbsentMetadataNodes fails if a rebuild could needlessly lose the writes of nodes that do not answer.
+func (r *recovery) checkAbsentMetadataNodes(ctx context.Context) error {
+	absent := r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, false)
+	if len(absent) > 0 && slices.ContainsFunc(r.nodes, func(node foundNode) bool { return node.HasController }) {
+		status, err := r.getStatus(ctx)
+		if err != nil || slices.ContainsFunc(status.Cluster.Nodes, func(node *pb.NodeStatus) bool {
+			return node.IsLive && node.HasReported && slices.Contains(absent.listAddresses(), node.Report.Address)
+		}) {
+			return fmt.Errorf("the cluster is in contact with metadata nodes that this host cannot reach: %s. "+
+				"Run the command on a host that reaches all nodes", absent)
+		}
+	}
+	if countSpans(r.spans, spanUnreachable) > 0 && !r.SkipsAbsentNodes {
+		return fmt.Errorf("ranges wait for metadata nodes that do not answer: %s\nStart them, with their disks or else with empty "+
+			"directories, and repeat the command. If they cannot return, add --skip-absent-nodes: the last writes that only they hold, "+
+			"normally those of a few seconds, are then lost", absent)
+	}
+	return nil
+}

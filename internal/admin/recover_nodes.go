@@ -1,0 +1,126 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// discoveryTimeout bounds the wait for the first heartbeat of a storage node.
+const discoveryTimeout = 10 * time.Second
+
+var errNoMetadataNode = errors.New("no metadata node answers. Check --join and --secret-file, and start the metadata nodes, " +
+	"with empty directories if their disks are lost")
+
+// foundNode is one node's answer to describeNode. After an error, the description has what other nodes know of it.
+type foundNode struct {
+	*pb.NodeDescription
+	err error
+}
+
+// nodeSet is in address order.
+type nodeSet []foundNode
+
+func (s nodeSet) selectNodes(role pb.NodeRole, hasAnswered bool) nodeSet {
+	return slices.DeleteFunc(slices.Clone(s), func(node foundNode) bool { return node.Role != role || (node.err == nil) != hasAnswered })
+}
+
+func (s nodeSet) listAddresses() (addresses []string) {
+	for _, node := range s {
+		addresses = append(addresses, node.Address)
+	}
+	return addresses
+}
+
+func (s nodeSet) String() string {
+	names := s.listAddresses()
+	for index, node := range s {
+		if node.Name != "" {
+			names[index] = node.Name + " at " + node.Address
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+// findNodes asks the join addresses, which may be of either tier, and then every node that an answer names.
+func (c *Client) findNodes(ctx context.Context) nodeSet {
+	found, isAsked := map[string]foundNode{}, map[string]bool{}
+	var pending []*pb.NodeDescription
+	addNode := func(role pb.NodeRole, name, address string) {
+		if known, isFound := found[address]; isFound && known.err != nil && name != "" {
+			known.Role, known.Name = role, name
+		} else if !isFound && !isAsked[address] {
+			isAsked[address], pending = true, append(pending, &pb.NodeDescription{Role: role, Name: name, Address: address})
+		}
+	}
+	for _, address := range c.joinAddresses {
+		addNode(pb.NodeRole_NODE_ROLE_METADATA, "", address)
+	}
+	for len(pending) > 0 {
+		answers := callConcurrently(ctx, pending, func(ctx context.Context, hint *pb.NodeDescription) foundNode {
+			description, err := describeNode.Call(ctx, c.Transport, hint.Address, &pb.Empty{})
+			return foundNode{cmp.Or(description, hint), err}
+		})
+		pending = nil
+		for _, node := range answers {
+			found[node.Address] = node
+		}
+		for _, node := range answers {
+			for _, storage := range node.StorageNodes {
+				addNode(pb.NodeRole_NODE_ROLE_STORAGE, storage.Name, storage.Address)
+			}
+			for _, address := range node.MetadataAddresses {
+				addNode(pb.NodeRole_NODE_ROLE_METADATA, "", address)
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(found), func(left, right foundNode) int { return cmp.Compare(left.Address, right.Address) })
+}
+
+// discoverCluster returns once a metadata node answers, and fails if the nodes belong to different clusters.
+func (c *Client) discoverCluster(ctx context.Context) (nodeSet, error) {
+	for deadline := time.Now().Add(connectTimeout); ; {
+		nodes := c.findNodes(ctx)
+		if len(nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, true)) > 0 {
+			return nodes, nodes.checkClusterIDs()
+		}
+		if time.Now().After(deadline) || clock.WaitForDuration(ctx, reconnectInterval) != nil {
+			err := errNoMetadataNode
+			for _, node := range nodes {
+				err = errors.Join(err, node.err)
+			}
+			return nil, err
+		}
+	}
+}
+
+func (n foundNode) hasCluster() bool { return n.ClusterId != 0 }
+
+func (s nodeSet) hasStorageData() bool {
+	return slices.ContainsFunc(s.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), foundNode.hasCluster)
+}
+
+// getClusterID requires hasStorageData.
+func (s nodeSet) getClusterID() uint64 { return s[slices.IndexFunc(s, foundNode.hasCluster)].ClusterId }
+
+func (s nodeSet) checkClusterIDs() error {
+	var first foundNode
+	for _, node := range s {
+		if first.GetClusterId() == 0 {
+			first = node
+		} else if node.hasCluster() && node.ClusterId != first.ClusterId {
+			return fmt.Errorf("%s belongs to cluster %016x, and %s to cluster %016x. If `rangestore init` has created a second cluster on erased "+
+				"metadata nodes, restart them with empty directories; otherwise correct `join`",
+				nodeSet{first}, first.ClusterId, nodeSet{node}, node.ClusterId)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata"
+	"github.com/rangestore/rangestore/internal/metadata/rebuild"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// rebuildsPerNode is the number of ranges that one node builds at a time.
+	rebuildsPerNode         = 4
+	rebuildProgressInterval = 2 * time.Second
+	maxListedDefectCount    = 10
+	remedyIncompleteArchive = "Start the storage nodes with all their disks, and repeat the command. If they cannot return, add --accept-loss " +
+		"to use the newest state that remains: all later writes and locks are then lost"
+)
+
+// rebuiltRange has no response if an earlier run has rebuilt it.
+type rebuiltRange struct {
+	plan     *pb.RangePlan
+	response *pb.RebuildResponse
+	err      error
+}
+
+func isSystemPlan(plan *pb.RangePlan) bool {
+	return keys.RangeKey(plan.StartKey).GetSpace() == keys.SpaceSystem
+}
+
+// runRound changes nothing unless a preview shows that all of spans can be rebuilt.
+func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
+	storageAddresses, err := r.listStorageAddresses()
+	if err != nil {
+		return refusalError{err}
+	}
+	r.reportProgress("Reading the archive on %d storage nodes.", len(r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true)))
+	preview := r.makePreviewRequest(spans)
+	preview.Stores = slices.Collect(maps.Values(r.tier.stores))
+	if _, err := r.planAcceptedRanges(ctx, preview); err != nil {
+		return err
+	}
+	round, err := rebuild.FenceSpans(ctx, r.Transport, rebuild.FenceOptions{ClusterID: r.nodes.getClusterID(),
+		StorageAddresses: storageAddresses, MetadataAddresses: slices.Sorted(maps.Keys(r.tier.stores)), Spans: spans})
+	if err != nil {
+		return err
+	}
+	plans, err := r.planAcceptedRanges(ctx, round.MakePlanRequest())
+	if err != nil {
+		return err
+	}
+	return r.rebuildRanges(ctx, round, plans)
+}
+
+// listStorageAddresses returns the storage nodes of which a majority must store the fence.
+func (r *recovery) listStorageAddresses() ([]string, error) {
+	answering, absent := r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, false)
+	switch {
+	case len(absent) > 0 && len(answering) <= len(absent) && (!r.AcceptsLoss || len(answering) == 0):
+		return nil, fmt.Errorf("a majority of the storage nodes is required, and %d of %d do not answer: %s\n%s",
+			len(absent), len(answering)+len(absent), absent, remedyIncompleteArchive)
+	case !r.nodes.hasStorageData():
+		return nil, errors.New("no storage node with data has contacted the metadata nodes. Start the storage nodes with their disks, and " +
+			"check that all nodes have the same secret. If the metadata nodes have new addresses, add that of a storage node to --join")
+	case !slices.ContainsFunc(answering, func(node foundNode) bool { return len(node.StorageNodes) > 0 }):
+		return nil, fmt.Errorf("there is no archive on %s: a cluster keeps one only after `rangestore upgrade finalize`. "+
+			"Start the metadata nodes with their original data directories", answering)
+	case len(answering) <= len(absent):
+		return answering.listAddresses(), nil
+	default:
+		return slices.Concat(answering, absent).listAddresses(), nil
+	}
+}
+
+func (r *recovery) makePreviewRequest(spans []keys.Span) *pb.PlanRequest {
+	request := &pb.PlanRequest{StorageAddresses: r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true).listAddresses()}
+	for _, span := range spans {
+		request.Spans = append(request.Spans, &pb.Mark{StartKey: span.Start, EndKey: span.End})
+	}
+	return request
+}
+
+func (r *recovery) planRanges(ctx context.Context, request *pb.PlanRequest) (*pb.PlanResponse, error) {
+	request.FailedSources = r.failedSources
+	for address := range r.tier.stores {
+		response, err := rebuild.PlanRanges.Call(ctx, r.Transport, address, request)
+		if err != nil {
+			return nil, fmt.Errorf("read the archive through %s: %w", address, err)
+		}
+		return response, nil
+	}
+	return nil, errNoMetadataNode
+}
+
+// planAcceptedRanges refuses a state that may be older than the newest archived one, unless the operator has accepted that.
+func (r *recovery) planAcceptedRanges(ctx context.Context, request *pb.PlanRequest) ([]*pb.RangePlan, error) {
+	response, err := r.planRanges(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	var defects []string
+	for _, plan := range response.Ranges {
+		if isSystemPlan(plan) && plan.Source == nil {
+			summary := fmt.Sprintf("no archive of the system range is readable on %s, and no replica of it remains",
+				r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true))
+			return nil, makeRefusal(summary, response.ListingFailures, "Start the nodes of both tiers with their original disks")
+		}
+		if len(plan.Defects) > 0 && !r.AcceptsLoss {
+			defects = append(defects, fmt.Sprintf("keys from %v, archived until %s: %s", keys.RangeKey(plan.StartKey),
+				FormatArchiveTime(getArchiveTime(plan)), strings.Join(plan.Defects, "; ")))
+		}
+	}
+	if len(defects) > 0 {
+		return nil, makeRefusal(fmt.Sprintf("the archive of %d ranges is incomplete", len(defects)),
+			slices.Concat(defects[:min(len(defects), maxListedDefectCount)], response.ListingFailures), remedyIncompleteArchive)
+	}
+	return response.Ranges, nil
+}
+
+func makeRefusal(summary string, details []string, remedy string) error {
+	return refusalError{fmt.Errorf("%s\n%s", strings.Join(append([]string{summary}, details...), "\n  "), remedy)}
+}
+
+// placeRange returns the request for plan and the node that executes it, which gets a replica and so sends one copy less.
+func (r *recovery) placeRange(round *rebuild.Round, plan *pb.RangePlan, firstIndex int) (request *pb.RebuildRequest, address string) {
+	identities := make([]*pb.StoreIdentity, len(round.Stores))
+	for index, store := range round.Stores {
+		if identities[index] = store.Identity; store.Identity.Address == plan.Source.GetAddress() {
+			firstIndex = index
+		}
+	}
+	var targets []*pb.StoreSurvey
+	for _, chosen := range metadata.ChooseStores(identities, firstIndex) {
+		targets = append(targets, round.Stores[slices.Index(identities, chosen)])
+	}
+	return round.MakeRebuildRequest(plan, targets), targets[0].Identity.Address
+}
+
+// rebuildRanges builds the system range last, so that no controller works on a partial tier.
+func (r *recovery) rebuildRanges(ctx context.Context, round *rebuild.Round, plans []*pb.RangePlan) (err error) {
+	for _, store := range round.Stores {
+		store.Identity.FailureDomain = r.nodes[slices.Index(r.nodes.listAddresses(), store.Identity.Address)].FailureDomain
+	}
+	// The rotation of placeRange then spreads the bytes evenly.
+	slices.SortStableFunc(plans, func(left, right *pb.RangePlan) int { return cmp.Compare(right.Size, left.Size) })
+	permits, results := map[string]chan struct{}{}, make(chan rebuiltRange)
+	for _, store := range round.Stores {
+		permits[store.Identity.Address] = make(chan struct{}, rebuildsPerNode)
+	}
+	rebuildRange := func(index int) {
+		request, address := r.placeRange(round, plans[index], index)
+		permits[address] <- struct{}{}
+		response, err := rebuild.RebuildRange.Call(ctx, r.Transport, address, request)
+		<-permits[address]
+		results <- rebuiltRange{plans[index], response, err}
+	}
+	var totalSize, finishedSize int64
+	systemIndex, startedCount := slices.IndexFunc(plans, isSystemPlan), 0
+	for index, plan := range plans {
+		if totalSize += plan.Size; index != systemIndex {
+			startedCount++
+			go rebuildRange(index)
+		}
+	}
+	r.reportProgress("Rebuilding %d ranges (%s) on %d metadata nodes.", len(plans), humanize.IBytes(uint64(totalSize)), len(round.Stores))
+	for finishedCount, reportedAt := 0, time.Now(); finishedCount < len(plans); finishedCount++ {
+		if finishedCount == startedCount {
+			if err != nil {
+				break
+			}
+			go rebuildRange(systemIndex)
+		}
+		result := <-results
+		if result.err != nil {
+			if err = fmt.Errorf("rebuild the keys from %v: %w", keys.RangeKey(result.plan.StartKey), result.err); errors.Is(err, object.NotFound) {
+				r.failedSources = append(r.failedSources, result.plan.Source)
+			}
+			continue
+		}
+		r.rebuilt, finishedSize = append(r.rebuilt, result), finishedSize+result.plan.Size
+		if err == nil && (time.Since(reportedAt) >= rebuildProgressInterval || finishedCount == 0 || finishedCount+1 == len(plans)) {
+			reportedAt = time.Now()
+			r.reportProgress("Rebuilt %d of %d ranges (%d%%).", finishedCount+1, len(plans), 100*(finishedSize+1)/(totalSize+1))
+		}
+	}
+	return err
+}

@@ -1,0 +1,192 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+type spanState int
+
+const (
+	spanServing spanState = iota
+	// spanWaiting has a quorum, which is electing, restarting, comparing checksums, or awaits the witnesses or a confirmation.
+	spanWaiting
+	// spanLost has provably lost its quorum.
+	spanLost
+	// spanRefusing has no usable quorum although every voter answers. A restart or a split can look so for a moment.
+	spanRefusing
+	// spanUnreachable may resume by itself when nodes return that do not answer.
+	spanUnreachable
+)
+
+// minQuorumSize is the number of nodes that can serve a range of which no other node has a replica.
+const minQuorumSize = 2
+
+type assessedSpan struct {
+	keys.Span
+	state spanState
+	// isRebuilt is set from the rebuild of a range until it first serves.
+	isRebuilt bool
+}
+
+func (s assessedSpan) needsRebuild() bool { return s.state >= spanLost }
+
+// surveyedRange is what the stores that answer hold of one range. Its maps are keyed by store ID.
+type surveyedRange struct {
+	// descriptor is the newest one.
+	descriptor *pb.RangeDescriptor
+	reports    map[uint64]*pb.RangeReport
+	replicas   map[uint64]*pb.SurvivingReplica
+}
+
+// tierSurvey is the state of the metadata tier according to its stores.
+type tierSurvey struct {
+	// stores is keyed by address.
+	stores map[string]*pb.StoreSurvey
+	// absentCount is the number of known metadata nodes that do not answer, and hasAbsentJoinNode is set if --join lists one.
+	absentCount       int
+	hasAbsentJoinNode bool
+}
+
+// hasServed is false for a rebuilt replica that has not begun an era.
+func hasServed(replica *pb.SurvivingReplica) bool {
+	return replica.History.GetEpoch() == 0 || len(replica.History.GetEras()) > 0
+}
+
+// listRanges returns the ranges in key order, without those whose first key belongs to a later generation.
+func (s *tierSurvey) listRanges() (current []*surveyedRange) {
+	ranges := map[uint64]*surveyedRange{}
+	getRange := func(descriptor *pb.RangeDescriptor) *surveyedRange {
+		found := ranges[descriptor.RangeId]
+		if found == nil {
+			found = &surveyedRange{descriptor, map[uint64]*pb.RangeReport{}, map[uint64]*pb.SurvivingReplica{}}
+			ranges[descriptor.RangeId] = found
+		} else if descriptor.Generation > found.descriptor.Generation {
+			found.descriptor = descriptor
+		}
+		return found
+	}
+	for _, store := range s.stores {
+		for _, report := range store.Reports {
+			getRange(report.Location.Range).reports[store.Identity.StoreId] = report
+		}
+		for _, replica := range store.Replicas {
+			getRange(replica.Range).replicas[store.Identity.StoreId] = replica
+		}
+	}
+	var previous *pb.RangeDescriptor
+	for _, next := range slices.SortedFunc(maps.Values(ranges), func(left, right *surveyedRange) int {
+		return cmp.Or(bytes.Compare(left.descriptor.StartKey, right.descriptor.StartKey),
+			cmp.Compare(right.descriptor.Generation, left.descriptor.Generation))
+	}) {
+		if !witness.GetSpan(previous).Contains(next.descriptor.StartKey) || next.descriptor.Generation > previous.GetGeneration() {
+			current, previous = append(current, next), next.descriptor
+		}
+	}
+	return current
+}
+
+// assessSpans covers the whole key space, in key order.
+func (s *tierSurvey) assessSpans() (spans []assessedSpan) {
+	ranges, position, gapState := s.listRanges(), keys.GetFullSpan().Start, s.assessGaps()
+	addGap := func(end keys.RangeKey) {
+		if bytes.Compare(position, end) < 0 {
+			spans = append(spans, assessedSpan{Span: keys.Span{Start: position, End: end}, state: gapState})
+		}
+	}
+	for index, surveyed := range ranges {
+		span := witness.GetSpan(surveyed.descriptor)
+		if index+1 < len(ranges) && span.Contains(ranges[index+1].descriptor.StartKey) {
+			span.End = ranges[index+1].descriptor.StartKey // These replicas have not applied a split.
+		}
+		addGap(span.Start)
+		isRebuilt := !slices.ContainsFunc(slices.Collect(maps.Values(surveyed.replicas)), hasServed)
+		spans, position = append(spans, assessedSpan{span, s.assessRange(surveyed, gapState), isRebuilt}), span.End
+	}
+	addGap(keys.GetFullSpan().End)
+	return spans
+}
+
+// assessGaps returns the state of the keys of which no store that answers has a replica.
+func (s *tierSurvey) assessGaps() spanState {
+	// An operator who lists only empty nodes states that they replace the tier.
+	isReplacement := !s.hasAbsentJoinNode
+	for _, store := range s.stores {
+		isReplacement = isReplacement && !slices.ContainsFunc(store.Replicas, hasServed)
+	}
+	if s.absentCount < minQuorumSize || isReplacement {
+		return spanLost
+	}
+	return spanUnreachable
+}
+
+func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) spanState {
+	var leader *pb.RangeReport
+	var hasAbsentVoter, hasIntactVoter bool
+	isUsable, mayExist := map[uint64]bool{}, map[uint64]bool{}
+	for _, voter := range listVoters(surveyed.descriptor) {
+		store, report, replica := s.stores[voter.Address], surveyed.reports[voter.StoreId], surveyed.replicas[voter.StoreId]
+		switch {
+		case store == nil:
+			hasAbsentVoter = true
+		case store.Identity.StoreId != voter.StoreId || replica.GetIsFenced():
+			continue
+		case report == nil:
+			// The descriptor may be that of a removed replica, and the range may be anywhere.
+			hasAbsentVoter = hasAbsentVoter || gapState == spanUnreachable
+		default:
+			isBlocked := store.Obstacle != pb.BootObstacle_BOOT_OBSTACLE_NONE && store.Obstacle != pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES
+			isUsable[voter.StoreId] = !isBlocked || !report.IsRecovering && report.Location.LeaderStoreId != 0
+			hasIntactVoter = hasIntactVoter || !replica.GetIsDamaged()
+			if report.Location.LeaderStoreId == voter.StoreId && report.Location.Term >= leader.GetLocation().GetTerm() {
+				leader = report
+			}
+		}
+		mayExist[voter.StoreId] = true
+	}
+	isRefusing := !hasMajority(surveyed.descriptor, isUsable) || !hasIntactVoter ||
+		leader.GetSuspension() == pb.Suspension_SUSPENSION_ROLLED_BACK ||
+		leader.GetSuspension() == pb.Suspension_SUSPENSION_UNCONFIRMED && leader.IsDiverged
+	switch {
+	case !hasMajority(surveyed.descriptor, mayExist):
+		return spanLost
+	case isRefusing && hasAbsentVoter:
+		return spanUnreachable
+	case isRefusing:
+		return spanRefusing
+	case leader == nil || leader.Suspension != pb.Suspension_SUSPENSION_NONE:
+		return spanWaiting
+	default:
+		return spanServing
+	}
+}
+
+// mergeSpans returns the keys of the selected spans, with adjacent ones joined.
+func mergeSpans(spans []assessedSpan, isSelected func(assessedSpan) bool) (merged []keys.Span) {
+	for index, span := range spans {
+		if !isSelected(span) {
+			continue
+		}
+		if index > 0 && isSelected(spans[index-1]) {
+			merged[len(merged)-1].End = span.End
+		} else {
+			merged = append(merged, span.Span)
+		}
+	}
+	return merged
+}
+
+func countSpans(spans []assessedSpan, state spanState) (count int) {
+	for _, span := range spans {
+		if span.state == state {
+			count++
+		}
+	}
+	return count
+}
