@@ -58,8 +58,10 @@ type NodeStatus struct {
 	LeaderCount  uint32 `json:"leader_count"`
 	// RecoveringCount counts the replicas in restart recovery.
 	RecoveringCount uint32 `json:"recovering_count"`
-	// StoredBytes is the size of a storage node's shards. MetadataBytes is a metadata node's disk usage.
+	// StoredBytes is the size of a storage node's object shards, and ArchiveBytes that of its part of the metadata archive.
+	// MetadataBytes is a metadata node's disk usage.
 	StoredBytes   int64 `json:"stored_bytes"`
+	ArchiveBytes  int64 `json:"archive_bytes"`
 	MetadataBytes int64 `json:"metadata_bytes"`
 	// DiskFill is the used fraction of the node's fullest disk.
 	DiskFill          float64 `json:"disk_fill"`
@@ -137,12 +139,13 @@ func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
 		}
 		for _, disk := range report.Disks {
 			entry.StoredBytes += disk.StoredBytes
+			entry.ArchiveBytes += disk.ArchiveBytes
 			if disk.CapacityBytes > 0 {
 				entry.DiskFill = max(entry.DiskFill, 1-float64(disk.AvailableBytes)/float64(disk.CapacityBytes))
 			}
 		}
 		if node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED {
-			entry.ReplicaCount, entry.StoredBytes, entry.MetadataBytes = 0, 0, 0
+			entry.ReplicaCount, entry.StoredBytes, entry.ArchiveBytes, entry.MetadataBytes = 0, 0, 0, 0
 		}
 		status.Nodes = append(status.Nodes, entry)
 	}

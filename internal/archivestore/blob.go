@@ -1,4 +1,3 @@
-// Package archivestore keeps named, immutable, encrypted blobs on the storage tier.
 package archivestore
 
 import (
@@ -34,11 +33,11 @@ type State int
 const (
 	// Readable blobs have enough intact shards. That proves neither that WriteBlob succeeded, nor that DeleteBlobs was not called.
 	Readable State = iota
-	// Partial blobs are unreadable, and more members lack them than the code tolerates to fail: they were partly written or partly deleted.
+	// Partial blobs are unreadable, and an undamaged member lacks them in a complete listing: they were partly written or partly deleted.
 	Partial
-	// Unavailable blobs are unreadable, but members that are absent or did not answer may have the missing shards.
+	// Unavailable blobs are unreadable, but nodes that did not answer may have the missing shards.
 	Unavailable
-	// Lost blobs are unreadable because shards are damaged.
+	// Lost blobs are unreadable because shards are damaged or members are gone.
 	Lost
 )
 
@@ -48,15 +47,17 @@ func (s State) String() string { return [...]string{"readable", "partial", "unav
 type ListedBlob struct {
 	Blob
 	State State
+	// IsFullyStored means that every member of the volume has answered with an intact shard.
+	IsFullyStored bool
 }
 
 // Listing has every blob that was written before ListBlobs began and not deleted before it ended, if IsComplete. It is no snapshot.
 type Listing struct {
 	// Blobs is sorted by name. A name may repeat.
 	Blobs []ListedBlob
-	// Failures describes each node, disk or member that did not answer.
+	// Failures describes each node, disk or member that did not answer or was erased, and each blob whose name is unreadable.
 	Failures []string
-	// IsComplete means that the failures are too few to hide a blob whose WriteBlob succeeded.
+	// IsComplete means that the failures are too few to hide a blob whose WriteBlob succeeded while most storage nodes were reachable.
 	IsComplete bool
 }
 

@@ -105,6 +105,7 @@ func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
 	}
 	partKeys := deriveKey(key, "rangestore part keys", 2*keySize)
 	return &Key{
+		blobKeySource: deriveKey(key, "rangestore archive blobs", keySize),
 		accessSecrets: newSealer(key, "rangestore access secrets"),
 		partKeyHalves: [2]cipher.Block{newBlock(partKeys[:keySize]), newBlock(partKeys[keySize:])},
 	}, nil
@@ -112,6 +113,7 @@ func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
 
 // Key is the cluster key. It is safe for concurrent use.
 type Key struct {
+	blobKeySource []byte
 	accessSecrets sealer
 	partKeyHalves [2]cipher.Block
 }
@@ -126,6 +128,12 @@ func (k *Key) NewPartCipher(writeID [aes.BlockSize]byte) cipher.AEAD {
 		block.Encrypt(half, half)
 	}
 	return newCipher(key)
+}
+
+// NewBlobCipher returns AES-256-GCM under a key that belongs to one write of an archive blob. It generates its own nonces.
+func (k *Key) NewBlobCipher(writeID []byte) cipher.AEAD {
+	aead, _ := cipher.NewGCMWithRandomNonce(newBlock(deriveKey(k.blobKeySource, string(writeID), keySize))) // It does not fail with AES.
+	return aead
 }
 
 // NewEphemeralCipher returns AES-256-GCM under a random key that exists only in the result.

@@ -105,6 +105,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		report.RecoveredRanges = maintainer.GetRecoveredRanges()
 		disk.Store(report.Disks[0])
 	}, store.SetClusterID)
+	n.startBlobClient()
 	maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
 		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
 	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Server: n.server, Client: n.client,

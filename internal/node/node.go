@@ -20,6 +20,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/archivestore"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -76,6 +77,7 @@ type Node struct {
 	member      *membership.Member
 	slowNodes   *slownode.Monitor
 	gateway     atomic.Pointer[gateway.Gateway] // nil on a metadata node
+	blobs       *archivestore.Client            // nil except on a metadata node
 	meter       *starvation.Meter
 	// Heartbeats gather only trafficMetrics, so that they wait for no other collector.
 	metrics, trafficMetrics *prometheus.Registry

@@ -20,3 +20,8 @@ func NewArchiveVolumeID(dataCount, parityCount uint32) uint64 {
 func GetArchiveCode(volumeID uint64) (dataCount, parityCount uint32) {
 	return uint32(volumeID >> archiveDataShift & archiveCountMask), uint32(volumeID >> archiveParityShift & archiveCountMask)
 }
+
+// HasArchiveSpace reports whether a disk takes blobs. It does long after it refuses all else, because deletions wait for the archive.
+func HasArchiveSpace(capacityBytes, availableBytes int64) bool {
+	return availableBytes > capacityBytes/1000
+}

@@ -84,12 +84,10 @@ type StorageDescription struct {
 	// The advertised address.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The distinct wrapped cluster keys on its disks.
-	WrappedKeys [][]byte `protobuf:"bytes,3,rep,name=wrapped_keys,json=wrappedKeys,proto3" json:"wrapped_keys,omitempty"`
-	// The storage nodes of the cluster that are not decommissioned, as last told by the controller.
-	StorageAddresses []string       `protobuf:"bytes,4,rep,name=storage_addresses,json=storageAddresses,proto3" json:"storage_addresses,omitempty"`
-	Disks            []*ArchiveDisk `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	WrappedKeys   [][]byte       `protobuf:"bytes,3,rep,name=wrapped_keys,json=wrappedKeys,proto3" json:"wrapped_keys,omitempty"`
+	Disks         []*ArchiveDisk `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StorageDescription) Reset() {
@@ -139,13 +137,6 @@ func (x *StorageDescription) GetAddress() string {
 func (x *StorageDescription) GetWrappedKeys() [][]byte {
 	if x != nil {
 		return x.WrappedKeys
-	}
-	return nil
-}
-
-func (x *StorageDescription) GetStorageAddresses() []string {
-	if x != nil {
-		return x.StorageAddresses
 	}
 	return nil
 }
@@ -236,13 +227,12 @@ const file_archive_store_proto_rawDesc = "" +
 	"rangestore\x1a\rstorage.proto\"E\n" +
 	"\vBlobAddress\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x19\n" +
-	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\xcc\x01\n" +
+	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\x9f\x01\n" +
 	"\x12StorageDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
-	"\fwrapped_keys\x18\x03 \x03(\fR\vwrappedKeys\x12+\n" +
-	"\x11storage_addresses\x18\x04 \x03(\tR\x10storageAddresses\x12-\n" +
+	"\fwrapped_keys\x18\x03 \x03(\fR\vwrappedKeys\x12-\n" +
 	"\x05disks\x18\x05 \x03(\v2\x17.rangestore.ArchiveDiskR\x05disks\"\x86\x01\n" +
 	"\vArchiveDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x12\n" +

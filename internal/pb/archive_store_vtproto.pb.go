@@ -58,11 +58,6 @@ func (m *StorageDescription) CloneVT() *StorageDescription {
 		}
 		r.WrappedKeys = tmpContainer
 	}
-	if rhs := m.StorageAddresses; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.StorageAddresses = tmpContainer
-	}
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*ArchiveDisk, len(rhs))
 		for k, v := range rhs {
@@ -147,15 +142,6 @@ func (this *StorageDescription) EqualVT(that *StorageDescription) bool {
 	for i, vx := range this.WrappedKeys {
 		vy := that.WrappedKeys[i]
 		if string(vx) != string(vy) {
-			return false
-		}
-	}
-	if len(this.StorageAddresses) != len(that.StorageAddresses) {
-		return false
-	}
-	for i, vx := range this.StorageAddresses {
-		vy := that.StorageAddresses[i]
-		if vx != vy {
 			return false
 		}
 	}
@@ -316,15 +302,6 @@ func (m *StorageDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if len(m.StorageAddresses) > 0 {
-		for iNdEx := len(m.StorageAddresses) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.StorageAddresses[iNdEx])
-			copy(dAtA[i:], m.StorageAddresses[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StorageAddresses[iNdEx])))
-			i--
-			dAtA[i] = 0x22
-		}
-	}
 	if len(m.WrappedKeys) > 0 {
 		for iNdEx := len(m.WrappedKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.WrappedKeys[iNdEx])
@@ -448,12 +425,6 @@ func (m *StorageDescription) SizeVT() (n int) {
 	if len(m.WrappedKeys) > 0 {
 		for _, b := range m.WrappedKeys {
 			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.StorageAddresses) > 0 {
-		for _, s := range m.StorageAddresses {
-			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -691,38 +662,6 @@ func (m *StorageDescription) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WrappedKeys = append(m.WrappedKeys, make([]byte, postIndex-iNdEx))
 			copy(m.WrappedKeys[len(m.WrappedKeys)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StorageAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StorageAddresses = append(m.StorageAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {

@@ -319,7 +319,9 @@ type ShardHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chunk *ChunkReference        `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// The size of the whole chunk, not of this shard.
-	ChunkSize     uint32 `protobuf:"varint,2,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
+	ChunkSize uint32 `protobuf:"varint,2,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
+	// Set instead of an owner in archive volumes, which exist from cluster version 3.
+	BlobName      string `protobuf:"bytes,70,opt,name=blob_name,json=blobName,proto3" json:"blob_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +368,13 @@ func (x *ShardHeader) GetChunkSize() uint32 {
 		return x.ChunkSize
 	}
 	return 0
+}
+
+func (x *ShardHeader) GetBlobName() string {
+	if x != nil {
+		return x.BlobName
+	}
+	return ""
 }
 
 // OpenMemberRequest creates an empty member that accepts client writes during boot_id only.
@@ -1128,9 +1137,10 @@ type DiskReport struct {
 	Path           string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	CapacityBytes  int64                  `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	AvailableBytes int64                  `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	// Bytes of the shard records on the disk that are not deleted.
-	StoredBytes int64 `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	IsFailed    bool  `protobuf:"varint,6,opt,name=is_failed,json=isFailed,proto3" json:"is_failed,omitempty"`
+	// Bytes of the shard records that are not deleted, in object volumes and in archive volumes.
+	StoredBytes  int64 `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	ArchiveBytes int64 `protobuf:"varint,70,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`
+	IsFailed     bool  `protobuf:"varint,6,opt,name=is_failed,json=isFailed,proto3" json:"is_failed,omitempty"`
 	// Members that accept client writes.
 	OpenVolumeIds []uint64 `protobuf:"varint,7,rep,packed,name=open_volume_ids,json=openVolumeIds,proto3" json:"open_volume_ids,omitempty"`
 	// Members in which a read or the scrubber found damage that is not repaired yet; at most 256.
@@ -1204,6 +1214,13 @@ func (x *DiskReport) GetAvailableBytes() int64 {
 func (x *DiskReport) GetStoredBytes() int64 {
 	if x != nil {
 		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *DiskReport) GetArchiveBytes() int64 {
+	if x != nil {
+		return x.ArchiveBytes
 	}
 	return 0
 }
@@ -1326,11 +1343,12 @@ const file_storage_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\x04R\bvolumeId\":\n" +
 	"\aChunkID\x12\x19\n" +
 	"\bwrite_id\x18\x01 \x01(\fR\awriteId\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"^\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"{\n" +
 	"\vShardHeader\x120\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x1a.rangestore.ChunkReferenceR\x05chunk\x12\x1d\n" +
 	"\n" +
-	"chunk_size\x18\x02 \x01(\rR\tchunkSize\"\x8b\x01\n" +
+	"chunk_size\x18\x02 \x01(\rR\tchunkSize\x12\x1b\n" +
+	"\tblob_name\x18F \x01(\tR\bblobName\"\x8b\x01\n" +
 	"\x11OpenMemberRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x12\n" +
@@ -1390,14 +1408,15 @@ const file_storage_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"b\n" +
 	"\x13ListMembersResponse\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.rangestore.MemberInfoR\amembers\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xe8\x02\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\x8d\x03\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x03R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x04 \x01(\x03R\x0eavailableBytes\x12!\n" +
-	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\x12\x1b\n" +
+	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\x12#\n" +
+	"\rarchive_bytes\x18F \x01(\x03R\farchiveBytes\x12\x1b\n" +
 	"\tis_failed\x18\x06 \x01(\bR\bisFailed\x12&\n" +
 	"\x0fopen_volume_ids\x18\a \x03(\x04R\ropenVolumeIds\x12,\n" +
 	"\x12damaged_volume_ids\x18\b \x03(\x04R\x10damagedVolumeIds\x12-\n" +

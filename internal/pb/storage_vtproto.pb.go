@@ -124,6 +124,7 @@ func (m *ShardHeader) CloneVT() *ShardHeader {
 	r := new(ShardHeader)
 	r.Chunk = m.Chunk.CloneVT()
 	r.ChunkSize = m.ChunkSize
+	r.BlobName = m.BlobName
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -384,6 +385,7 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	r.CapacityBytes = m.CapacityBytes
 	r.AvailableBytes = m.AvailableBytes
 	r.StoredBytes = m.StoredBytes
+	r.ArchiveBytes = m.ArchiveBytes
 	r.IsFailed = m.IsFailed
 	r.Syncs = m.Syncs.CloneVT()
 	r.BootId = m.BootId
@@ -579,6 +581,9 @@ func (this *ShardHeader) EqualVT(that *ShardHeader) bool {
 		return false
 	}
 	if this.ChunkSize != that.ChunkSize {
+		return false
+	}
+	if this.BlobName != that.BlobName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -977,6 +982,9 @@ func (this *DiskReport) EqualVT(that *DiskReport) bool {
 			return false
 		}
 	}
+	if this.ArchiveBytes != that.ArchiveBytes {
+		return false
+	}
 	if !this.Syncs.EqualVT(that.Syncs) {
 		return false
 	}
@@ -1311,6 +1319,15 @@ func (m *ShardHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BlobName) > 0 {
+		i -= len(m.BlobName)
+		copy(dAtA[i:], m.BlobName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BlobName)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.ChunkSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChunkSize))
@@ -2092,6 +2109,13 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.ArchiveBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveBytes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.DamagedVolumeIds) > 0 {
 		var pksize2 int
 		for _, num := range m.DamagedVolumeIds {
@@ -2330,6 +2354,10 @@ func (m *ShardHeader) SizeVT() (n int) {
 	}
 	if m.ChunkSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChunkSize))
+	}
+	l = len(m.BlobName)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2628,6 +2656,9 @@ func (m *DiskReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ArchiveBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveBytes))
 	}
 	if m.Syncs != nil {
 		l = m.Syncs.SizeVT()
@@ -3337,6 +3368,38 @@ func (m *ShardHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlobName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BlobName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5209,6 +5272,25 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DamagedVolumeIds", wireType)
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveBytes", wireType)
+			}
+			m.ArchiveBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 130:
 			if wireType != 2 {

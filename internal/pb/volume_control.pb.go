@@ -39,8 +39,10 @@ type GetOpenVolumes struct {
 	FullDiskIds []uint64 `protobuf:"fixed64,160,rep,packed,name=full_disk_ids,json=fullDiskIds,proto3" json:"full_disk_ids,omitempty"`
 	// Replicated volumes that have been sent a large chunk since the previous request.
 	CopiedVolumeIds []uint64 `protobuf:"varint,161,rep,packed,name=copied_volume_ids,json=copiedVolumeIds,proto3" json:"copied_volume_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Asks for archive volumes. It requires cluster version 3.
+	IsArchive     bool `protobuf:"varint,70,opt,name=is_archive,json=isArchive,proto3" json:"is_archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetOpenVolumes) Reset() {
@@ -120,6 +122,13 @@ func (x *GetOpenVolumes) GetCopiedVolumeIds() []uint64 {
 		return x.CopiedVolumeIds
 	}
 	return nil
+}
+
+func (x *GetOpenVolumes) GetIsArchive() bool {
+	if x != nil {
+		return x.IsArchive
+	}
+	return false
 }
 
 type OpenVolumes struct {
@@ -681,7 +690,7 @@ var File_volume_control_proto protoreflect.FileDescriptor
 const file_volume_control_proto_rawDesc = "" +
 	"\n" +
 	"\x14volume_control.proto\x12\n" +
-	"rangestore\x1a\rstorage.proto\"\xa4\x02\n" +
+	"rangestore\x1a\rstorage.proto\"\xc3\x02\n" +
 	"\x0eGetOpenVolumes\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12#\n" +
 	"\rlocal_address\x18\x02 \x01(\tR\flocalAddress\x12*\n" +
@@ -689,7 +698,9 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x11avoided_addresses\x18\x04 \x03(\tR\x10avoidedAddresses\x12%\n" +
 	"\x0eslow_addresses\x18\x05 \x03(\tR\rslowAddresses\x12#\n" +
 	"\rfull_disk_ids\x18\xa0\x01 \x03(\x06R\vfullDiskIds\x12+\n" +
-	"\x11copied_volume_ids\x18\xa1\x01 \x03(\x04R\x0fcopiedVolumeIds\"\x8f\x02\n" +
+	"\x11copied_volume_ids\x18\xa1\x01 \x03(\x04R\x0fcopiedVolumeIds\x12\x1d\n" +
+	"\n" +
+	"is_archive\x18F \x01(\bR\tisArchive\"\x8f\x02\n" +
 	"\vOpenVolumes\x122\n" +
 	"\n" +
 	"replicated\x18\x01 \x03(\v2\x12.rangestore.VolumeR\n" +

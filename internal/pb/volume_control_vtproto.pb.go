@@ -27,6 +27,7 @@ func (m *GetOpenVolumes) CloneVT() *GetOpenVolumes {
 	r := new(GetOpenVolumes)
 	r.NodeName = m.NodeName
 	r.LocalAddress = m.LocalAddress
+	r.IsArchive = m.IsArchive
 	if rhs := m.ClosedVolumeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -276,6 +277,9 @@ func (this *GetOpenVolumes) EqualVT(that *GetOpenVolumes) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsArchive != that.IsArchive {
+		return false
 	}
 	if len(this.FullDiskIds) != len(that.FullDiskIds) {
 		return false
@@ -670,6 +674,18 @@ func (m *GetOpenVolumes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.IsArchive {
+		i--
+		if m.IsArchive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.SlowAddresses) > 0 {
 		for iNdEx := len(m.SlowAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -1277,6 +1293,9 @@ func (m *GetOpenVolumes) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsArchive {
+		n += 3
+	}
 	if len(m.FullDiskIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.FullDiskIds)*8)) + len(m.FullDiskIds)*8
 	}
@@ -1727,6 +1746,26 @@ func (m *GetOpenVolumes) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SlowAddresses = append(m.SlowAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsArchive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsArchive = bool(v != 0)
 		case 160:
 			if wireType == 1 {
 				var v uint64

@@ -27,4 +27,6 @@ var (
 	ReadShard    = NewMethod[pb.ReadShardRequest, pb.Empty](26, LaneShard)
 	DeleteShards = NewMethod[pb.DeleteShardsRequest, pb.Empty](27, LaneBackground)
 	ListShards   = NewMethod[pb.ListShardsRequest, pb.ListShardsResponse](28, LaneBackground)
+	// DescribeStorage needs neither a cluster ID nor a controller, and waits for no disk. A node of cluster version 2 refuses it as unknown.
+	DescribeStorage = NewMethod[pb.Empty, pb.StorageDescription](29, LaneCommand)
 )

@@ -45,11 +45,12 @@ type disk struct {
 	unlockDirectory, closeDisk func() error
 
 	mountDistance int
-	// storedMounts is what the disk held when it was opened.
-	storedMounts mountDistances
-	mounts       atomic.Pointer[mountDistances]
-	clusterKey   atomic.Pointer[clusterKeyState]
-	stateChanged chan struct{}
+	// These two are what the disk held when it was opened.
+	storedClusterKey clusterKeyState
+	storedMounts     mountDistances
+	mounts           atomic.Pointer[mountDistances]
+	clusterKey       atomic.Pointer[clusterKeyState]
+	stateChanged     chan struct{}
 
 	// unscrubbedCount is the number of members that the running scrub pass has left.
 	unscrubbedCount atomic.Int64
@@ -123,6 +124,7 @@ func (s *Service) openDisk(directory string, policy openPolicy) (_ *disk, err er
 		return nil, err
 	}
 	_ = readStateFile(options.FS, filepath.Join(directory, mountsFileName), &d.storedMounts) // The other disks have it too.
+	_ = readStateFile(options.FS, filepath.Join(directory, clusterKeyFileName), &d.storedClusterKey)
 	d.store, err = volumefile.Open(volumefile.Options{
 		FS: s.metrics.newMeteredFS(options.FS, directory), Directory: d.getMemberDirectory(), DiskID: d.id,
 		MaxMemberSize: options.MaxMemberSize, Logger: options.Logger,
@@ -149,12 +151,16 @@ func (d *disk) getSpace() (capacity, available int64) {
 }
 
 // checkSpace returns object.StorageFull if the disk is too full for a write.
-func (d *disk) checkSpace(isRepair bool) error {
+func (d *disk) checkSpace(volumeID uint64, isRepair bool) error {
+	capacity, available := d.getSpace()
+	if object.IsArchiveVolume(volumeID) && object.HasArchiveSpace(capacity, available) {
+		return nil
+	}
 	maxPercent := int64(maxClientFillPercent)
 	if isRepair {
 		maxPercent = maxRepairFillPercent
 	}
-	if capacity, available := d.getSpace(); available <= capacity/100*(100-maxPercent) {
+	if available <= capacity/100*(100-maxPercent) {
 		return object.NewError(object.StorageFull, "disk %q on %s has %d of %d bytes available, and refuses writes at %d%% full",
 			d.directory, d.options.Address, available, capacity, maxPercent)
 	}
@@ -167,7 +173,7 @@ func (d *disk) getReport() *pb.DiskReport {
 	if !report.IsFailed {
 		report.Syncs = d.store.GetSyncTotals()
 		summary := d.store.GetSummary()
-		report.StoredBytes, report.OpenVolumeIds = summary.StoredBytes, summary.OpenVolumeIDs
+		report.StoredBytes, report.ArchiveBytes, report.OpenVolumeIds = summary.StoredBytes, summary.ArchiveBytes, summary.OpenVolumeIDs
 		report.DamagedVolumeIds = summary.DamagedVolumeIDs[:min(len(summary.DamagedVolumeIDs), maxReportedDamage)]
 	}
 	return report

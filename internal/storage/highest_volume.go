@@ -1,10 +1,12 @@
 package storage
 
-// GetHighestVolumeID returns the highest volume ID of any member, or 0.
+// GetHighestVolumeID returns the highest volume ID of any member that holds object bytes, or 0.
 func (s *Service) GetHighestVolumeID() (highest uint64) {
 	for _, d := range s.listDisks() {
-		if members := d.store.ListMembers(); len(members) > 0 {
-			highest = max(highest, members[len(members)-1].GetVolumeID())
+		for _, member := range d.store.ListMembers() {
+			if !member.IsArchive() {
+				highest = max(highest, member.GetVolumeID())
+			}
 		}
 	}
 	return highest

@@ -92,7 +92,8 @@ func (d *disk) runScrubber(ctx context.Context) {
 		d.checkIdentity()
 		d.saveNodeState()
 		// The rate lets a pass finish in half of the interval.
-		rate := max(minScrubRate, 2*float64(d.store.GetSummary().StoredBytes)/interval.Seconds())
+		summary := d.store.GetSummary()
+		rate := max(minScrubRate, 2*float64(summary.StoredBytes+summary.ArchiveBytes)/interval.Seconds())
 		throttle := func(ctx context.Context, size int64) error {
 			return cmp.Or(clock.WaitForDuration(ctx, time.Duration(float64(size)/rate*float64(time.Second))), d.throttleMaintenance(ctx, size))
 		}

@@ -65,7 +65,8 @@ func (m *Metrics) Collect(metrics chan<- prometheus.Metric) {
 		addGauge("failed", failedHelp, 0)
 		addGauge("capacity_bytes", "Size of the file system.", float64(capacity))
 		addGauge("available_bytes", "Free space of the file system.", float64(available))
-		addGauge("stored_bytes", "Bytes of the shards on the disk.", float64(summary.StoredBytes))
+		addGauge("stored_bytes", "Bytes of the object shards on the disk.", float64(summary.StoredBytes))
+		addGauge("archive_bytes", "Bytes of the metadata archive's shards on the disk.", float64(summary.ArchiveBytes))
 		addGauge("damaged_members", "Members with damage that awaits repair.", float64(len(summary.DamagedVolumeIDs)))
 		addGauge("queued_write_bytes", "Bytes of the writes that are not synced yet.", float64(d.store.GetQueuedBytes()))
 		addGauge("scrub_progress_ratio", "Fraction of the members that the running scrub pass has verified; 1 between passes.",

@@ -1,6 +1,9 @@
 package volume
 
 import (
+	"slices"
+	"sync"
+
 	"github.com/klauspost/reedsolomon"
 
 	"github.com/rangestore/rangestore/internal/buffer"
@@ -13,7 +16,12 @@ func GetShardSize(code *pb.RedundancyCode, chunkSize int) int {
 	return (chunkSize + int(code.GetDataCount()) - 1) / int(code.GetDataCount())
 }
 
-func (c *Client) getEncoder(code *pb.RedundancyCode) (reedsolomon.Encoder, error) {
+// Coder converts between chunks and shards. Its zero value is ready, and safe for concurrent use.
+type Coder struct {
+	encoders sync.Map // code to reedsolomon.Encoder
+}
+
+func (c *Coder) getEncoder(code *pb.RedundancyCode) (reedsolomon.Encoder, error) {
 	key := [2]uint32{code.DataCount, code.ParityCount}
 	if encoder, ok := c.encoders.Load(key); ok {
 		return encoder.(reedsolomon.Encoder), nil
@@ -28,7 +36,7 @@ func (c *Client) getEncoder(code *pb.RedundancyCode) (reedsolomon.Encoder, error
 
 // EncodeChunk returns the shards of data, which the caller releases. Data shards that need no
 // padding refer to data.
-func (c *Client) EncodeChunk(code *pb.RedundancyCode, data *buffer.Buffer) ([]buffer.Slice, error) {
+func (c *Coder) EncodeChunk(code *pb.RedundancyCode, data *buffer.Buffer) ([]buffer.Slice, error) {
 	encoder, err := c.getEncoder(code)
 	if err != nil {
 		return nil, err
@@ -52,9 +60,21 @@ func (c *Client) EncodeChunk(code *pb.RedundancyCode, data *buffer.Buffer) ([]bu
 	return shards, encoder.Encode(contents)
 }
 
+// DecodeChunk returns a copy of the chunk from whole shards by slot, of which code.DataCount are not nil. It fills in the data shards.
+func (c *Coder) DecodeChunk(code *pb.RedundancyCode, shards [][]byte, chunkSize int) ([]byte, error) {
+	encoder, err := c.getEncoder(code)
+	if err == nil {
+		err = encoder.ReconstructData(shards)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(shards[:code.DataCount]...)[:chunkSize], nil
+}
+
 // decodeShard computes one byte range of the shard in slot, from the same range of the shards in
 // sources. At least code.DataCount of those are present, and the others have a nil Bytes.
-func (c *Client) decodeShard(code *pb.RedundancyCode, sources []buffer.Slice, slot int) (buffer.Slice, error) {
+func (c *Coder) decodeShard(code *pb.RedundancyCode, sources []buffer.Slice, slot int) (buffer.Slice, error) {
 	contents, size := make([][]byte, len(sources)), 0
 	for index, source := range sources {
 		if source.Bytes != nil && (code.DataCount == 1 || index == slot) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/wakeup"
 )
@@ -74,8 +75,11 @@ func (c *Client) runRefresher() {
 }
 
 func (c *Client) refreshOpenVolumes() error {
+	if c.options.IsArchive && !c.hasThirdVersion() {
+		return nil
+	}
 	previous, stallCount := c.openVolumes.Load(), c.health.stallCount.Load()
-	request := &pb.GetOpenVolumes{NodeName: c.options.NodeName, LocalAddress: c.options.LocalAddress}
+	request := &pb.GetOpenVolumes{NodeName: c.options.NodeName, LocalAddress: c.options.LocalAddress, IsArchive: c.options.IsArchive}
 	request.AvoidedAddresses, request.SlowAddresses = c.health.listStalledAddresses(c.listOpenDisks())
 	known := map[uint64]*openVolume{}
 	for _, volume := range slices.Concat(previous.candidates, previous.coded) {
@@ -144,6 +148,9 @@ func (c *Client) listOpenDisks() (disks []*diskHealth) {
 // adoptVolumes keeps the state of the volumes that are known already.
 func (c *Client) adoptVolumes(offered []*pb.Volume, known map[uint64]*openVolume) (volumes []*openVolume) {
 	for _, volume := range offered {
+		if object.IsArchiveVolume(volume.Id) != c.options.IsArchive {
+			continue
+		}
 		if existing := known[volume.Id]; existing != nil && existing.EqualVT(volume) {
 			volumes = append(volumes, existing)
 			continue

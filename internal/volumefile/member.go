@@ -72,6 +72,9 @@ type Member struct {
 	hasFullHistory bool
 }
 
+// IsArchive reports whether the member belongs to an archive volume.
+func (m *Member) IsArchive() bool { return object.IsArchiveVolume(m.volumeID) }
+
 // GetVolumeID returns the ID of the member's volume.
 func (m *Member) GetVolumeID() uint64 { return m.volumeID }
 

@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	memberNameFormat = "%012d-%d.member"
-	temporarySuffix  = ".rewrite"
+	temporarySuffix = ".rewrite"
 	// unreadableSuffix marks a file that repair has replaced. It is kept until its member is removed.
 	unreadableSuffix = ".unreadable"
 	// commitSlotCount is the number of batches that one disk writes concurrently. A low count makes
@@ -103,7 +102,7 @@ func Open(options Options) (*Store, error) {
 			if err := options.FS.RemoveFile(filepath.Join(options.Directory, name)); err != nil {
 				return nil, err
 			}
-		} else if _, err := fmt.Sscanf(name, "%d-%d.member", &volumeID, &slot); err == nil && name == fmt.Sprintf(memberNameFormat, volumeID, slot) {
+		} else if _, err := fmt.Sscanf(name, "%d-%d.", &volumeID, &slot); err == nil && name == formatMemberName(volumeID, slot) {
 			s.members[volumeID] = s.newMember(volumeID, slot, true)
 		}
 	}
@@ -111,9 +110,16 @@ func Open(options Options) (*Store, error) {
 	return s, options.FS.SyncDirectory(options.Directory)
 }
 
+func formatMemberName(volumeID uint64, slot uint32) string {
+	if object.IsArchiveVolume(volumeID) {
+		return fmt.Sprintf("%d-%d.archive", volumeID, slot)
+	}
+	return fmt.Sprintf("%012d-%d.member", volumeID, slot)
+}
+
 func (s *Store) newMember(volumeID uint64, slot uint32, isSealed bool) *Member {
 	return &Member{
-		store: s, volumeID: volumeID, slot: slot, path: filepath.Join(s.options.Directory, fmt.Sprintf(memberNameFormat, volumeID, slot)),
+		store: s, volumeID: volumeID, slot: slot, path: filepath.Join(s.options.Directory, formatMemberName(volumeID, slot)),
 		seed: newChecksumSeed(s.options.DiskID, volumeID, slot), isSealed: isSealed, hasFullHistory: !isSealed,
 	}
 }
@@ -344,9 +350,9 @@ func (s *Store) GetFailure() error {
 
 // Summary describes a Store without reading the disk.
 type Summary struct {
-	// StoredBytes covers the members that were loaded at least once.
-	StoredBytes int64
-	MemberCount int
+	// These cover the members of object volumes and of archive volumes that were loaded at least once.
+	StoredBytes, ArchiveBytes int64
+	MemberCount               int
 	// OpenVolumeIDs and DamagedVolumeIDs are ascending.
 	OpenVolumeIDs, DamagedVolumeIDs []uint64
 }
@@ -356,7 +362,11 @@ func (s *Store) GetSummary() (summary Summary) {
 	for _, member := range s.ListMembers() {
 		member.mutex.Lock()
 		summary.MemberCount++
-		summary.StoredBytes += member.totals.StoredBytes
+		if member.IsArchive() {
+			summary.ArchiveBytes += member.totals.StoredBytes
+		} else {
+			summary.StoredBytes += member.totals.StoredBytes
+		}
 		if !member.isSealed {
 			summary.OpenVolumeIDs = append(summary.OpenVolumeIDs, member.volumeID)
 		}

@@ -60,13 +60,13 @@ func (s *Store) SetFailures(failures ...string) {
 	s.failures = failures
 }
 
-// SetState changes the state of every blob with the given name. Only archivestore.Readable ones can be read.
+// SetState changes the state of every blob with the given name, and clears IsFullyStored. Only archivestore.Readable ones can be read.
 func (s *Store) SetState(name string, state archivestore.State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, blob := range s.blobs {
 		if blob.Name == name {
-			blob.State = state
+			blob.State, blob.IsFullyStored = state, false
 		}
 	}
 }
@@ -92,7 +92,7 @@ func (s *Store) WriteBlob(ctx context.Context, name string, data []byte) (archiv
 	}
 	writeID := binary.BigEndian.AppendUint64(make([]byte, 8), s.writeCount)
 	blob := archivestore.Blob{Name: name, Size: len(data), Address: &pb.BlobAddress{VolumeId: object.FirstArchiveVolumeID, WriteId: writeID}}
-	s.blobs[string(writeID)] = &storedBlob{archivestore.ListedBlob{Blob: blob}, slices.Clone(data)}
+	s.blobs[string(writeID)] = &storedBlob{archivestore.ListedBlob{Blob: blob, IsFullyStored: true}, slices.Clone(data)}
 	s.mutex.Unlock()
 	if err := s.runHook(ctx, AfterWrite, name); err != nil {
 		return archivestore.Blob{}, err

@@ -44,7 +44,9 @@ const (
 	poolReduced
 	// poolReencoding holds coded volumes that one re-encoding task writes to, and that no gateway gets.
 	poolReencoding
-	poolCount
+	// poolArchive, added to one of the first three kinds, gives its counterpart for archive volumes.
+	poolArchive
+	poolCount = poolArchive + poolReencoding
 )
 
 type allocator struct {
@@ -54,6 +56,8 @@ type allocator struct {
 	nextVolumeID uint64
 	openingCount int
 	isPoolStale  bool
+	// hasArchiveWriters means that archive volumes were requested in this term.
+	hasArchiveWriters bool
 	// openErr is the error of the last attempt to open a volume.
 	openErr error
 	// poolChanged is closed and replaced when an attempt to open a volume ends.
@@ -121,6 +125,9 @@ func (p *Planner) adoptOpenVolume(v *volume, record *pb.Volume) {
 		case len(disks) < len(v.disks):
 			kind = poolReduced
 		}
+		if object.IsArchiveVolume(v.id) {
+			kind += poolArchive
+		}
 		open = p.addOpenVolume(v.id, kind, disks)
 	}
 	open.record, open.confirmedAt = record, p.now
@@ -154,19 +161,23 @@ func (p *Planner) removeOpenVolume(id uint64) {
 
 // checkOpenVolumes closes the volumes that should take no more writes.
 func (p *Planner) checkOpenVolumes() {
-	candidates := p.listWritableNodes(nil)
+	objectNodes, archiveNodes := p.listWritableNodes(nil), p.listPoolNodes(poolArchive, nil)
 	var canReplace [poolCount]bool
 	var domainLimits [poolCount]int
-	for _, kind := range []poolKind{poolReplicated, poolCoded} {
+	for _, kind := range []poolKind{poolReplicated, poolCoded, poolArchive + poolReplicated, poolArchive + poolCoded} {
 		poolCandidates := p.listPoolCandidates(kind, nil)
 		canReplace[kind], domainLimits[kind] = p.canOpen(kind, poolCandidates), p.getDomainLimit(kind, poolCandidates)
 	}
 	for id, open := range p.openVolumes {
+		layout, candidates := open.kind.getLayout(), objectNodes
+		if open.kind.isArchive() {
+			candidates = archiveNodes
+		}
 		// A report that is merely late is no evidence that a member has closed.
 		isBroken, isConfirmed := false, true
 		for _, d := range open.disks {
 			if d.condition != conditionUnknown {
-				isBroken = isBroken || !d.isReachable() || d.isFull() || d.isDraining || open.kind == poolCoded && !d.isActive()
+				isBroken = isBroken || !d.isReachable() || p.isDiskFull(open.kind, d) || d.isDraining || layout == poolCoded && !d.isActive()
 				if open.record != nil && !slices.Contains(d.report.GetOpenVolumeIds(), id) {
 					isBroken, isConfirmed = isBroken || d.node.reportedAt-open.confirmedAt > openReportTimeout, false
 				}
@@ -181,15 +192,15 @@ func (p *Planner) checkOpenVolumes() {
 		case open.record == nil || open.isClosing || open.afterOpening != nil:
 		case open.kind == poolReencoding:
 			p.closeVolume(id, 0)
-		case open.kind != poolCoded && len(open.record.Members) < p.redundancy.copyCount:
+		case layout != poolCoded && len(open.record.Members) < p.redundancy.copyCount:
 			p.closeVolume(id, 0) // Sealing adds the missing slots.
-		case open.kind == poolReduced && len(candidates) > len(open.disks) && p.now > open.neededUntil:
+		case layout == poolReduced && len(candidates) > len(open.disks) && p.now > open.neededUntil:
 			p.closeVolume(id, retirementDelay)
-		case open.kind == poolCoded && !p.redundancy.matchesCode(open.record.Code):
+		case layout == poolCoded && !p.redundancy.matchesCode(open.record.Code):
 			p.closeVolume(id, retirementDelay)
-		case open.kind != poolReduced && hasBetterPlacement(open.disks, candidates, domainLimits[open.kind]):
+		case layout != poolReduced && hasBetterPlacement(open.disks, candidates, domainLimits[open.kind]):
 			p.closeVolume(id, 0)
-		case canReplace[open.kind] && p.now-open.openedAt >= minRotationAge:
+		case canReplace[open.kind] && !open.kind.isArchive() && p.now-open.openedAt >= minRotationAge:
 			p.checkRotation(open)
 		}
 	}
@@ -220,7 +231,7 @@ func (p *Planner) checkRotation(open *openVolume) {
 
 // getShape returns the data shards and the least number of members of a new volume of a pool.
 func (p *Planner) getShape(kind poolKind) (dataCount, memberCount int) {
-	switch kind {
+	switch kind.getLayout() {
 	case poolCoded, poolReencoding:
 		return p.redundancy.dataCount, p.redundancy.dataCount + p.redundancy.parityCount
 	case poolReduced:
@@ -233,10 +244,10 @@ func (p *Planner) getShape(kind poolKind) (dataCount, memberCount int) {
 // listPoolCandidates returns the nodes on which a volume of a pool may open. Coded volumes use only
 // active nodes, since a narrower code or copies are as safe.
 func (p *Planner) listPoolCandidates(kind poolKind, excluded map[*node]bool) []*node {
-	if kind == poolCoded {
-		return filterNodes(p.listWritableNodes(excluded), (*node).isActive)
+	if kind.getLayout() == poolCoded {
+		return filterNodes(p.listPoolNodes(kind, excluded), (*node).isActive)
 	}
-	return p.listWritableNodes(excluded)
+	return p.listPoolNodes(kind, excluded)
 }
 
 func (p *Planner) countNodes(expected condition) (nodeCount int) {
@@ -250,7 +261,7 @@ func (p *Planner) countNodes(expected condition) (nodeCount int) {
 
 func (p *Planner) canOpen(kind poolKind, candidates []*node) bool {
 	dataCount, memberCount := p.getShape(kind)
-	if kind == poolCoded && (!p.isCodingEnabled() ||
+	if kind.getLayout() == poolCoded && (!p.isCodingEnabled() ||
 		p.eligibleCounts.CanPlace(memberCount, memberCount-dataCount) && p.getDomainLimit(kind, candidates) == noDomainLimit) {
 		return false
 	}
@@ -261,6 +272,9 @@ func (p *Planner) canOpen(kind poolKind, candidates []*node) bool {
 // so that each node is the home of a replicated volume, or 1.5 per disk if that is more.
 // If every volume must use every node, more than one member per disk would gain nothing.
 func (p *Planner) getPoolTarget(kind poolKind, candidates []*node) int {
+	if kind.isArchive() {
+		return 1 + len(candidates)/nodesPerArchiveVolume
+	}
 	_, memberCount := p.getShape(kind)
 	totalCount, copyCount := 0, p.redundancy.copyCount
 	candidates = filterNodes(candidates, (*node).isActive)
@@ -280,20 +294,24 @@ func (p *Planner) getPoolTarget(kind poolKind, candidates []*node) int {
 }
 
 // fillPools opens volumes until each pool has its target size, has a member on every active node,
-// and has for every node a volume without it, unless such a volume would be placed worse.
+// and has for every node a volume without it, unless such a volume would be placed worse. Archive pools stay small: they need
+// no member on every node, and only the replicated one must survive the failure of a node.
 func (p *Planner) fillPools() {
 	p.isPoolStale = false
-	for _, kind := range []poolKind{poolReplicated, poolCoded} {
+	for _, kind := range p.listFilledPools() {
 		candidates := p.listPoolCandidates(kind, nil)
 		target := p.getPoolTarget(kind, candidates)
 		for p.canOpen(kind, candidates) {
 			var unused *node
 			for _, n := range candidates {
-				if n.isActive() && len(n.poolVolumes[kind]) == 0 {
+				if !kind.isArchive() && n.isActive() && len(n.poolVolumes[kind]) == 0 {
 					unused = n
 				}
 			}
-			remaining := p.omitUbiquitousNodes(kind, candidates)
+			remaining := candidates
+			if kind != poolArchive+poolCoded {
+				remaining = p.omitUbiquitousNodes(kind, candidates)
+			}
 			if unused == nil && len(remaining) == len(candidates) && len(p.pools[kind]) >= target {
 				break
 			}
@@ -329,11 +347,10 @@ func (p *Planner) startOpening(kind poolKind, disks []*disk) {
 // startOpeningWithUptime is startOpening with a value for pb.Volume.ReencodingUptimeUs.
 func (p *Planner) startOpeningWithUptime(kind poolKind, disks []*disk, reencodingUptime int64) *openVolume {
 	dataCount, slotCount := p.getShape(kind)
-	if kind == poolReduced {
+	if kind.getLayout() == poolReduced {
 		slotCount = p.redundancy.copyCount
 	}
-	open := p.addOpenVolume(p.nextVolumeID, kind, disks)
-	p.nextVolumeID++
+	open := p.addOpenVolume(p.allocateVolumeID(kind, dataCount, slotCount), kind, disks)
 	p.openingCount++
 	record := makeRecord(open.id, 1, dataCount, slotCount, disks)
 	record.ReencodingUptimeUs = reencodingUptime

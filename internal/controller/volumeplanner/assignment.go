@@ -55,25 +55,15 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 	if !p.isLoaded {
 		return nil
 	}
-	p.recordNewCopies(request.CopiedVolumeIds)
-	p.markFullDisks(request.FullDiskIds)
 	for _, id := range request.ClosedVolumeIds {
 		p.closeVolume(id, 0)
 	}
-	avoided := map[*node]bool{}
-	for _, address := range request.AvoidedAddresses {
-		if n := p.nodes[address]; n != nil && n.condition != conditionOffline && n.condition != conditionOverdue {
-			avoided[n] = true
-		}
+	if request.IsArchive {
+		return p.assignArchiveVolumes(request)
 	}
-	if len(request.SlowAddresses) > 0 && !p.openOnDemand(poolReplicated, avoided) {
-		for _, address := range request.SlowAddresses {
-			delete(avoided, p.nodes[address]) // Only unreachable nodes lower the redundancy of a write.
-		}
-	}
-	if len(avoided) > 0 && (len(p.listWritableNodes(avoided)) < minCopyCount || p.isOutOfSpace(avoided)) {
-		clear(avoided) // No volume can exclude them all, so the gateway has to try them again.
-	}
+	p.recordNewCopies(request.CopiedVolumeIds)
+	p.markFullDisks(request.FullDiskIds)
+	avoided := p.selectAvoidedNodes(poolReplicated, request)
 	volumes := &pb.OpenVolumes{
 		Replicated: p.selectVolumes(poolReplicated, request, avoided),
 		Coded:      p.selectVolumes(poolCoded, request, avoided),
@@ -91,14 +81,38 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 	if p.isOutOfSpace(nil) {
 		return &pb.OpenVolumes{IsFull: true}
 	}
-	if p.openOnDemand(poolReplicated, avoided) || p.shouldAwaitStarvedNodes(request.NodeName, avoided) {
+	return p.addReducedVolumes(volumes, poolReplicated, request, avoided)
+}
+
+// selectAvoidedNodes returns the nodes that the volumes of a writer must not use. kind is its replicated pool.
+func (p *Planner) selectAvoidedNodes(kind poolKind, request *pb.GetOpenVolumes) map[*node]bool {
+	avoided := map[*node]bool{}
+	for _, address := range request.AvoidedAddresses {
+		if n := p.nodes[address]; n != nil && n.condition != conditionOffline && n.condition != conditionOverdue {
+			avoided[n] = true
+		}
+	}
+	if len(request.SlowAddresses) > 0 && !p.openOnDemand(kind, avoided) {
+		for _, address := range request.SlowAddresses {
+			delete(avoided, p.nodes[address]) // Only unreachable nodes lower the redundancy of a write.
+		}
+	}
+	if len(avoided) > 0 && (len(p.listPoolNodes(kind, avoided)) < minCopyCount || !kind.isArchive() && p.isOutOfSpace(avoided)) {
+		clear(avoided) // No volume can exclude them all, so the gateway has to try them again.
+	}
+	return avoided
+}
+
+// addReducedVolumes completes the answer to a writer that has no volume in its replicated pool, or returns nil if it must wait.
+func (p *Planner) addReducedVolumes(volumes *pb.OpenVolumes, kind poolKind, request *pb.GetOpenVolumes, avoided map[*node]bool) *pb.OpenVolumes {
+	if p.openOnDemand(kind, avoided) || p.shouldAwaitStarvedNodes(request.NodeName, avoided) {
 		return nil
 	}
-	if volumes.Replicated = p.selectVolumes(poolReduced, request, avoided); len(volumes.Replicated) > 0 {
+	if volumes.Replicated = p.selectVolumes(kind+poolReduced, request, avoided); len(volumes.Replicated) > 0 {
 		return volumes
 	}
 	if p.countNodes(conditionUnknown) == 0 && (len(p.volumes) > 0 || p.now-p.topologyChangedAt >= topologySettleTime) {
-		p.openOnDemand(poolReduced, avoided)
+		p.openOnDemand(kind+poolReduced, avoided)
 	}
 	return nil
 }
@@ -119,8 +133,8 @@ func (p *Planner) isOutOfSpace(avoided map[*node]bool) bool {
 // have as many members as a new one would, so that no gateway loses a copy because another one avoids a node.
 func (p *Planner) newVolumeFilter(kind poolKind, avoided map[*node]bool) func(*openVolume) bool {
 	minMemberCount := 0
-	if kind == poolReduced {
-		minMemberCount = min(len(p.listWritableNodes(avoided)), p.redundancy.copyCount)
+	if kind.getLayout() == poolReduced {
+		minMemberCount = min(len(p.listPoolNodes(kind, avoided)), p.redundancy.copyCount)
 	}
 	return func(o *openVolume) bool { return len(o.disks) >= minMemberCount && o.avoidsNodes(avoided) }
 }
@@ -139,11 +153,11 @@ func (p *Planner) openOnDemand(kind poolKind, avoided map[*node]bool) bool {
 		return false
 	}
 	members := p.chooseMembers(kind, candidates, nil)
-	if kind != poolReduced && hasBetterPlacement(members, allCandidates, p.getDomainLimit(kind, allCandidates)) {
+	if kind.getLayout() != poolReduced && hasBetterPlacement(members, allCandidates, p.getDomainLimit(kind, allCandidates)) {
 		return false // The gateways that avoid no node would get the volume too.
 	}
 	if pool := p.pools[kind]; len(pool) >= 2*p.getPoolTarget(kind, allCandidates)+extraVolumeCount {
-		if kind == poolCoded {
+		if kind.getLayout() == poolCoded {
 			return false // The gateway writes copies instead.
 		}
 		p.closeVolume(pool[p.random.IntN(len(pool))].id, retirementDelay)

@@ -199,7 +199,7 @@ func (p *Planner) finishInspection(d *disk, wasCompared bool, missing map[uint64
 }
 
 func (p *Planner) addStaleMember(d *disk, volumeID uint64) {
-	p.nextVolumeID = max(p.nextVolumeID, volumeID+1)
+	p.reserveVolumeID(volumeID)
 	if key := (memberKey{d.id, volumeID}); !p.isStale[key] {
 		p.isStale[key] = true
 		p.staleMembers = append(p.staleMembers, staleMember{memberKey: key, dueAt: p.now + staleMemberDelay})

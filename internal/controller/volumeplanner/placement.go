@@ -49,9 +49,15 @@ func (n *node) isActive() bool { return n.state == pb.NodeState_NODE_STATE_ACTIV
 
 // listWritableNodes returns the nodes that can take a member, active or not, except those in excluded.
 func (p *Planner) listWritableNodes(excluded map[*node]bool) []*node {
+	return p.listPoolNodes(poolReplicated, excluded)
+}
+
+// listPoolNodes is listWritableNodes for a new volume of a pool.
+func (p *Planner) listPoolNodes(kind poolKind, excluded map[*node]bool) []*node {
 	var nodes []*node
 	for _, n := range p.nodeList {
-		if !excluded[n] && slices.ContainsFunc(n.disks, func(d *disk) bool { return d.canTakeMember(p.now) }) && n.weight > 0 {
+		if !excluded[n] && slices.ContainsFunc(n.disks, func(d *disk) bool { return p.canOpenMember(kind, d) }) &&
+			(n.weight > 0 || kind.isArchive()) {
 			nodes = append(nodes, n)
 		}
 	}
@@ -110,18 +116,18 @@ func chooseNode(candidates []*node, members []*disk, domainLimit int, getCost fu
 // getDomainLimit returns the limit that a new volume of a pool can keep on candidates.
 func (p *Planner) getDomainLimit(kind poolKind, candidates []*node) int {
 	dataCount, memberCount := p.getShape(kind)
-	if kind == poolReduced || !countByDomain(candidates, (*node).isInService).CanPlace(memberCount, memberCount-dataCount) {
+	if kind.getLayout() == poolReduced || !countByDomain(candidates, (*node).isInService).CanPlace(memberCount, memberCount-dataCount) {
 		return noDomainLimit
 	}
 	return memberCount - dataCount
 }
 
 // chooseDisk returns the disk of a writable node with the least load per available byte.
-func (p *Planner) chooseDisk(n *node, getLoad func(*disk) int) *disk {
+func (p *Planner) chooseDisk(kind poolKind, n *node, getLoad func(*disk) int) *disk {
 	var best *disk
 	bestCost := math.Inf(1)
 	for _, d := range n.disks {
-		if !d.canTakeMember(p.now) {
+		if !p.canOpenMember(kind, d) {
 			continue
 		}
 		load := (float64(getLoad(d)) + p.random.Float64()) / float64(d.report.AvailableBytes)
@@ -136,7 +142,7 @@ func (p *Planner) chooseDisk(n *node, getLoad func(*disk) int) *disk {
 // not nil. The caller guarantees enough candidates.
 func (p *Planner) chooseMembers(kind poolKind, candidates []*node, required *node) []*disk {
 	_, memberCount := p.getShape(kind)
-	if kind == poolReduced {
+	if kind.getLayout() == poolReduced {
 		memberCount = min(len(candidates), p.redundancy.copyCount)
 	}
 	// With plenty of nodes, a jitter above 1 varies the peers of a node, which spreads its repair.
@@ -145,14 +151,14 @@ func (p *Planner) chooseMembers(kind poolKind, candidates []*node, required *nod
 		jitter = 1.5
 	}
 	getCost := func(n *node) float64 {
-		return (float64(len(n.poolVolumes[kind])) + jitter*p.random.Float64()) / n.weight
+		return (float64(len(n.poolVolumes[kind])) + jitter*p.random.Float64()) / max(n.weight, weightStep)
 	}
 	members, domainLimit := make([]*disk, 0, memberCount), p.getDomainLimit(kind, candidates)
 	for n := required; len(members) < memberCount; n = nil {
 		if n == nil {
 			n, _ = chooseNode(candidates, members, domainLimit, getCost)
 		}
-		members = append(members, p.chooseDisk(n, func(d *disk) int { return d.poolMemberCount[kind] }))
+		members = append(members, p.chooseDisk(kind, n, func(d *disk) int { return d.poolMemberCount[kind] }))
 	}
 	// Slot 0 is the volume's home: the gateway of that node always writes to it.
 	home := 0
@@ -208,7 +214,7 @@ func (p *Planner) chooseRepairTarget(v *volume, slot int, isMove bool) *disk {
 			return d
 		}
 	}
-	return p.chooseDisk(n, func(*disk) int { return 0 })
+	return p.chooseDisk(poolReplicated, n, func(*disk) int { return 0 })
 }
 
 // hasBetterPlacement reports whether one of members could be on a candidate of lower rank. It is false

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
 )
 
 const (
@@ -118,7 +120,8 @@ func isImbalanced(source, target *projection, mean float64) bool {
 // planMove moves the member of v from source to the emptiest suitable target, if there is one. It
 // returns the targets that can take more, emptiest first.
 func (p *Planner) planMove(v *volume, source *projection, targets []*projection, mean float64) []*projection {
-	if _, isPlanned := p.moves[v]; isPlanned || !v.isSealed || v.isDegraded || v.isMisplaced || v.isBusy || v.memberSize == 0 {
+	if _, isPlanned := p.moves[v]; isPlanned || !v.isSealed || v.isDegraded || v.isMisplaced || v.isBusy || v.memberSize == 0 ||
+		object.IsArchiveVolume(v.id) { // A disk's fill does not count blobs.
 		return targets
 	}
 	slot := slices.Index(v.disks, source.disk)

@@ -1,6 +1,7 @@
 package volumeplanner
 
 import (
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
 )
@@ -23,7 +24,7 @@ type riskTotals struct {
 func (t *riskTotals) updateVolume(v *volume, usable slotset.Set) {
 	t.addRisk(v.risk, -1)
 	v.risk = volumeRisk{isCounted: len(v.disks) > 0, spareCount: uint8(max(0, usable.GetCount()-int(v.dataCount)))}
-	if v.isDegraded {
+	if v.isDegraded && !object.IsArchiveVolume(v.id) {
 		v.risk.degradedBytes = v.estimateMemberSize() * int64(v.dataCount)
 	}
 	t.addRisk(v.risk, 1)

@@ -74,7 +74,7 @@ func (p *Planner) evaluateVolume(v *volume) {
 	if cancel := p.sweepCancels[v]; cancel != nil && p.planAction(v).priority > priorityMove {
 		cancel()
 	}
-	if v.isBusy || len(v.disks) == 0 {
+	if v.isBusy {
 		return
 	}
 	if v.failureCount > 0 && v.isSealed && len(p.listRepairs(v)) == 0 {

@@ -137,7 +137,7 @@ func (p *Planner) CheckDecommission(address string) error {
 				if isRemaining && d.isReachable() && !d.isDraining {
 					availableBytes += d.getUsableBytes()
 				} else if len(d.volumes) > 0 {
-					requiredBytes += d.report.GetStoredBytes()
+					requiredBytes += d.report.GetStoredBytes() + d.report.GetArchiveBytes()
 				}
 			}
 		}

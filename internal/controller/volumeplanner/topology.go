@@ -93,6 +93,8 @@ type disk struct {
 	// wasFilled keeps the disk full until refusedUntil, and until it has resumeAvailablePercent.
 	wasFilled    bool
 	refusedUntil time.Duration
+	// archiveRefusedUntil is refusedUntil for blobs.
+	archiveRefusedUntil time.Duration
 
 	uncomparedCount int
 	inspection      inspectionState

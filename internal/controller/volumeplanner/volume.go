@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
 )
@@ -11,7 +12,7 @@ import (
 // volume is the compact form of a record, with the planner's knowledge of its members.
 type volume struct {
 	id, generation uint64
-	// disks has nil for a vacant slot. It is empty for a tombstone: an ID that was never used.
+	// disks has nil for a vacant slot. It is empty for a tombstone: an ID that was never used, or a retired archive volume.
 	disks             []*disk
 	dataCount         uint8
 	isSealed, isSwept bool
@@ -67,7 +68,7 @@ func (v *volume) getOfflineSlots() slotset.Set {
 
 // setUncompared keeps disk.uncomparedCount in step with v.uncompared.
 func (v *volume) setUncompared(slots slotset.Set) {
-	slots &^= v.getSlotsOn(nil)
+	slots &= v.selectSlots(func(d *disk) bool { return d != nil })
 	for slot := range (v.uncompared &^ slots).ListSlots() {
 		v.disks[slot].uncomparedCount--
 	}
@@ -102,7 +103,7 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 	if v == nil {
 		v = &volume{id: record.Id, dataCount: uint8(record.Code.GetDataCount()), reencodingUptime: record.ReencodingUptimeUs}
 		p.volumes[v.id] = v
-		p.nextVolumeID = max(p.nextVolumeID, v.id+1)
+		p.reserveVolumeID(v.id)
 		if len(record.Members) == 0 {
 			p.tombstoneCount++
 		}
@@ -110,7 +111,7 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 	if record.Generation <= v.generation {
 		return v
 	}
-	if v.isSwept && !record.IsSwept {
+	if v.isSwept && !record.IsSwept || object.IsArchiveVolume(v.id) && !v.isSealed && record.IsSealed {
 		v.sweepAt = 0
 	}
 	if record.HasLargeCopies {
@@ -120,6 +121,9 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 		p.setQuarantinedBytes(v, record.QuarantinedBytes)
 	}
 	v.generation, v.isSealed, v.isSwept = record.Generation, record.IsSealed, record.IsSwept
+	if len(record.Members) == 0 && len(v.disks) > 0 {
+		p.retireVolume(v)
+	}
 	if addedCount := len(record.Members) - len(v.disks); addedCount > 0 {
 		v.disks = slices.Concat(v.disks, make([]*disk, addedCount))
 	}
@@ -144,13 +148,18 @@ func (p *Planner) setQuarantinedBytes(v *volume, size int64) {
 	p.quarantinedBytes, v.quarantinedBytes = p.quarantinedBytes+size-v.quarantinedBytes, size
 }
 
-func (p *Planner) replaceMember(v *volume, slot int, replacement *disk) {
+// removeMember makes the member of a slot stale. The caller changes v.disks.
+func (p *Planner) removeMember(v *volume, slot int) {
 	v.setUncompared(v.uncompared &^ (1 << slot))
 	if former := v.disks[slot]; former != nil {
 		index := slices.Index(former.volumes, v)
 		former.volumes = slices.Delete(former.volumes, index, index+1)
 		p.addStaleMember(former, v.id)
 	}
+}
+
+func (p *Planner) replaceMember(v *volume, slot int, replacement *disk) {
+	p.removeMember(v, slot)
 	v.disks[slot] = replacement
 	replacement.volumes = append(replacement.volumes, v)
 	v.damaged &^= 1 << slot

@@ -160,6 +160,10 @@ type listedChunk struct {
 	isUnacknowledged bool
 }
 
+func (c *listedChunk) hasHeader() bool {
+	return c.header.Chunk.GetOwner() != nil || c.header.BlobName != ""
+}
+
 func (c *listedChunk) getStartUptime() int64 {
 	var writeID object.WriteID
 	copy(writeID[:], c.header.Chunk.GetWriteId())
@@ -195,7 +199,7 @@ func (w *Worker) readNextChunk(ctx context.Context, cursors []*cursor) (*listedC
 		if !shard.IsDamaged {
 			chunk.intact |= 1 << index
 		}
-		if chunk.header.Chunk.GetOwner() == nil {
+		if !chunk.hasHeader() {
 			chunk.header = shard.Header
 		}
 	}

@@ -32,6 +32,9 @@ func (w *Worker) getCommitFloor() (commitFloor, error) {
 // checkChunks asks the owner ranges about chunks, which all have an owner. It sorts chunks by owner,
 // and returns their states in that order. A chunk whose owner fails authentication counts as referenced.
 func (w *Worker) checkChunks(ctx context.Context, record *pb.Volume, chunks []*listedChunk) ([]pb.ChunkState, error) {
+	if object.IsArchiveVolume(record.Id) {
+		return classifyBlobs(chunks), nil
+	}
 	floor, err := w.getCommitFloor()
 	if err != nil {
 		return nil, err

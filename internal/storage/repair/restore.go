@@ -70,7 +70,7 @@ func (p *restorePass) restoreAll(ctx context.Context, cursors []*cursor) error {
 		case chunk == nil:
 			return p.restoreBatch(ctx, missing)
 		case !chunk.present.HasSlot(p.staleIndex) || (chunk.intact&p.members.present).GetCount() >= requiredCount:
-		case chunk.header.Chunk.GetOwner() != nil:
+		case chunk.hasHeader():
 			missing = append(missing, chunk)
 		case p.members.record.HasSkippedChunks && !chunk.isUnacknowledged && !p.isRepairTarget:
 			p.keepMember(chunk, "may be referenced", errors.New("its header is unreadable"))
@@ -96,7 +96,7 @@ func (p *restorePass) restoreBatch(ctx context.Context, chunks []*listedChunk) e
 		isReferenced := states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED
 		// The members were completed with every chunk that may still be committed, unless this one is unchecked.
 		mayBeCommitted := states[index] == pb.ChunkState_CHUNK_STATE_UNDECIDED && !chunk.isUnacknowledged &&
-			isUnchecked(p.members.record, p.stale.DiskId)
+			(isUnchecked(p.members.record, p.stale.DiskId) || object.IsArchiveVolume(p.stale.VolumeId)) // An undecided blob may be needed already.
 		isQuarantined := states[index] == pb.ChunkState_CHUNK_STATE_QUARANTINED
 		if !isReferenced && !mayBeCommitted && !isQuarantined {
 			continue

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/slotset"
@@ -41,6 +42,9 @@ func (w *Worker) sweepVolume(ctx context.Context, request *pb.SweepVolumeRequest
 		method = rpc.SealMember
 	}
 	members := w.collectMemberStatuses(ctx, record, slotset.Set(request.OfflineSlots), method)
+	if object.IsArchiveVolume(record.Id) {
+		return w.retireIfEmpty(ctx, members)
+	}
 	result := &pb.VolumeTaskResult{Volume: record, MemberSize: members.getMemberSize()}
 	pass := sweepPass{quarantinedBytes: request.QuarantinedBytes}
 	digest := members.combineDigests()

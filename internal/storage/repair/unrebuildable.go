@@ -14,7 +14,7 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 	var owned, garbage []*listedChunk
 	for _, chunk := range p.unrebuildable {
 		switch {
-		case chunk.header.Chunk.GetOwner() != nil:
+		case chunk.hasHeader():
 			owned = append(owned, chunk)
 		case p.isProvenAbsent(chunk):
 			garbage = append(garbage, chunk)
@@ -92,6 +92,11 @@ func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, check
 
 func (p *rebuildPass) skipChunk(chunk *listedChunk, reason string) {
 	if p.skippedCount++; p.skippedCount > 1 {
+		return
+	}
+	if name := chunk.header.BlobName; name != "" {
+		p.firstSkipCause = fmt.Sprintf("blob %q of the metadata archive has %d of %d required shards",
+			name, chunk.intact.GetCount(), p.record.Code.GetDataCount())
 		return
 	}
 	reference := chunk.header.Chunk

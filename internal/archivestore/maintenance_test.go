@@ -1,0 +1,108 @@
+package archivestore_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/archivestore"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volumefile"
+)
+
+func TestRepairKeepsBlobsAndIsNotBlockedByPartialOnes(t *testing.T) {
+	runInSimulatedTime(t, 8, func(t *testing.T, c *testCluster) {
+		partial, large, small := c.writeBlob("partial", largeSize), c.writeBlob("large", largeSize), c.writeBlob("small", smallSize)
+		c.deleteShards(partial, 3, 4, 5, 6)
+		c.nodes[partial.members[0].Address].fileSystem.FlipBit(partial.getMemberPath(0), 20_000, 0)
+		_, err := c.store.ReadBlob(t.Context(), partial.Blob)
+		require.ErrorIs(t, err, archivestore.ErrUnreadable)
+		c.requireHealthyAfter(10 * time.Second)
+
+		for _, address := range c.addresses {
+			c.restartNode(address, volumefile.NewMemoryFS())
+			require.NoError(t, c.nodes[address].Service.SetClusterID(clusterID))
+			c.requireHealthyAfter(10 * time.Second)
+		}
+		for _, blob := range []testBlob{large, small} {
+			requireReadable(t, c.newReader(), blob)
+			require.True(t, findBlob(t, c.store, blob).IsFullyStored)
+		}
+	})
+}
+
+func TestStaleMemberWithTheLastCopyRestoresIt(t *testing.T) {
+	runInSimulatedTime(t, 3, func(t *testing.T, c *testCluster) {
+		blob := c.writeBlob("blob", smallSize)
+		// The record moves slot 2 to a new, empty node, and the other members are as if restored from old images.
+		added := c.startNode("", volumefile.NewMemoryFS())
+		record, err := c.GetVolume(t.Context(), blob.Address.VolumeId)
+		require.NoError(t, err)
+		record.Members[2] = &pb.VolumeMember{DiskId: added.OpenMember(t, 0, record.Id, 2, true).DiskId, Address: added.Address}
+		c.deleteShards(blob, 0, 1)
+		c.stopNode(blob.members[2].Address)
+		record.Generation, record.IsSealed = record.Generation+1, true
+		require.NoError(t, c.PutVolume(t.Context(), record))
+		for _, member := range blob.members {
+			c.restartNode(member.Address, nil)
+		}
+		requireReadable(t, c.store, blob)
+
+		c.requireHealthyAfter(2 * time.Minute)
+		requireReadable(t, c.newReader(), blob)
+	})
+}
+
+func TestEmptySealedVolumesAreRemoved(t *testing.T) {
+	runInSimulatedTime(t, 3, func(t *testing.T, c *testCluster) {
+		kept := c.writeBlob("kept", smallSize)
+		var image *volumefile.MemoryFS
+		for index := range 5 {
+			c.restartNode(c.addresses[0], nil)
+			deleted := c.writeBlob(fmt.Sprint("deleted ", index), smallSize)
+			image = c.nodes[c.addresses[1]].fileSystem.CloneAfterCrash(nil)
+			require.NoError(t, c.store.DeleteBlobs(t.Context(), []archivestore.Blob{deleted.Blob}))
+		}
+		requireOnlyKeptBlob := func() {
+			for _, blob := range listBlobs(t, c.store).Blobs {
+				if blob.Name != kept.Name {
+					require.NoError(t, c.store.DeleteBlobs(t.Context(), []archivestore.Blob{blob.Blob}))
+				}
+			}
+			c.requireHealthyAfter(90 * time.Second)
+			require.Len(t, c.listArchiveVolumes(), 2)
+			require.Len(t, listBlobs(t, c.store).Blobs, 1)
+			requireReadable(t, c.store, kept)
+		}
+		requireOnlyKeptBlob()
+
+		// Only the owner of the names can tell that a member of a removed volume has no needed blob.
+		c.restartNode(c.addresses[1], image)
+		c.requireHealthyAfter(30 * time.Second)
+		require.Equal(t, "deleted 4", listBlobs(t, c.store).Blobs[0].Name)
+		requireOnlyKeptBlob()
+	})
+}
+
+func TestMemberThatIsNeverIdleStaysSmall(t *testing.T) {
+	runInSimulatedTime(t, 3, func(t *testing.T, c *testCluster) {
+		kept := c.writeBlob("kept", smallSize)
+		for range 600 {
+			require.NoError(t, c.store.DeleteBlobs(t.Context(), []archivestore.Blob{c.writeBlob("tail", smallSize).Blob}))
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Len(t, c.listArchiveVolumes(), 1)
+		file, err := c.nodes[kept.members[0].Address].fileSystem.OpenFile(kept.getMemberPath(0))
+		require.NoError(t, err)
+		size, _, err := file.GetSize()
+		require.NoError(t, err)
+		require.Less(t, size, int64(2<<20))
+		requireReadable(t, c.store, kept)
+
+		report := c.nodes[c.addresses[0]].Service.ListDisks()[0]
+		require.Zero(t, report.StoredBytes)
+		require.InDelta(t, smallSize, report.ArchiveBytes, 200)
+	})
+}

@@ -1,0 +1,82 @@
+package volumeplanner
+
+import (
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// nodesPerArchiveVolume adds open archive volumes, and so disk bandwidth, as a cluster grows.
+const nodesPerArchiveVolume = 128
+
+func (k poolKind) isArchive() bool { return k >= poolArchive }
+
+// getLayout returns the kind without poolArchive.
+func (k poolKind) getLayout() poolKind { return k % poolArchive }
+
+func (p *Planner) listFilledPools() []poolKind {
+	if p.hasArchiveWriters {
+		return []poolKind{poolArchive + poolReplicated, poolArchive + poolCoded, poolReplicated, poolCoded}
+	}
+	return []poolKind{poolReplicated, poolCoded}
+}
+
+func (p *Planner) isDiskFull(kind poolKind, d *disk) bool {
+	if !kind.isArchive() {
+		return d.isFull()
+	}
+	return p.now < d.archiveRefusedUntil || !object.HasArchiveSpace(d.report.GetCapacityBytes(), d.report.GetAvailableBytes())
+}
+
+// canOpenMember is disk.canTakeMember for a new volume of a pool.
+func (p *Planner) canOpenMember(kind poolKind, d *disk) bool {
+	return d.acceptsWrites() && !p.isDiskFull(kind, d) && p.now >= d.suspendedUntil
+}
+
+func (p *Planner) allocateVolumeID(kind poolKind, dataCount, slotCount int) uint64 {
+	if kind.isArchive() {
+		return object.NewArchiveVolumeID(uint32(dataCount), uint32(slotCount-dataCount))
+	}
+	p.nextVolumeID++
+	return p.nextVolumeID - 1
+}
+
+func (p *Planner) reserveVolumeID(id uint64) {
+	if !object.IsArchiveVolume(id) {
+		p.nextVolumeID = max(p.nextVolumeID, id+1)
+	}
+}
+
+// assignArchiveVolumes is assignVolumes for a writer of blobs. Unlike a gateway, it gets copies instead of a code, or fewer copies,
+// when disks are full: no deletion frees space until it is archived.
+func (p *Planner) assignArchiveVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
+	const replicated, coded = poolArchive + poolReplicated, poolArchive + poolCoded
+	for _, id := range request.FullDiskIds {
+		if d := p.disks[id]; d != nil {
+			d.archiveRefusedUntil = p.now + scarcityTime
+		}
+	}
+	if !p.hasArchiveWriters {
+		p.hasArchiveWriters = true
+		p.fillPools()
+	}
+	avoided := p.selectAvoidedNodes(replicated, request)
+	volumes := &pb.OpenVolumes{Replicated: p.selectVolumes(replicated, request, avoided), Coded: p.selectVolumes(coded, request, avoided)}
+	volumes.IsCodedOpening = len(volumes.Coded) == 0 && p.openOnDemand(coded, avoided)
+	switch {
+	case len(volumes.Replicated) > 0:
+		delete(p.lacksVolumeSince, request.NodeName)
+		return volumes
+	case len(p.listPoolNodes(replicated, nil)) < minCopyCount && p.isOutOfSpace(nil):
+		return &pb.OpenVolumes{IsFull: true}
+	}
+	return p.addReducedVolumes(volumes, replicated, request, avoided)
+}
+
+// retireVolume turns v into a tombstone, as its record has become.
+func (p *Planner) retireVolume(v *volume) {
+	for slot := range v.disks {
+		p.removeMember(v, slot)
+	}
+	v.disks, v.dataCount, v.damaged = nil, 0, 0
+	p.tombstoneCount++
+}
