@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const (
@@ -72,18 +73,21 @@ func isNewerReport(reported, known *pb.RangeLocation, reporterStoreID uint64) bo
 }
 
 // listNewerDescriptors returns the current descriptor of each range that is reported with an older one.
-// That is how a replica learns of its removal when none of its former peers remains.
+// That is how a replica learns of its removal, or of a rebuild, when none of its former peers remains.
 func (d *directory) listNewerDescriptors(reports []*pb.RangeReport) (descriptors []*pb.RangeDescriptor) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	for _, report := range reports {
 		// A range keeps its ID and its start key through splits.
 		reported := report.GetLocation().GetRange()
-		known, _ := d.entries.Get(string(reported.GetStartKey()))
-		current := known.GetLocation().GetRange()
-		if current.GetRangeId() == reported.GetRangeId() && current.GetGeneration() > reported.GetGeneration() {
-			descriptors = append(descriptors, current)
-		}
+		d.entries.Descend(string(reported.GetStartKey()), func(_ string, known *pb.RangeReport) bool {
+			current := known.Location.Range
+			isRebuilt := witness.GetSpan(current).Contains(reported.GetStartKey()) && witness.GetRebuildEpoch(current.Generation) > reported.GetGeneration()
+			if isRebuilt || current.RangeId == reported.GetRangeId() && current.Generation > reported.GetGeneration() {
+				descriptors = append(descriptors, current)
+			}
+			return false
+		})
 	}
 	return descriptors
 }

@@ -269,9 +269,9 @@ type SurvivingReplica struct {
 	LastTerm     uint64 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex    uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastProgress uint64 `protobuf:"varint,8,opt,name=last_progress,json=lastProgress,proto3" json:"last_progress,omitempty"`
-	// The right sides of the splits in the part of the log that is not applied.
-	SplitKeys [][]byte `protobuf:"bytes,9,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
-	IsFenced  bool     `protobuf:"varint,10,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	// In log order.
+	Splits   []*UnappliedSplit `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"`
+	IsFenced bool              `protobuf:"varint,10,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// Records or log entries are known to be missing or unreadable.
 	IsDamaged     bool `protobuf:"varint,11,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	IsUnconfirmed bool `protobuf:"varint,12,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
@@ -365,9 +365,9 @@ func (x *SurvivingReplica) GetLastProgress() uint64 {
 	return 0
 }
 
-func (x *SurvivingReplica) GetSplitKeys() [][]byte {
+func (x *SurvivingReplica) GetSplits() []*UnappliedSplit {
 	if x != nil {
-		return x.SplitKeys
+		return x.Splits
 	}
 	return nil
 }
@@ -393,6 +393,59 @@ func (x *SurvivingReplica) GetIsUnconfirmed() bool {
 	return false
 }
 
+// UnappliedSplit is the first key and the progress of a right side that a replica has only in its log.
+type UnappliedSplit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Progress      uint64                 `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnappliedSplit) Reset() {
+	*x = UnappliedSplit{}
+	mi := &file_rebuild_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnappliedSplit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnappliedSplit) ProtoMessage() {}
+
+func (x *UnappliedSplit) ProtoReflect() protoreflect.Message {
+	mi := &file_rebuild_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnappliedSplit.ProtoReflect.Descriptor instead.
+func (*UnappliedSplit) Descriptor() ([]byte, []int) {
+	return file_rebuild_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnappliedSplit) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *UnappliedSplit) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
 // StoreSurvey describes a metadata store.
 type StoreSurvey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -411,7 +464,7 @@ type StoreSurvey struct {
 
 func (x *StoreSurvey) Reset() {
 	*x = StoreSurvey{}
-	mi := &file_rebuild_proto_msgTypes[5]
+	mi := &file_rebuild_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +476,7 @@ func (x *StoreSurvey) String() string {
 func (*StoreSurvey) ProtoMessage() {}
 
 func (x *StoreSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[5]
+	mi := &file_rebuild_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +489,7 @@ func (x *StoreSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSurvey.ProtoReflect.Descriptor instead.
 func (*StoreSurvey) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{5}
+	return file_rebuild_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreSurvey) GetIdentity() *StoreIdentity {
@@ -490,7 +543,7 @@ type ArchiveChain struct {
 
 func (x *ArchiveChain) Reset() {
 	*x = ArchiveChain{}
-	mi := &file_rebuild_proto_msgTypes[6]
+	mi := &file_rebuild_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +555,7 @@ func (x *ArchiveChain) String() string {
 func (*ArchiveChain) ProtoMessage() {}
 
 func (x *ArchiveChain) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[6]
+	mi := &file_rebuild_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +568,7 @@ func (x *ArchiveChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChain.ProtoReflect.Descriptor instead.
 func (*ArchiveChain) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{6}
+	return file_rebuild_proto_rawDescGZIP(), []int{7}
 }
 
 // RebuildSource is a chain of the archive, or a fenced replica.
@@ -532,7 +585,7 @@ type RebuildSource struct {
 
 func (x *RebuildSource) Reset() {
 	*x = RebuildSource{}
-	mi := &file_rebuild_proto_msgTypes[7]
+	mi := &file_rebuild_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +597,7 @@ func (x *RebuildSource) String() string {
 func (*RebuildSource) ProtoMessage() {}
 
 func (x *RebuildSource) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[7]
+	mi := &file_rebuild_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +610,7 @@ func (x *RebuildSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSource.ProtoReflect.Descriptor instead.
 func (*RebuildSource) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{7}
+	return file_rebuild_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RebuildSource) GetChain() *ArchiveChain {
@@ -605,7 +658,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_rebuild_proto_msgTypes[8]
+	mi := &file_rebuild_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +670,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[8]
+	mi := &file_rebuild_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +683,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{8}
+	return file_rebuild_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanRequest) GetStorageAddresses() []string {
@@ -690,7 +743,7 @@ type RangePlan struct {
 
 func (x *RangePlan) Reset() {
 	*x = RangePlan{}
-	mi := &file_rebuild_proto_msgTypes[9]
+	mi := &file_rebuild_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +755,7 @@ func (x *RangePlan) String() string {
 func (*RangePlan) ProtoMessage() {}
 
 func (x *RangePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[9]
+	mi := &file_rebuild_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +768,7 @@ func (x *RangePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangePlan.ProtoReflect.Descriptor instead.
 func (*RangePlan) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{9}
+	return file_rebuild_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangePlan) GetStartKey() []byte {
@@ -786,7 +839,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_rebuild_proto_msgTypes[10]
+	mi := &file_rebuild_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +851,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[10]
+	mi := &file_rebuild_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +864,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{10}
+	return file_rebuild_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanResponse) GetRanges() []*RangePlan {
@@ -842,7 +895,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_rebuild_proto_msgTypes[11]
+	mi := &file_rebuild_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +907,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[11]
+	mi := &file_rebuild_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +920,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{11}
+	return file_rebuild_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RebuildRequest) GetClusterId() uint64 {
@@ -919,7 +972,7 @@ type RebuildResponse struct {
 
 func (x *RebuildResponse) Reset() {
 	*x = RebuildResponse{}
-	mi := &file_rebuild_proto_msgTypes[12]
+	mi := &file_rebuild_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +984,7 @@ func (x *RebuildResponse) String() string {
 func (*RebuildResponse) ProtoMessage() {}
 
 func (x *RebuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[12]
+	mi := &file_rebuild_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +997,7 @@ func (x *RebuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildResponse.ProtoReflect.Descriptor instead.
 func (*RebuildResponse) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{12}
+	return file_rebuild_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RebuildResponse) GetRange() *RangeDescriptor {
@@ -996,7 +1049,7 @@ const file_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12!\n" +
-	"\fis_relocated\x18\x05 \x01(\bR\visRelocated\"\xac\x03\n" +
+	"\fis_relocated\x18\x05 \x01(\bR\visRelocated\"\xc1\x03\n" +
 	"\x10SurvivingReplica\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12-\n" +
 	"\ahistory\x18\x02 \x01(\v2\x13.rangestore.HistoryR\ahistory\x12\x1a\n" +
@@ -1006,14 +1059,16 @@ const file_rebuild_proto_rawDesc = "" +
 	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12#\n" +
-	"\rlast_progress\x18\b \x01(\x04R\flastProgress\x12\x1d\n" +
-	"\n" +
-	"split_keys\x18\t \x03(\fR\tsplitKeys\x12\x1b\n" +
+	"\rlast_progress\x18\b \x01(\x04R\flastProgress\x122\n" +
+	"\x06splits\x18\t \x03(\v2\x1a.rangestore.UnappliedSplitR\x06splits\x12\x1b\n" +
 	"\tis_fenced\x18\n" +
 	" \x01(\bR\bisFenced\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\v \x01(\bR\tisDamaged\x12%\n" +
-	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\"\xa5\x02\n" +
+	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\">\n" +
+	"\x0eUnappliedSplit\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
+	"\bprogress\x18\x02 \x01(\x04R\bprogress\"\xa5\x02\n" +
 	"\vStoreSurvey\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.rangestore.StoreIdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12#\n" +
@@ -1070,56 +1125,58 @@ func file_rebuild_proto_rawDescGZIP() []byte {
 	return file_rebuild_proto_rawDescData
 }
 
-var file_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_rebuild_proto_goTypes = []any{
 	(*FenceRequest)(nil),         // 0: rangestore.FenceRequest
 	(*WitnessFenceResponse)(nil), // 1: rangestore.WitnessFenceResponse
 	(*FenceRecord)(nil),          // 2: rangestore.FenceRecord
 	(*FencedReplicaRecord)(nil),  // 3: rangestore.FencedReplicaRecord
 	(*SurvivingReplica)(nil),     // 4: rangestore.SurvivingReplica
-	(*StoreSurvey)(nil),          // 5: rangestore.StoreSurvey
-	(*ArchiveChain)(nil),         // 6: rangestore.ArchiveChain
-	(*RebuildSource)(nil),        // 7: rangestore.RebuildSource
-	(*PlanRequest)(nil),          // 8: rangestore.PlanRequest
-	(*RangePlan)(nil),            // 9: rangestore.RangePlan
-	(*PlanResponse)(nil),         // 10: rangestore.PlanResponse
-	(*RebuildRequest)(nil),       // 11: rangestore.RebuildRequest
-	(*RebuildResponse)(nil),      // 12: rangestore.RebuildResponse
-	(*Mark)(nil),                 // 13: rangestore.Mark
-	(*RangeDescriptor)(nil),      // 14: rangestore.RangeDescriptor
-	(*AppliedRecord)(nil),        // 15: rangestore.AppliedRecord
-	(*History)(nil),              // 16: rangestore.History
-	(*StoreIdentity)(nil),        // 17: rangestore.StoreIdentity
-	(BootObstacle)(0),            // 18: rangestore.BootObstacle
-	(*RangeReport)(nil),          // 19: rangestore.RangeReport
+	(*UnappliedSplit)(nil),       // 5: rangestore.UnappliedSplit
+	(*StoreSurvey)(nil),          // 6: rangestore.StoreSurvey
+	(*ArchiveChain)(nil),         // 7: rangestore.ArchiveChain
+	(*RebuildSource)(nil),        // 8: rangestore.RebuildSource
+	(*PlanRequest)(nil),          // 9: rangestore.PlanRequest
+	(*RangePlan)(nil),            // 10: rangestore.RangePlan
+	(*PlanResponse)(nil),         // 11: rangestore.PlanResponse
+	(*RebuildRequest)(nil),       // 12: rangestore.RebuildRequest
+	(*RebuildResponse)(nil),      // 13: rangestore.RebuildResponse
+	(*Mark)(nil),                 // 14: rangestore.Mark
+	(*RangeDescriptor)(nil),      // 15: rangestore.RangeDescriptor
+	(*AppliedRecord)(nil),        // 16: rangestore.AppliedRecord
+	(*History)(nil),              // 17: rangestore.History
+	(*StoreIdentity)(nil),        // 18: rangestore.StoreIdentity
+	(BootObstacle)(0),            // 19: rangestore.BootObstacle
+	(*RangeReport)(nil),          // 20: rangestore.RangeReport
 }
 var file_rebuild_proto_depIdxs = []int32{
-	13, // 0: rangestore.FenceRequest.fences:type_name -> rangestore.Mark
-	13, // 1: rangestore.WitnessFenceResponse.marks:type_name -> rangestore.Mark
-	13, // 2: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
-	14, // 3: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
-	15, // 4: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
-	14, // 5: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
-	16, // 6: rangestore.SurvivingReplica.history:type_name -> rangestore.History
-	17, // 7: rangestore.StoreSurvey.identity:type_name -> rangestore.StoreIdentity
-	18, // 8: rangestore.StoreSurvey.obstacle:type_name -> rangestore.BootObstacle
-	19, // 9: rangestore.StoreSurvey.reports:type_name -> rangestore.RangeReport
-	4,  // 10: rangestore.StoreSurvey.replicas:type_name -> rangestore.SurvivingReplica
-	6,  // 11: rangestore.RebuildSource.chain:type_name -> rangestore.ArchiveChain
-	13, // 12: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
-	5,  // 13: rangestore.PlanRequest.stores:type_name -> rangestore.StoreSurvey
-	13, // 14: rangestore.PlanRequest.marks:type_name -> rangestore.Mark
-	7,  // 15: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
-	7,  // 16: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
-	9,  // 17: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
-	9,  // 18: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
-	5,  // 19: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
-	14, // 20: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 0: rangestore.FenceRequest.fences:type_name -> rangestore.Mark
+	14, // 1: rangestore.WitnessFenceResponse.marks:type_name -> rangestore.Mark
+	14, // 2: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
+	15, // 3: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
+	16, // 4: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
+	15, // 5: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
+	17, // 6: rangestore.SurvivingReplica.history:type_name -> rangestore.History
+	5,  // 7: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
+	18, // 8: rangestore.StoreSurvey.identity:type_name -> rangestore.StoreIdentity
+	19, // 9: rangestore.StoreSurvey.obstacle:type_name -> rangestore.BootObstacle
+	20, // 10: rangestore.StoreSurvey.reports:type_name -> rangestore.RangeReport
+	4,  // 11: rangestore.StoreSurvey.replicas:type_name -> rangestore.SurvivingReplica
+	7,  // 12: rangestore.RebuildSource.chain:type_name -> rangestore.ArchiveChain
+	14, // 13: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
+	6,  // 14: rangestore.PlanRequest.stores:type_name -> rangestore.StoreSurvey
+	14, // 15: rangestore.PlanRequest.marks:type_name -> rangestore.Mark
+	8,  // 16: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
+	8,  // 17: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
+	10, // 18: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
+	10, // 19: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
+	6,  // 20: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
+	15, // 21: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_rebuild_proto_init() }
@@ -1137,7 +1194,7 @@ func file_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rebuild_proto_rawDesc), len(file_rebuild_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

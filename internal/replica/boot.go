@@ -11,6 +11,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const (
@@ -76,8 +77,9 @@ type Boot struct {
 	// isVersionReached is set once the cluster is known to have version 3.
 	isVersionReached atomic.Bool
 	// loggedCount belongs to advanceRegistration.
-	loggedCount    int
-	hasDivergedLog atomic.Bool
+	loggedCount int
+	// divergedLogCount is the number of replicas that differ from the witnessed history and have not been fenced.
+	divergedLogCount atomic.Int32
 
 	mutex   sync.Mutex
 	tracker *evidence.Tracker
@@ -136,7 +138,7 @@ func (b *Boot) closeEvidence(hasFailed bool) (err error) {
 func (b *Boot) getVerdict() *evidence.Verdict { return b.verdict.Load() }
 
 // isDiverged reports whether the store holds another history than its witnesses. It then reports its logs as empty.
-func (b *Boot) isDiverged() bool { return b.hasDivergedLog.Load() && !b.getVerdict().MayVote }
+func (b *Boot) isDiverged() bool { return b.divergedLogCount.Load() > 0 && !b.getVerdict().MayVote }
 
 // updateTracker runs change under the mutex, and publishes the verdict.
 func (b *Boot) updateTracker(change func(*evidence.Tracker)) {
@@ -209,7 +211,8 @@ func (b *Boot) PlanRound() (*BootRound, error) {
 	request := &pb.BootRequest{Entry: round.Entry, IsReadOnly: round.IsReadOnly}
 	if round.NeedsMarks {
 		for _, entry := range s.registry.listRoutes() {
-			request.Spans = append(request.Spans, &pb.Claim{StartKey: entry.span.Start, EndKey: entry.span.End})
+			history := &pb.History{Epoch: witness.GetRebuildEpoch(entry.replica.getStatus().descriptor.Generation)}
+			request.Spans = append(request.Spans, &pb.Claim{StartKey: entry.span.Start, EndKey: entry.span.End, History: history})
 		}
 	}
 	return &BootRound{round, request}, nil
@@ -217,6 +220,11 @@ func (b *Boot) PlanRound() (*BootRound, error) {
 
 // FinishRound takes the responses to round, by address.
 func (b *Boot) FinishRound(round *BootRound, answers map[string]*pb.BootResponse) {
+	for _, answer := range answers {
+		if len(answer.Fences) > 0 && b.store.FenceSpans(answer.Fences) != nil {
+			return // The store has stopped.
+		}
+	}
 	b.advanceRegistration(func(tracker *evidence.Tracker) { tracker.RecordAnswers(round.Round, answers) })
 }
 
@@ -245,7 +253,7 @@ func (b *Boot) summarizeReplicas(verdict *evidence.Verdict) evidence.Progress {
 		progress.CanVote = progress.CanVote || current.hasFinishedRounds
 		progress.IsRecovered = progress.IsRecovered && !current.isRecovering
 	}
-	progress.MayHaveDiverged = progress.MayHaveDiverged || b.hasDivergedLog.Load()
+	progress.MayHaveDiverged = progress.MayHaveDiverged || b.divergedLogCount.Load() > 0
 	return progress
 }
 

@@ -54,7 +54,8 @@ func (s *Store) joinCluster(clusterID uint64, plan *pb.BootstrapPlan) error {
 	for _, descriptor := range plan.GetRanges() {
 		// A store that joined before it received the plan may already have newer replicas.
 		local := findStoreReplica(descriptor, s.storeID)
-		if local == nil || s.registry.findOverlap(getSpan(descriptor)) != nil || s.registry.isTombstoned(descriptor.RangeId, local.ReplicaId) {
+		if local == nil || s.registry.findOverlap(getSpan(descriptor)) != nil || s.registry.isTombstoned(descriptor.RangeId, local.ReplicaId) ||
+			s.IsFenced(descriptor) || len(s.fenced.listOverlappingReplicas(getSpan(descriptor))) > 0 {
 			continue
 		}
 		record := &pb.RangeRecord{Range: descriptor.CloneVT(), CreationBootIds: make([]uint64, len(descriptor.Replicas))}

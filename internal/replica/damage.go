@@ -243,7 +243,7 @@ func (m *damageMonitor) canDiscard(damage *damageMap) bool {
 			return false
 		}
 	}
-	return true
+	return !m.store.fenced.hasUsableReplica(damage)
 }
 
 // tryAcquireDiscardPermit announces the intent to discard, and reports whether the store may do so now.
@@ -263,15 +263,9 @@ func (m *damageMonitor) exciseTables(damage *damageMap) error {
 	s := m.store
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
-	// A split may add a replica until its left side is invalid.
-	for hasChanged := true; hasChanged && !s.isStopped(); {
-		routes := s.registry.routes.Load()
-		for _, entry := range s.registry.listRoutes() {
-			if r := entry.replica; len(damage.intersectSpan(entry.span)) > 0 {
-				r.updateUnderMutex(r.invalidateRecords)
-			}
-		}
-		hasChanged = routes != s.registry.routes.Load()
+	s.updateReplicas(func(span keys.Span) bool { return len(damage.intersectSpan(span)) > 0 }, (*replica).invalidateRecords)
+	if s.fenced.hasUsableReplica(damage) {
+		return nil // It was fenced after canDiscard.
 	}
 	// An excision is recorded in the MANIFEST, so a sync is not enough: the WAL may lose its tail.
 	if err := s.db.Flush(); err != nil || s.isStopped() {

@@ -63,7 +63,7 @@ type RangeHistory struct {
 }
 
 // IsRebuilt reports whether the range has been rebuilt, and has not begun an era since.
-func (h *RangeHistory) IsRebuilt() bool { return h.History.GetEpoch() != 0 && len(h.History.Eras) == 0 }
+func (h *RangeHistory) IsRebuilt() bool { return witness.IsRebuilt(h.History) }
 
 // IsResumable reports whether ResumeRange can end the suspension.
 func (h *RangeHistory) IsResumable() bool {
@@ -153,6 +153,7 @@ func (s *Store) ResumeRange(checked *RangeHistory, epoch uint64, key keys.RangeK
 // ReportConflict suspends the ranges that the store leads and whose history lacks mark. It
 // does not block, and may have to be repeated. Apply decides, so a stale leader suspends nothing.
 func (s *Store) ReportConflict(mark *pb.Mark) {
+	s.learnFence(witness.MakeFence(witness.GetSpan(mark), mark.Epoch))
 	// The entry has the fields of cluster version 2.
 	mark = mark.CloneVT()
 	mark.RangeId, mark.Term, mark.Index, mark.Eras = 0, 0, 0, nil

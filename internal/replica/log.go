@@ -68,7 +68,7 @@ func (l *raftLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	case high > l.last.index+1:
 		return nil, raft.ErrUnavailable
 	case low < cacheStart:
-		entries, err := l.replica.store.logs.readEntries(l.replica.rangeID, low, high, maxSize)
+		entries, err := readEntries(l.replica.store.db, l.replica.rangeID, low, high, maxSize)
 		if pebble.IsCorruptionError(err) && low <= l.replica.applied.Index {
 			return nil, raft.ErrCompacted // A snapshot replaces applied entries.
 		} else if err != nil {

@@ -21,6 +21,8 @@ const (
 	prefixLog                       // pb.LogRecord
 	prefixEntry                     // followed by a big-endian index: term, type and data of an entry
 	prefixRecovered                 // pb.RecoveredRecord
+	prefixFenced                    // pb.FencedReplicaRecord
+	prefixRelocated                 // followed by a record key: a record of a fenced replica
 )
 
 // maxPointDeletes is the number of records above which one range tombstone is cheaper, although it
@@ -83,6 +85,16 @@ func scanRecords(reader pebble.Reader, lower, upper []byte, visit func(key, valu
 		err = nil
 	}
 	return errors.Join(err, iterator.Close())
+}
+
+// scanBounds is scanRecords for each of bounds.
+func scanBounds(reader pebble.Reader, bounds []pebble.KeyRange, visit func(key, value []byte) error) error {
+	for _, bound := range bounds {
+		if err := scanRecords(reader, bound.Start, bound.End, visit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // loadLocalRecords decodes every record with the prefix, by range ID.

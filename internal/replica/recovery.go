@@ -40,6 +40,8 @@ type recoveryState struct {
 	abstentionTerm  uint64
 	minimumPosition position
 	floor           witnessedFloor
+	// hasDiverged is set once the replica counts in Boot.divergedLogCount.
+	hasDiverged bool
 	// verdict is the last one that the replica has acted on. isRecorded is set once its pb.RecoveredRecord is queued.
 	verdict    *evidence.Verdict
 	isRecorded bool
@@ -68,7 +70,7 @@ func (r *replica) needsRecoveryRound() bool {
 
 // isBlocked reports whether the replica ignores Raft traffic.
 func (r *replica) isBlocked() bool {
-	return r.recovery.isBlocking || !r.recovery.verdict.MayVote
+	return r.recovery.isBlocking || !r.recovery.verdict.MayVote || r.isFenced
 }
 
 func (r *replica) isRecovering() bool { return r.isBlocked() || r.isBehindRecoveredPosition() }
@@ -99,7 +101,9 @@ func (r *replica) applyVerdict() bool {
 		c.isBlocking, c.nonce, c.minimumPosition = false, 0, position{}
 	}
 	skippedTerm := c.floor.updateFloor(verdict, r.rangeID, r.applied.History.GetEpoch(), r.log.last)
-	if !verdict.MayVote && r.hasDivergedFromFloor() && !r.store.boot.hasDivergedLog.Swap(true) {
+	if !verdict.MayVote && !c.hasDiverged && r.hasDivergedFromFloor() {
+		c.hasDiverged = true
+		r.store.boot.divergedLogCount.Add(1)
 		r.store.logger.Error("the log differs from the one that the storage nodes have witnessed", "range", r.rangeID)
 	}
 	if skippedTerm != 0 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // checkRecipient reports whether replicaID is this replica. A store has at most one replica of a
@@ -16,9 +17,11 @@ func (r *replica) checkRecipient(replicaID uint64) bool {
 }
 
 // LearnDescriptors passes descriptors that other replicas have applied to the local replicas of their
-// ranges. One that has been removed is destroyed. The descriptors must not be modified afterward.
+// ranges. One that has been removed is destroyed, and one whose span has been rebuilt is fenced. The
+// descriptors must not be modified afterward.
 func (s *Store) LearnDescriptors(descriptors []*pb.RangeDescriptor) {
 	for _, descriptor := range descriptors {
+		s.learnFence(witness.MakeFence(getSpan(descriptor), descriptor.Generation))
 		if r := s.registry.findByID(descriptor.RangeId); r != nil {
 			r.postCall(func() { r.learnDescriptor(descriptor) })
 		}
@@ -29,7 +32,7 @@ func (s *Store) LearnDescriptors(descriptors []*pb.RangeDescriptor) {
 func (r *replica) learnDescriptor(descriptor *pb.RangeDescriptor) {
 	if descriptor.Generation > r.newest.Generation {
 		r.setNewestDescriptor(descriptor)
-		if wasRemoved(descriptor, r.replicaID) {
+		if wasRemoved(descriptor, r.replicaID) && !r.isFenced {
 			r.removal = &pb.TombstoneRecord{ReplicaId: r.replicaID, Range: descriptor}
 		}
 	}
@@ -57,16 +60,21 @@ func (r *replica) sendDescriptorQuery(recipient *peer) {
 	recipient.addToOutbox(func(outbox *pb.RaftBatch) { outbox.DescriptorQueries = append(outbox.DescriptorQueries, query) })
 }
 
-// destroyReplica atomically replaces the replica and its records by the tombstone r.removal.
+// destroyReplica atomically replaces the replica and, unless it is fenced, its records by the tombstone r.removal.
 func (r *replica) destroyReplica() error {
 	s := r.store
 	r.stopReplica()
 	r.finishLogWrites()
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	err := errors.Join(
-		clearBounds(s.db, batch, getColumnBounds(r.span)...),
-		s.logs.deleteEntries(batch, r.rangeID, r.applied.TruncatedIndex+1, r.log.last.index+1),
+	var err error
+	if r.isFenced {
+		err = putRecord(batch, makeLocalKey(prefixFenced, r.rangeID), r.makeFencedRecord())
+	} else {
+		err = errors.Join(clearBounds(s.db, batch, getColumnBounds(r.span)...),
+			s.logs.deleteEntries(batch, r.rangeID, r.applied.TruncatedIndex+1, r.log.last.index+1))
+	}
+	err = errors.Join(err,
 		s.logs.deleteState(batch, r.rangeID),
 		batch.Delete(makeLocalKey(prefixRange, r.rangeID), nil),
 		batch.Delete(makeLocalKey(prefixApplied, r.rangeID), nil),
@@ -76,6 +84,12 @@ func (r *replica) destroyReplica() error {
 	}
 	if err := s.syncs.commitSynced(batch); err != nil {
 		return err
+	}
+	if r.isFenced {
+		if s.fenced.putReplica(r.makeFencedRecord()); r.recovery.hasDiverged {
+			s.boot.divergedLogCount.Add(-1)
+		}
+		s.logger.Warn("a recovery has fenced the replica", "range", r.rangeID, "start_key", r.span.Start, "progress", r.applied.Progress)
 	}
 	s.registry.unregisterReplica(r, r.removal)
 	s.logger.Debug("removed replica", "range", r.rangeID, "replica", r.replicaID)

@@ -81,7 +81,9 @@ type replica struct {
 	owesAppliedReport bool
 	hasHadLeader      bool
 	// removal, if set, is the tombstone that replaces the replica at the end of this wakeup.
-	removal   *pb.TombstoneRecord
+	removal *pb.TombstoneRecord
+	// isFenced makes the removal keep the records and the log.
+	isFenced  bool
 	isStopped bool
 
 	requests     requestState
@@ -107,6 +109,7 @@ func newReplica(s *Store, record *pb.RangeRecord, applied *pb.AppliedRecord, sta
 		return nil, err
 	}
 	r.recovery.isBlocking = !isCreatedInBoot(record, r.replicaID, s.bootID)
+	r.applyFence(s.fenced.findFence(record.Range))
 	r.applyVerdict()
 	r.publishStatus()
 	return r, nil

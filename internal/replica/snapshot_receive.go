@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const (
@@ -115,6 +116,12 @@ func (v *snapshotReceiver) beginTransfer(request *pb.SnapshotRequest) (isComplet
 	if v.transfers[transfer.id] != nil {
 		return false, nil
 	}
+	for _, other := range v.transfers {
+		// The first replicas of a rebuilt range offer their snapshots while the builder still sends its own.
+		if transfer.replica == nil && witness.IsRebuilt(other.header.Applied.History) && other.header.Record.Range.RangeId == descriptor.RangeId {
+			return false, object.NewError(object.SlowDown, "store %x is already receiving range %x", s.storeID, descriptor.RangeId)
+		}
+	}
 	if len(v.transfers) >= maxIncomingSnapshots {
 		return false, object.NewError(object.SlowDown, "store %x is receiving %d snapshots", s.storeID, len(v.transfers))
 	}
@@ -123,10 +130,14 @@ func (v *snapshotReceiver) beginTransfer(request *pb.SnapshotRequest) (isComplet
 }
 
 // checkCreation returns why a snapshot cannot create its replica. An overlapping replica either has
-// a split to apply, which creates this replica without a snapshot, or has missed its removal.
+// a split to apply, which creates this replica without a snapshot, or has missed its removal or a rebuild.
 func (s *Store) checkCreation(header *pb.SnapshotHeader) error {
 	descriptor := header.Record.Range
+	if err := s.checkFence(descriptor); err != nil {
+		return err
+	}
 	if overlapping := s.registry.findOverlap(getSpan(descriptor)); overlapping != nil {
+		s.learnFence(witness.MakeFence(getSpan(descriptor), descriptor.Generation))
 		overlapping.postToInbox(func(in *inbox) { in.isQueryDue = true })
 		return object.NewError(object.Conflict, "range %x overlaps the local replica of range %x", descriptor.RangeId, overlapping.rangeID)
 	}
@@ -158,7 +169,8 @@ func (v *snapshotReceiver) receiveChunk(transfer *incomingSnapshot, request *pb.
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	put := func(key, value []byte) error { return batch.Set(key, value, nil) }
-	if transfer.tables == nil && !request.IsLast {
+	// Only tables overwrite the records of a fenced replica.
+	if transfer.tables == nil && (!request.IsLast || len(s.fenced.listOverlappingReplicas(transfer.span)) > 0) {
 		transfer.tables = newTableWriter(s.engine, fmt.Sprintf("%016x", transfer.id), getColumnBounds(transfer.span))
 	}
 	if transfer.tables != nil {
@@ -212,10 +224,22 @@ func (s *Store) createFromSnapshot(transfer *incomingSnapshot, batch *pebble.Bat
 		return err
 	}
 	applied, state := makeSnapshotState(transfer.header, logState{})
-	err := s.commitSnapshot(transfer, batch, applied, state)
-	if pebble.IsCorruptionError(err) {
-		return err // The ingestion could not read a table, and has changed nothing.
+	replaced, err := s.vacateSpan(transfer.header.Record.Range)
+	if len(replaced) > 0 && transfer.tables == nil {
+		return object.NewError(object.Conflict, "range %x was fenced during the snapshot", replaced[0].Range.RangeId)
 	} else if err == nil {
+		err = s.commitSnapshot(transfer, batch, applied, state, replaced...)
+	}
+	if pebble.IsCorruptionError(err) {
+		// The ingestion could not read a table, and has changed nothing.
+		return errors.Join(err, s.invalidateFencedReplicas(transfer.span))
+	}
+	for _, fenced := range replaced {
+		if err == nil {
+			err = s.deleteFencedRecords(fenced)
+		}
+	}
+	if err == nil {
 		var r *replica
 		if r, err = newReplica(s, transfer.header.Record, applied, state); err == nil {
 			s.registry.registerReplicas(nil, r)
@@ -290,19 +314,31 @@ func makeSnapshotState(header *pb.SnapshotHeader, state logState) (*pb.AppliedRe
 }
 
 // commitSnapshot makes the records and the local state durable in one atomic step.
-func (s *Store) commitSnapshot(transfer *incomingSnapshot, batch *pebble.Batch, applied *pb.AppliedRecord, state logState) error {
+func (s *Store) commitSnapshot(transfer *incomingSnapshot, batch *pebble.Batch, applied *pb.AppliedRecord, state logState,
+	replaced ...*pb.FencedReplicaRecord,
+) error {
 	record := transfer.header.Record
 	if err := errors.Join(putRangeRecords(batch, record, applied), s.logs.putState(batch, record.Range.RangeId, state)); err != nil {
 		return err
 	}
+	for _, fenced := range replaced {
+		if err := putRecord(batch, makeLocalKey(prefixFenced, fenced.Range.RangeId), fenced); err != nil {
+			return err
+		}
+	}
 	if transfer.tables == nil {
 		return s.syncs.commitSynced(batch)
 	}
+	return s.ingestDurably(transfer.tables, batch)
+}
+
+// ingestDurably adds tables and the local records in batch to the store in one atomic step.
+func (s *Store) ingestDurably(tables *tableWriter, batch *pebble.Batch) error {
 	// An ingestion can become durable before earlier unsynced batches, such as the split that made room for it.
-	if err := errors.Join(transfer.tables.putBatch(batch), s.db.LogData(nil, pebble.Sync)); err != nil {
+	if err := errors.Join(tables.putBatch(batch), s.db.LogData(nil, pebble.Sync)); err != nil {
 		return err
 	}
-	if err := transfer.tables.ingestTables(); err != nil {
+	if err := tables.ingestTables(); err != nil {
 		return err
 	}
 	return s.syncs.syncEarlierWrites(s.db)

@@ -74,7 +74,8 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 	isComplete := false
 	if header != nil {
 		var err error
-		isComplete, err = s.streamSnapshot(recipient.peer, header, view)
+		target := &pb.ReplicaDescriptor{StoreId: recipient.peer.storeID, Address: recipient.peer.address}
+		isComplete, err = s.streamSnapshot(s.ctx, target, header, view, snapshotRate)
 		s.recordSnapshot(r.rangeID, recipient.peer, isComplete, err)
 		if err := view.Close(); err != nil {
 			s.failStore(err)
@@ -98,11 +99,13 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 }
 
 // streamSnapshot reports whether the recipient durably has the snapshot's last entry.
-func (s *Store) streamSnapshot(recipient *peer, header *pb.SnapshotHeader, view pebble.Reader) (isComplete bool, err error) {
-	request := &pb.SnapshotRequest{ToStoreId: recipient.storeID, ClusterId: s.clusterID.Load(), TransferId: s.newID(), Header: header}
+func (s *Store) streamSnapshot(ctx context.Context, recipient *pb.ReplicaDescriptor, header *pb.SnapshotHeader, view pebble.Reader,
+	bytesPerSecond int64,
+) (isComplete bool, err error) {
+	request := &pb.SnapshotRequest{ToStoreId: recipient.StoreId, ClusterId: s.clusterID.Load(), TransferId: s.newID(), Header: header}
 	remaining := getColumnBounds(getSpan(header.Record.Range))
 	for {
-		response, err := s.network.sendSnapshotRequest(s.ctx, recipient.address, request)
+		response, err := s.network.sendSnapshotRequest(ctx, recipient.Address, request)
 		if err != nil || response.IsComplete || request.IsLast {
 			return err == nil && response.IsComplete, err
 		}
@@ -112,7 +115,7 @@ func (s *Store) streamSnapshot(recipient *peer, header *pb.SnapshotHeader, view 
 			return false, err
 		}
 		request.IsLast = len(remaining) == 0
-		if err := s.snapshotPacer.waitForRateLimit(s.ctx, len(request.Records), snapshotRate); err != nil {
+		if err := s.snapshotPacer.waitForRateLimit(ctx, len(request.Records), bytesPerSecond); err != nil {
 			return false, err
 		}
 	}

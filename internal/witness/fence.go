@@ -22,6 +22,9 @@ func GetRebuildEpoch(epochOrGeneration uint64) uint64 {
 // GetNextRebuildEpoch returns the lowest rebuild epoch above epoch.
 func GetNextRebuildEpoch(epoch uint64) uint64 { return GetRebuildEpoch(epoch) + rebuildEpochStep }
 
+// IsRebuilt reports whether history is that of a rebuilt range that has not begun an era yet.
+func IsRebuilt(history *pb.History) bool { return history.GetEpoch() != 0 && len(history.Eras) == 0 }
+
 // MakeFence returns the mark that no history of span from before the rebuild epoch contains.
 func MakeFence(span keys.Span, epoch uint64) *pb.Mark {
 	return &pb.Mark{StartKey: span.Start, EndKey: span.End, Epoch: GetRebuildEpoch(epoch)}

@@ -1,0 +1,284 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/packed"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+const (
+	// The memtables are charged to the cache.
+	builderMemTableSize = 32 << 20
+	builderCacheSize    = 4 * builderMemTableSize
+	// A store that refuses a rebuilt replica is asked again, because it may be busy, registering its boot or behind a split.
+	installRetryInterval   = 100 * time.Millisecond
+	maxInstallFailureCount = 150
+)
+
+// ErrUnusableSource means that the source of a rebuild is absent or damaged, or does not cover the span.
+var ErrUnusableSource = errors.New("the source of the rebuild is unusable")
+
+// RangeBuilder computes the records of a rebuilt range in a temporary Pebble instance. Its caller passes a base, with
+// BeginBase and PutRecord, and then the later commands and splits in log order. The base may be wider than the range.
+type RangeBuilder struct {
+	ctx    context.Context
+	store  *Store
+	name   string
+	engine *engine
+	// target is the span of the rebuilt range, and span that of the source so far.
+	target, span keys.Span
+	machine      statemachine.Machine
+	// tables holds the base until the first command or split.
+	tables *tableWriter
+	batch  *pebble.Batch
+}
+
+// RebuildRange builds a range from what load passes to the builder, and returns once every replica in record is durable.
+// The generation of the descriptor is the range's epoch. A repeated call must load the same state.
+func (s *Store) RebuildRange(ctx context.Context, record *pb.RangeRecord, progress uint64, load func(*RangeBuilder) error,
+) (_ *pb.RebuildResponse, err error) {
+	if err := s.beginUse(); err != nil {
+		return nil, err
+	}
+	defer s.endUse()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	if err := s.checkFence(record.Range); err != nil {
+		return nil, err
+	}
+	b, err := s.openBuilder(ctx, getSpan(record.Range))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, b.closeBuilder()) }()
+	if err := load(b); err != nil {
+		return nil, err
+	}
+	if err := b.narrowToTarget(); err != nil {
+		return nil, err
+	}
+	response, err := b.measureRecords()
+	if err != nil {
+		return nil, err
+	}
+	applied := newInitialAppliedRecord(b.machine.EncodeState(), response.Size)
+	// Without boots and eras, the range serves only after ResumeRange.
+	applied.History, applied.Progress = &pb.History{Epoch: record.Range.Generation}, progress
+	var installs sync.WaitGroup
+	failures := make([]error, len(record.Range.Replicas))
+	for index, listed := range record.Range.Replicas {
+		header := &pb.SnapshotHeader{Record: record, Applied: applied, ReplicaId: listed.ReplicaId, SenderTerm: initialTerm, OnlyIfMissing: true}
+		installs.Go(func() { failures[index] = b.installReplica(listed, header) })
+	}
+	installs.Wait()
+	response.Range = record.Range
+	return response, errors.Join(s.checkFence(record.Range), errors.Join(failures...))
+}
+
+func (s *Store) checkFence(descriptor *pb.RangeDescriptor) error {
+	if fence := s.fenced.findFence(descriptor); fence != nil {
+		return object.NewError(object.Conflict, "range %x has been fenced by the recovery with epoch %x", descriptor.RangeId, fence.Epoch)
+	}
+	return nil
+}
+
+func (s *Store) openBuilder(ctx context.Context, target keys.Span) (b *RangeBuilder, err error) {
+	options := &pebble.Options{FS: s.engine.fs, Logger: s.engine.options.Logger, FormatMajorVersion: pebbleFormat, DisableWAL: true,
+		CacheSize: builderCacheSize, MemTableSize: builderMemTableSize, L0StopWritesThreshold: s.engine.options.L0StopWritesThreshold,
+		// The read that meets damage fails.
+		EventListener: &pebble.EventListener{BackgroundError: s.engine.options.EventListener.BackgroundError, DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	}
+	b = &RangeBuilder{ctx: ctx, store: s, name: fmt.Sprintf("%016x", s.newID()), target: target,
+		engine: &engine{options: options, fs: s.engine.fs, directory: s.engine.directory}}
+	if b.engine.db, err = pebble.Open(b.engine.getPath(snapshotDirectory, b.name), options); err != nil {
+		return nil, fmt.Errorf("open a temporary database: %w", err)
+	}
+	b.batch = b.engine.db.NewIndexedBatch()
+	return b, nil
+}
+
+func (b *RangeBuilder) closeBuilder() error {
+	if b.tables != nil {
+		b.tables.removeFiles()
+	}
+	return errors.Join(b.batch.Close(), b.engine.db.Close(), b.engine.fs.RemoveAll(b.engine.getPath(snapshotDirectory, b.name)))
+}
+
+// BeginBase takes the span and the range state of the base.
+func (b *RangeBuilder) BeginBase(span keys.Span, machineState []byte) error {
+	b.tables = newTableWriter(b.engine, b.name, getColumnBounds(span))
+	return b.resetMachine(span, machineState)
+}
+
+// PutRecord adds a record of the base. Keys must ascend.
+func (b *RangeBuilder) PutRecord(key, value []byte) error {
+	if err := b.ctx.Err(); err != nil {
+		return err
+	}
+	return b.tables.putRecord(key, value)
+}
+
+func (b *RangeBuilder) resetMachine(span keys.Span, machineState []byte) (err error) {
+	if !span.Contains(b.target.Start) || bytes.Compare(b.target.End, span.End) > 0 {
+		return fmt.Errorf("%w: it has the keys from %v to %v, expected %v to %v", ErrUnusableSource, span.Start, span.End, b.target.Start, b.target.End)
+	}
+	b.span = span
+	b.machine, err = b.store.options.NewMachine(span, machineState)
+	return err
+}
+
+// ingestBase does nothing after the first call.
+func (b *RangeBuilder) ingestBase() error {
+	tables := b.tables
+	if tables == nil {
+		return b.ctx.Err()
+	}
+	b.tables = nil
+	defer tables.removeFiles()
+	if err := tables.finishBounds(); err != nil {
+		return err
+	}
+	return tables.ingestTables()
+}
+
+// ApplyCommands applies the commands of one log entry: keys and commands, each with a varint length.
+func (b *RangeBuilder) ApplyCommands(commands []byte) error {
+	if err := b.ingestBase(); err != nil || len(commands) == 0 {
+		return err
+	}
+	for input := (packed.Decoder{Data: commands}); len(input.Data) > 0; {
+		key, command := input.ReadField(), input.ReadField()
+		if input.IsMalformed {
+			return fmt.Errorf("%w: a log entry is malformed", ErrUnusableSource)
+		}
+		if b.span.Contains(key) {
+			if _, err := b.machine.Apply(b.batch, key, command, false); err != nil {
+				return err
+			}
+		}
+	}
+	if err := b.machine.FinishEntry(b.batch); err != nil || b.batch.Len() < maxApplyBatchSize {
+		return err
+	}
+	return b.commitBatch()
+}
+
+func (b *RangeBuilder) commitBatch() error {
+	err := errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close())
+	b.batch = b.engine.db.NewIndexedBatch()
+	return errors.Join(err, b.machine.OptimizeRecords(b.engine.db))
+}
+
+// ApplySplit continues with the side of a split that has the rebuilt range.
+func (b *RangeBuilder) ApplySplit(splitKey keys.RangeKey) error {
+	if err := b.ingestBase(); err != nil {
+		return err
+	}
+	if err := b.machine.Split(b.batch, splitKey); err != nil {
+		return err
+	}
+	side := keys.Span{Start: b.span.Start, End: splitKey}
+	if !side.Contains(b.target.Start) {
+		side = keys.Span{Start: splitKey, End: b.span.End}
+	}
+	if err := b.resetMachine(side, b.machine.EncodeState()); err != nil {
+		return err
+	}
+	return b.commitBatch()
+}
+
+// narrowToTarget splits like a range, because records of any key can be pending under the first one.
+func (b *RangeBuilder) narrowToTarget() error {
+	if err := b.ingestBase(); err != nil {
+		return err
+	}
+	for _, bound := range [...]keys.RangeKey{b.target.Start, b.target.End} {
+		if isValidSplitKey(b.span, bound) {
+			if err := b.ApplySplit(bound); err != nil {
+				return err
+			}
+		}
+	}
+	return b.commitBatch()
+}
+
+// LoadFencedReplica passes the records and the whole log of one of the store's fenced replicas to the builder.
+func (b *RangeBuilder) LoadFencedReplica(rangeID uint64) error {
+	s := b.store
+	s.installMutex.Lock()
+	fenced := s.fenced.findReplica(rangeID)
+	if fenced == nil || fenced.Applied.IsDamaged {
+		s.installMutex.Unlock()
+		return fmt.Errorf("%w: store %x has no intact fenced replica of range %x", ErrUnusableSource, s.storeID, rangeID)
+	}
+	bounds, prefixSize := getFencedBounds(fenced)
+	logBounds := pebble.KeyRange{Start: makeEntryKey(rangeID, 0), End: makeEntryKey(rangeID, math.MaxUint64)}
+	view := s.db.NewEventuallyFileOnlySnapshot(append([]pebble.KeyRange{logBounds}, bounds...))
+	s.installMutex.Unlock()
+	defer view.Close()
+
+	err := b.BeginBase(getSpan(fenced.Range), fenced.Applied.MachineState)
+	if err == nil {
+		err = scanBounds(view, bounds, func(key, value []byte) error { return b.PutRecord(key[prefixSize:], value) })
+	}
+	if err == nil {
+		err = visitUnappliedEntries(view, fenced, func(effect entryEffect) error {
+			if !b.span.Contains(fenced.Range.StartKey) {
+				return nil // The rebuilt range is on the right side of an earlier split.
+			} else if effect.splitKey != nil {
+				return b.ApplySplit(effect.splitKey)
+			}
+			return b.ApplyCommands(effect.commands)
+		})
+	}
+	if isCorruption(err) {
+		return fmt.Errorf("%w: %w", ErrUnusableSource, err)
+	}
+	return err
+}
+
+func (b *RangeBuilder) measureRecords() (*pb.RebuildResponse, error) {
+	response := &pb.RebuildResponse{}
+	return response, scanBounds(b.engine.db, getColumnBounds(b.target), func(key, value []byte) error {
+		response.RecordCount++
+		if keys.Column(key[0]) == keys.ColumnVersion {
+			response.VersionCount++
+		}
+		if !keys.Column(key[0]).IsTransient() {
+			response.Size += int64(len(key) + len(value))
+		}
+		return b.ctx.Err()
+	})
+}
+
+// installReplica sends the records as a snapshot without a rate limit.
+func (b *RangeBuilder) installReplica(listed *pb.ReplicaDescriptor, header *pb.SnapshotHeader) error {
+	for failureCount := 0; ; {
+		_, err := b.store.streamSnapshot(b.ctx, listed, header, b.engine.db, math.MaxInt64)
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, object.SlowDown) {
+			failureCount++
+		}
+		if failureCount == maxInstallFailureCount || errors.Is(err, rpc.ErrUnreachable) || b.store.IsFenced(header.Record.Range) ||
+			clock.WaitForDuration(b.ctx, installRetryInterval) != nil {
+			return object.NewError(object.ServiceUnavailable, "install range %x on %s: %v", header.Record.Range.RangeId, listed.Address, err)
+		}
+	}
+}
