@@ -147,9 +147,13 @@ func (k *Keeper) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb
 	if clusterID := k.options.Disks.GetClusterID(); clusterID == 0 || clusterID != request.ClusterId {
 		return nil, object.NewError(object.Conflict, "the node's disks have the cluster ID %016x, expected %016x", clusterID, request.ClusterId)
 	}
+	if k.options.GetKey() == nil {
+		return nil, object.NewError(object.ServiceUnavailable, "the node has no cluster key to seal the fences with")
+	}
 	k.mutex.Lock()
 	response, isStored := k.table.StoreFences(request)
 	if isStored {
+		k.loadedEncoding = namesSealed // A fence proves cluster version 3, which no controller may be left to announce.
 		for _, fence := range request.Fences {
 			k.unwritten[[2]string{string(fence.StartKey), string(fence.EndKey)}] = fence
 		}
