@@ -136,7 +136,7 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 		node.controller.proposeObject, node.controller.queryObject = c.proposeObject, c.queryObject
 		node.controller.querySystem = c.querySystem
 		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }
-		node.controller.newVolumePlanner = func(volumeplanner.Cluster) volumePlanner { return emptyVolumePlanner{} }
+		node.controller.newVolumePlanner = func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner { return emptyVolumePlanner{} }
 		c.nodes = append(c.nodes, node)
 	}
 	for _, node := range c.nodes {

@@ -74,7 +74,7 @@ type Controller struct {
 	changeRange      func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error
 	announceContacts func(context.Context, *pb.NodeReport, *pb.Contacts)
 	checkWitness     func(ctx context.Context, address string) error
-	newVolumePlanner func(volumeplanner.Cluster) volumePlanner
+	newVolumePlanner func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner
 
 	leadershipChanged chan struct{}
 	current           atomic.Pointer[term]
@@ -91,10 +91,10 @@ func New(options Options) *Controller {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)
 			return err
 		},
-		newVolumePlanner: func(cluster volumeplanner.Cluster) volumePlanner {
+		newVolumePlanner: func(cluster volumeplanner.Cluster, recovery *pb.ClusterRecovery) volumePlanner {
 			return volumeplanner.New(volumeplanner.Options{
 				Cluster: cluster, Metadata: options.Metadata.RequireMajority(), Client: options.Client,
-				Clock: options.Clock, Logger: options.Logger,
+				Clock: options.Clock, Logger: options.Logger, Recovery: recovery,
 			})
 		},
 		leadershipChanged: make(chan struct{}, 1),

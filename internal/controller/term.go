@@ -107,7 +107,7 @@ func (t *term) loadState() error {
 	if err != nil {
 		return err
 	}
-	t.volumes = t.newVolumePlanner(t)
+	t.volumes = t.newVolumePlanner(t, result.State.Recovery)
 	if !result.State.Recovery.GetAreBucketsUnreconciled() {
 		t.resumeBucketChanges(pendingChanges)
 	}

@@ -456,6 +456,77 @@ func (x *ComparedBoot) GetBootId() uint64 {
 	return 0
 }
 
+// AdoptMemberRequest offers a member of the receiving node to the record of its volume, which a recovery may have lost or
+// set back. From cluster version 3.
+type AdoptMemberRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Member       *MemberID              `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	OfflineSlots uint64                 `protobuf:"varint,2,opt,name=offline_slots,json=offlineSlots,proto3" json:"offline_slots,omitempty"`
+	// For a lost record, whose members show only the number of data shards: the redundancy of new volumes.
+	CopyCount     uint32 `protobuf:"varint,3,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	ParityCount   uint32 `protobuf:"varint,4,opt,name=parity_count,json=parityCount,proto3" json:"parity_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptMemberRequest) Reset() {
+	*x = AdoptMemberRequest{}
+	mi := &file_repair_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptMemberRequest) ProtoMessage() {}
+
+func (x *AdoptMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptMemberRequest.ProtoReflect.Descriptor instead.
+func (*AdoptMemberRequest) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AdoptMemberRequest) GetMember() *MemberID {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *AdoptMemberRequest) GetOfflineSlots() uint64 {
+	if x != nil {
+		return x.OfflineSlots
+	}
+	return 0
+}
+
+func (x *AdoptMemberRequest) GetCopyCount() uint32 {
+	if x != nil {
+		return x.CopyCount
+	}
+	return 0
+}
+
+func (x *AdoptMemberRequest) GetParityCount() uint32 {
+	if x != nil {
+		return x.ParityCount
+	}
+	return 0
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -497,7 +568,13 @@ const file_repair_proto_rawDesc = "" +
 	"\tuptime_us\x18? \x01(\x03R\buptimeUs\"@\n" +
 	"\fComparedBoot\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootIdB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xa9\x01\n" +
+	"\x12AdoptMemberRequest\x12,\n" +
+	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12#\n" +
+	"\roffline_slots\x18\x02 \x01(\x04R\fofflineSlots\x12\x1d\n" +
+	"\n" +
+	"copy_count\x18\x03 \x01(\rR\tcopyCount\x12!\n" +
+	"\fparity_count\x18\x04 \x01(\rR\vparityCountB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once
@@ -511,24 +588,26 @@ func file_repair_proto_rawDescGZIP() []byte {
 	return file_repair_proto_rawDescData
 }
 
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_repair_proto_goTypes = []any{
 	(*RepairMemberRequest)(nil),   // 0: rangestore.RepairMemberRequest
 	(*SweepVolumeRequest)(nil),    // 1: rangestore.SweepVolumeRequest
 	(*ReencodeVolumeRequest)(nil), // 2: rangestore.ReencodeVolumeRequest
 	(*VolumeTaskResult)(nil),      // 3: rangestore.VolumeTaskResult
 	(*ComparedBoot)(nil),          // 4: rangestore.ComparedBoot
-	(*MemberID)(nil),              // 5: rangestore.MemberID
-	(*Volume)(nil),                // 6: rangestore.Volume
+	(*AdoptMemberRequest)(nil),    // 5: rangestore.AdoptMemberRequest
+	(*MemberID)(nil),              // 6: rangestore.MemberID
+	(*Volume)(nil),                // 7: rangestore.Volume
 }
 var file_repair_proto_depIdxs = []int32{
-	5, // 0: rangestore.RepairMemberRequest.target:type_name -> rangestore.MemberID
-	6, // 1: rangestore.VolumeTaskResult.volume:type_name -> rangestore.Volume
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 0: rangestore.RepairMemberRequest.target:type_name -> rangestore.MemberID
+	7, // 1: rangestore.VolumeTaskResult.volume:type_name -> rangestore.Volume
+	6, // 2: rangestore.AdoptMemberRequest.member:type_name -> rangestore.MemberID
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -543,7 +622,7 @@ func file_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

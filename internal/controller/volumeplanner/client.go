@@ -33,6 +33,7 @@ type storageClient interface {
 	RepairMember(ctx context.Context, address string, request *pb.RepairMemberRequest) (*pb.VolumeTaskResult, error)
 	SweepVolume(ctx context.Context, address string, request *pb.SweepVolumeRequest) (*pb.VolumeTaskResult, error)
 	DropStaleMember(ctx context.Context, address string, member *pb.MemberID) (*pb.VolumeTaskResult, error)
+	AdoptMember(ctx context.Context, address string, request *pb.AdoptMemberRequest) (*pb.VolumeTaskResult, error)
 	ReencodeVolume(ctx context.Context, address string, request *pb.ReencodeVolumeRequest) (*pb.VolumeTaskResult, error)
 }
 
@@ -75,4 +76,8 @@ func (c rpcStorageClient) DropStaleMember(ctx context.Context, address string, m
 
 func (c rpcStorageClient) ReencodeVolume(ctx context.Context, address string, request *pb.ReencodeVolumeRequest) (*pb.VolumeTaskResult, error) {
 	return repair.ReencodeVolume.Call(ctx, c.client, address, request)
+}
+
+func (c rpcStorageClient) AdoptMember(ctx context.Context, address string, request *pb.AdoptMemberRequest) (*pb.VolumeTaskResult, error) {
+	return repair.AdoptMember.Call(ctx, c.client, address, request)
 }

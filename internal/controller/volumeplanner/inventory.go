@@ -143,7 +143,13 @@ func (p *Planner) recordComparison(ctx context.Context, d *disk, bootID uint64) 
 
 // inspectDisk finds out whether the members of d must be compared, and which are missing or stale.
 func (p *Planner) inspectDisk(ctx context.Context, d *disk, bootID uint64) error {
-	compared, err := p.storage.ExchangeComparedBoot(ctx, d.node.address, &pb.ComparedBoot{DiskId: d.id})
+	exchanged := &pb.ComparedBoot{DiskId: d.id}
+	p.runLocked(func() {
+		if p.distrustsComparisons() && d.inspection == inspectionPending {
+			exchanged.BootId = withdrawnBootID
+		}
+	})
+	compared, err := p.storage.ExchangeComparedBoot(ctx, d.node.address, exchanged)
 	if err != nil {
 		return err
 	}
@@ -161,10 +167,10 @@ func (p *Planner) inspectDisk(ctx context.Context, d *disk, bootID uint64) error
 		p.runLocked(func() {
 			for _, member := range page.Members {
 				delete(unlisted, member.VolumeId)
-				if v := p.volumes[member.VolumeId]; v != nil && slices.Contains(v.disks, d) {
+				if v := p.volumes[member.VolumeId]; v != nil && v.hasMember(d, member) {
 					v.memberSize = member.StoredBytes
 				} else {
-					p.addStaleMember(d, member.VolumeId)
+					p.addUnrecordedMember(d, member.VolumeId)
 				}
 			}
 		})
@@ -209,6 +215,7 @@ func (p *Planner) addStaleMember(d *disk, volumeID uint64) {
 func (p *Planner) removeStaleMember(key memberKey) {
 	delete(p.isStale, key)
 	delete(p.keptMembers, key)
+	p.removeCandidate(key)
 }
 
 // dispatchStaleMembers rotates through the stale members, and has the nodes drop or seal them.
@@ -220,13 +227,17 @@ func (p *Planner) dispatchStaleMembers() {
 		isNamed := v != nil && slices.Contains(v.disks, d)
 		isReportedOpen := slices.Contains(d.report.GetOpenVolumeIds(), member.volumeID)
 		isGone := d.condition == conditionLost || d.condition != conditionOnline && d.node.state == pb.NodeState_NODE_STATE_DECOMMISSIONED
+		isCandidate := slices.Contains(p.candidates[member.volumeID], d)
 		isUnchecked := slices.Contains(p.uncheckedDisks[v], d)
 		switch {
+		case d.condition == conditionOnline && isCandidate:
+			p.dispatchCandidate(d, v, member)
 		case !isUnchecked && (isGone || isNamed && (!v.isSealed || !isReportedOpen)):
 			p.removeStaleMember(member.memberKey)
 		case isGone && p.now >= member.dueAt && !v.isBusy:
 			p.startRelease(v, member)
 		case p.now < member.dueAt, d.condition != conditionOnline, d.node.isSaturated(),
+			p.recovery.GetVolumeEpoch() != 0 && d.isAwaitingInspection(),
 			open != nil && open.record == nil,
 			v != nil && (v.isBusy || v.isDegraded && (!isNamed || isUnchecked) && !p.needsUncheckedMember(v, d)):
 			p.staleMembers = append(p.staleMembers, member)

@@ -33,6 +33,8 @@ type Options struct {
 	Client   *rpc.Client
 	Clock    clock.Clock
 	Logger   *slog.Logger
+	// Recovery is the state at the start of the term, or nil. The recovery of a volume range ends the term.
+	Recovery *pb.ClusterRecovery
 }
 
 // Planner manages the volumes for one controller term. Its methods call Options.Cluster, so their
@@ -67,6 +69,7 @@ type Planner struct {
 	rebalancer
 	spreader
 	reencoder
+	adopter
 }
 
 // New returns a Planner that is idle until Run.
@@ -92,6 +95,7 @@ func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 		scheduler: scheduler{
 			blockingCauses: map[*volume]string{}, skippedChunks: map[*volume]skippedChunks{}, sweepCancels: map[*volume]context.CancelFunc{},
 		},
+		adopter:    adopter{recovery: options.Recovery, candidates: map[uint64][]*disk{}},
 		rebalancer: rebalancer{moves: map[*volume]move{}},
 		reencoder:  reencoder{copiedVolumes: map[*volume]*reencoding{}},
 	}

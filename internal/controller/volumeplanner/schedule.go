@@ -133,7 +133,7 @@ func (p *Planner) planAction(v *volume) action {
 // listRepairs returns the heals, replacements and moves that v needs now, cheapest first.
 func (p *Planner) listRepairs(v *volume) []action {
 	online := v.getSlotsIn(conditionOnline)
-	if !v.isSealed || online == 0 || v.getSlotsIn(conditionUnknown) != 0 {
+	if !v.isSealed || online == 0 || v.getSlotsIn(conditionUnknown) != 0 || p.awaitsAdoption(v.id) {
 		return nil
 	}
 	spareCount := online.GetCount() - int(v.dataCount)

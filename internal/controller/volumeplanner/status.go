@@ -18,7 +18,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 	status := &pb.VolumeStatus{MemberCounts: map[string]uint64{}}
 	p.runLocked(func() {
 		status.IsLoaded, status.QuarantinedBytes = p.isLoaded, p.quarantinedBytes
-		status.LastVolumeId = p.nextVolumeID - 1
+		status.LastVolumeId, status.AreMembersAdopted = p.nextVolumeID-1, p.distrustsComparisons() && p.areMembersAdopted()
 		status.VolumeCount = uint64(len(p.volumes) - p.tombstoneCount)
 		status.DegradedCount, status.UnavailableCount = uint64(p.degradedCount+p.misplacedCount), uint64(p.unavailableCount)
 		status.MisplacedCount, status.ErasureCodeProblem = uint64(p.misplacedCount), p.describeCodeProblem()

@@ -111,6 +111,11 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 	if record.Generation <= v.generation {
 		return v
 	}
+	if v.generation != 0 && len(v.disks) == 0 && len(record.Members) > 0 {
+		// An adoption has replaced the tombstone.
+		v.dataCount, v.reencodingUptime = uint8(record.Code.GetDataCount()), record.ReencodingUptimeUs
+		p.tombstoneCount--
+	}
 	if v.isSwept && !record.IsSwept || object.IsArchiveVolume(v.id) && !v.isSealed && record.IsSealed {
 		v.sweepAt = 0
 	}
@@ -129,6 +134,8 @@ func (p *Planner) applyRecord(record *pb.Volume) *volume {
 	}
 	for slot, member := range record.Members {
 		if member.GetDiskId() == 0 {
+			p.removeMember(v, slot)
+			v.disks[slot] = nil
 			continue
 		}
 		if d := p.getOrAddDisk(member.DiskId, member.Address); d != v.disks[slot] {

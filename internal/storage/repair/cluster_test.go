@@ -150,6 +150,8 @@ type cluster struct {
 	nodes       []*storageNode
 	// repairRequestCount counts the RepairMember requests of the test and its planners.
 	repairRequestCount atomic.Int64
+	// recovery is for the next planner.
+	recovery *pb.ClusterRecovery
 
 	// nodeMutex guards the nodes against a planner's reads, and unreachable against the workers'.
 	nodeMutex sync.Mutex

@@ -52,6 +52,9 @@
 // disk of a repair still has a member of another slot, that member is dropped once the members that answer have or can rebuild
 // its intact shards.
 //
+// Once a volume range has been recovered, such a member is first offered to its record. It takes its slot if that has no member
+// that answers. A lost record is rebuilt: the ratio of chunk size to shard size gives the number of data shards.
+//
 // # Sweeping
 //
 // Crashed gateways and abandoned writes leave chunks that nothing references. Once --commit-floor has passed a chunk, one

@@ -110,7 +110,9 @@ func (v *hiddenNodeView) ListStorageNodes() []*pb.NodeStatus {
 }
 
 func (c *cluster) startPlanner(view volumeplanner.Cluster) (planner *volumeplanner.Planner, stop func()) {
-	planner = volumeplanner.New(volumeplanner.Options{Cluster: view, Metadata: c.metadata, Client: c.client, Clock: &clock.Local{}, Logger: discardLogger})
+	planner = volumeplanner.New(volumeplanner.Options{
+		Cluster: view, Metadata: c.metadata, Client: c.client, Clock: &clock.Local{}, Logger: discardLogger, Recovery: c.recovery,
+	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { planner.Run(ctx) })

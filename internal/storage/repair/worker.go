@@ -26,6 +26,8 @@ var (
 	ExchangeComparedBoot = rpc.NewMethod[pb.ComparedBoot, pb.ComparedBoot](143, rpc.LaneBackground)
 	// ReencodeVolume requires clusterversion.Third.
 	ReencodeVolume = rpc.NewMethod[pb.ReencodeVolumeRequest, pb.VolumeTaskResult](144, rpc.LaneBackground)
+	// AdoptMember requires clusterversion.Third.
+	AdoptMember = rpc.NewMethod[pb.AdoptMemberRequest, pb.VolumeTaskResult](145, rpc.LaneBackground)
 )
 
 // maxBufferedSize bounds the chunk bytes that all repairs of a node have in progress.
@@ -94,6 +96,7 @@ func New(options Options) *Worker {
 	SweepVolume.Handle(options.Server, bindToLifetime(w, w.sweepVolume))
 	DropStaleMember.Handle(options.Server, bindToLifetime(w, w.dropStaleMember))
 	ReencodeVolume.Handle(options.Server, bindToLifetime(w, w.reencodeVolume))
+	AdoptMember.Handle(options.Server, bindToLifetime(w, w.adoptMember))
 	ExchangeComparedBoot.Handle(options.Server, w.exchangeComparedBoot)
 	return w
 }
