@@ -70,3 +70,13 @@ func TestContextKeepsTheGrantOfEachBucket(t *testing.T) {
 		require.Equal(t, expectedID, grant.BucketID)
 	}
 }
+
+func TestRecoveryDropsTheCachedBuckets(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	_, err := g.resolveBucket(t.Context(), testBucket)
+	require.NoError(t, err)
+	delete(cluster.buckets, testBucket)
+	g.GetCachedTenant(t.Context(), "other", 1<<32)
+	_, err = g.resolveBucket(t.Context(), testBucket)
+	require.ErrorIs(t, err, object.NoSuchBucket)
+}
