@@ -28,7 +28,7 @@ func (r *reader) checkFloor(writeID object.WriteID) error {
 	if r.isBehindFloor(writeID) {
 		return object.NewError(object.ServiceUnavailable, "the write began at uptime %d µs, before the commit floor at %d µs", writeID.GetStartUptime(), r.state.FloorUptimeUs)
 	}
-	return nil
+	return r.checkReconciled() // A recovered floor may be too low.
 }
 
 func (t *transaction) advanceFloor(lag int64) error {

@@ -103,7 +103,7 @@ func (t *transaction) tryCommitNewPart(command []byte) (isApplied bool) {
 	isDecoded := timeFields.isExhausted() && operationFields.isExhausted() && partFields.isExhausted() &&
 		checksumFields.isExhausted() && volumeIDs.isExhausted() &&
 		uint32(part.Encryption) <= uint32(pb.PartEncryption_PART_ENCRYPTION_CLUSTER_KEY)
-	if !isDecoded || validatePart(&part) != nil || len(uploadID) != object.IDSize || t.isBehindFloor(object.WriteID(part.WriteId)) {
+	if !isDecoded || validatePart(&part) != nil || len(uploadID) != object.IDSize || t.checkFloor(object.WriteID(part.WriteId)) != nil {
 		return false
 	}
 	upload := t.getOpenUpload(identifier(uploadID))

@@ -440,3 +440,8 @@ func (s *simulator) DropStaleMember(_ context.Context, address string, member *p
 		return &pb.VolumeTaskResult{Volume: record}, nil
 	})
 }
+
+// AdoptMember is tested on real disks, in package repair.
+func (*simulator) AdoptMember(context.Context, string, *pb.AdoptMemberRequest) (*pb.VolumeTaskResult, error) {
+	panic("no volume range was recovered")
+}
