@@ -534,48 +534,11 @@ func (x *StoreSurvey) GetReplicas() []*SurvivingReplica {
 	return nil
 }
 
-// ArchiveChain names the blobs that hold one state of a span.
-type ArchiveChain struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ArchiveChain) Reset() {
-	*x = ArchiveChain{}
-	mi := &file_rebuild_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ArchiveChain) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ArchiveChain) ProtoMessage() {}
-
-func (x *ArchiveChain) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ArchiveChain.ProtoReflect.Descriptor instead.
-func (*ArchiveChain) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{7}
-}
-
-// RebuildSource is a chain of the archive, or a fenced replica.
+// RebuildSource is a position in the archive, or a fenced replica.
 type RebuildSource struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Chain *ArchiveChain          `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	// The store of the replica, which must execute the RebuildRequest. Any metadata node can rebuild from a chain.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *ArchivePosition       `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The store of the replica, which must execute the RebuildRequest. Any metadata node can rebuild from the archive.
 	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	StoreId       uint64 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	RangeId       uint64 `protobuf:"fixed64,4,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
@@ -585,7 +548,7 @@ type RebuildSource struct {
 
 func (x *RebuildSource) Reset() {
 	*x = RebuildSource{}
-	mi := &file_rebuild_proto_msgTypes[8]
+	mi := &file_rebuild_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +560,7 @@ func (x *RebuildSource) String() string {
 func (*RebuildSource) ProtoMessage() {}
 
 func (x *RebuildSource) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[8]
+	mi := &file_rebuild_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,12 +573,12 @@ func (x *RebuildSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSource.ProtoReflect.Descriptor instead.
 func (*RebuildSource) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{8}
+	return file_rebuild_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *RebuildSource) GetChain() *ArchiveChain {
+func (x *RebuildSource) GetPosition() *ArchivePosition {
 	if x != nil {
-		return x.Chain
+		return x.Position
 	}
 	return nil
 }
@@ -643,22 +606,20 @@ func (x *RebuildSource) GetRangeId() uint64 {
 
 type PlanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At least one storage node; the others are discovered.
+	// All storage nodes that are not decommissioned.
 	StorageAddresses []string `protobuf:"bytes,1,rep,name=storage_addresses,json=storageAddresses,proto3" json:"storage_addresses,omitempty"`
 	// The spans to cover; only the keys are set.
 	Spans  []*Mark        `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	Stores []*StoreSurvey `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
-	// The progress that the storage nodes have witnessed.
-	Marks []*Mark `protobuf:"bytes,4,rep,name=marks,proto3" json:"marks,omitempty"`
 	// Sources that RebuildRange has found unreadable.
-	FailedSources []*RebuildSource `protobuf:"bytes,5,rep,name=failed_sources,json=failedSources,proto3" json:"failed_sources,omitempty"`
+	FailedSources []*RebuildSource `protobuf:"bytes,4,rep,name=failed_sources,json=failedSources,proto3" json:"failed_sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_rebuild_proto_msgTypes[9]
+	mi := &file_rebuild_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +631,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[9]
+	mi := &file_rebuild_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +644,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{9}
+	return file_rebuild_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanRequest) GetStorageAddresses() []string {
@@ -703,13 +664,6 @@ func (x *PlanRequest) GetSpans() []*Mark {
 func (x *PlanRequest) GetStores() []*StoreSurvey {
 	if x != nil {
 		return x.Stores
-	}
-	return nil
-}
-
-func (x *PlanRequest) GetMarks() []*Mark {
-	if x != nil {
-		return x.Marks
 	}
 	return nil
 }
@@ -743,7 +697,7 @@ type RangePlan struct {
 
 func (x *RangePlan) Reset() {
 	*x = RangePlan{}
-	mi := &file_rebuild_proto_msgTypes[10]
+	mi := &file_rebuild_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +709,7 @@ func (x *RangePlan) String() string {
 func (*RangePlan) ProtoMessage() {}
 
 func (x *RangePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[10]
+	mi := &file_rebuild_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +722,7 @@ func (x *RangePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangePlan.ProtoReflect.Descriptor instead.
 func (*RangePlan) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{10}
+	return file_rebuild_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangePlan) GetStartKey() []byte {
@@ -839,7 +793,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_rebuild_proto_msgTypes[11]
+	mi := &file_rebuild_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +805,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[11]
+	mi := &file_rebuild_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +818,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{11}
+	return file_rebuild_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlanResponse) GetRanges() []*RangePlan {
@@ -895,7 +849,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_rebuild_proto_msgTypes[12]
+	mi := &file_rebuild_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +861,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[12]
+	mi := &file_rebuild_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +874,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{12}
+	return file_rebuild_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RebuildRequest) GetClusterId() uint64 {
@@ -972,7 +926,7 @@ type RebuildResponse struct {
 
 func (x *RebuildResponse) Reset() {
 	*x = RebuildResponse{}
-	mi := &file_rebuild_proto_msgTypes[13]
+	mi := &file_rebuild_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +938,7 @@ func (x *RebuildResponse) String() string {
 func (*RebuildResponse) ProtoMessage() {}
 
 func (x *RebuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rebuild_proto_msgTypes[13]
+	mi := &file_rebuild_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +951,7 @@ func (x *RebuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildResponse.ProtoReflect.Descriptor instead.
 func (*RebuildResponse) Descriptor() ([]byte, []int) {
-	return file_rebuild_proto_rawDescGZIP(), []int{13}
+	return file_rebuild_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RebuildResponse) GetRange() *RangeDescriptor {
@@ -1033,7 +987,7 @@ var File_rebuild_proto protoreflect.FileDescriptor
 const file_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"\rrebuild.proto\x12\n" +
-	"rangestore\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\rwitness.proto\"W\n" +
+	"rangestore\x1a\rarchive.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\rwitness.proto\"W\n" +
 	"\fFenceRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
@@ -1075,19 +1029,17 @@ const file_rebuild_proto_rawDesc = "" +
 	"\rhighest_epoch\x18\x03 \x01(\x04R\fhighestEpoch\x124\n" +
 	"\bobstacle\x18\x04 \x01(\x0e2\x18.rangestore.BootObstacleR\bobstacle\x121\n" +
 	"\areports\x18\x05 \x03(\v2\x17.rangestore.RangeReportR\areports\x128\n" +
-	"\breplicas\x18\x06 \x03(\v2\x1c.rangestore.SurvivingReplicaR\breplicas\"\x0e\n" +
-	"\fArchiveChain\"\x8f\x01\n" +
-	"\rRebuildSource\x12.\n" +
-	"\x05chain\x18\x01 \x01(\v2\x18.rangestore.ArchiveChainR\x05chain\x12\x18\n" +
+	"\breplicas\x18\x06 \x03(\v2\x1c.rangestore.SurvivingReplicaR\breplicas\"\x98\x01\n" +
+	"\rRebuildSource\x127\n" +
+	"\bposition\x18\x01 \x01(\v2\x1b.rangestore.ArchivePositionR\bposition\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x19\n" +
-	"\brange_id\x18\x04 \x01(\x06R\arangeId\"\xfd\x01\n" +
+	"\brange_id\x18\x04 \x01(\x06R\arangeId\"\xd5\x01\n" +
 	"\vPlanRequest\x12+\n" +
 	"\x11storage_addresses\x18\x01 \x03(\tR\x10storageAddresses\x12&\n" +
 	"\x05spans\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05spans\x12/\n" +
-	"\x06stores\x18\x03 \x03(\v2\x17.rangestore.StoreSurveyR\x06stores\x12&\n" +
-	"\x05marks\x18\x04 \x03(\v2\x10.rangestore.MarkR\x05marks\x12@\n" +
-	"\x0efailed_sources\x18\x05 \x03(\v2\x19.rangestore.RebuildSourceR\rfailedSources\"\x8e\x02\n" +
+	"\x06stores\x18\x03 \x03(\v2\x17.rangestore.StoreSurveyR\x06stores\x12@\n" +
+	"\x0efailed_sources\x18\x04 \x03(\v2\x19.rangestore.RebuildSourceR\rfailedSources\"\x8e\x02\n" +
 	"\tRangePlan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x121\n" +
@@ -1125,7 +1077,7 @@ func file_rebuild_proto_rawDescGZIP() []byte {
 	return file_rebuild_proto_rawDescData
 }
 
-var file_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rebuild_proto_goTypes = []any{
 	(*FenceRequest)(nil),         // 0: rangestore.FenceRequest
 	(*WitnessFenceResponse)(nil), // 1: rangestore.WitnessFenceResponse
@@ -1134,49 +1086,48 @@ var file_rebuild_proto_goTypes = []any{
 	(*SurvivingReplica)(nil),     // 4: rangestore.SurvivingReplica
 	(*UnappliedSplit)(nil),       // 5: rangestore.UnappliedSplit
 	(*StoreSurvey)(nil),          // 6: rangestore.StoreSurvey
-	(*ArchiveChain)(nil),         // 7: rangestore.ArchiveChain
-	(*RebuildSource)(nil),        // 8: rangestore.RebuildSource
-	(*PlanRequest)(nil),          // 9: rangestore.PlanRequest
-	(*RangePlan)(nil),            // 10: rangestore.RangePlan
-	(*PlanResponse)(nil),         // 11: rangestore.PlanResponse
-	(*RebuildRequest)(nil),       // 12: rangestore.RebuildRequest
-	(*RebuildResponse)(nil),      // 13: rangestore.RebuildResponse
-	(*Mark)(nil),                 // 14: rangestore.Mark
-	(*RangeDescriptor)(nil),      // 15: rangestore.RangeDescriptor
-	(*AppliedRecord)(nil),        // 16: rangestore.AppliedRecord
-	(*History)(nil),              // 17: rangestore.History
-	(*StoreIdentity)(nil),        // 18: rangestore.StoreIdentity
-	(BootObstacle)(0),            // 19: rangestore.BootObstacle
-	(*RangeReport)(nil),          // 20: rangestore.RangeReport
+	(*RebuildSource)(nil),        // 7: rangestore.RebuildSource
+	(*PlanRequest)(nil),          // 8: rangestore.PlanRequest
+	(*RangePlan)(nil),            // 9: rangestore.RangePlan
+	(*PlanResponse)(nil),         // 10: rangestore.PlanResponse
+	(*RebuildRequest)(nil),       // 11: rangestore.RebuildRequest
+	(*RebuildResponse)(nil),      // 12: rangestore.RebuildResponse
+	(*Mark)(nil),                 // 13: rangestore.Mark
+	(*RangeDescriptor)(nil),      // 14: rangestore.RangeDescriptor
+	(*AppliedRecord)(nil),        // 15: rangestore.AppliedRecord
+	(*History)(nil),              // 16: rangestore.History
+	(*StoreIdentity)(nil),        // 17: rangestore.StoreIdentity
+	(BootObstacle)(0),            // 18: rangestore.BootObstacle
+	(*RangeReport)(nil),          // 19: rangestore.RangeReport
+	(*ArchivePosition)(nil),      // 20: rangestore.ArchivePosition
 }
 var file_rebuild_proto_depIdxs = []int32{
-	14, // 0: rangestore.FenceRequest.fences:type_name -> rangestore.Mark
-	14, // 1: rangestore.WitnessFenceResponse.marks:type_name -> rangestore.Mark
-	14, // 2: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
-	15, // 3: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
-	16, // 4: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
-	15, // 5: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
-	17, // 6: rangestore.SurvivingReplica.history:type_name -> rangestore.History
+	13, // 0: rangestore.FenceRequest.fences:type_name -> rangestore.Mark
+	13, // 1: rangestore.WitnessFenceResponse.marks:type_name -> rangestore.Mark
+	13, // 2: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
+	14, // 3: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
+	15, // 4: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
+	14, // 5: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
+	16, // 6: rangestore.SurvivingReplica.history:type_name -> rangestore.History
 	5,  // 7: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
-	18, // 8: rangestore.StoreSurvey.identity:type_name -> rangestore.StoreIdentity
-	19, // 9: rangestore.StoreSurvey.obstacle:type_name -> rangestore.BootObstacle
-	20, // 10: rangestore.StoreSurvey.reports:type_name -> rangestore.RangeReport
+	17, // 8: rangestore.StoreSurvey.identity:type_name -> rangestore.StoreIdentity
+	18, // 9: rangestore.StoreSurvey.obstacle:type_name -> rangestore.BootObstacle
+	19, // 10: rangestore.StoreSurvey.reports:type_name -> rangestore.RangeReport
 	4,  // 11: rangestore.StoreSurvey.replicas:type_name -> rangestore.SurvivingReplica
-	7,  // 12: rangestore.RebuildSource.chain:type_name -> rangestore.ArchiveChain
-	14, // 13: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
+	20, // 12: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
+	13, // 13: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
 	6,  // 14: rangestore.PlanRequest.stores:type_name -> rangestore.StoreSurvey
-	14, // 15: rangestore.PlanRequest.marks:type_name -> rangestore.Mark
-	8,  // 16: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
-	8,  // 17: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
-	10, // 18: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
-	10, // 19: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
-	6,  // 20: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
-	15, // 21: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 15: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
+	7,  // 16: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
+	9,  // 17: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
+	9,  // 18: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
+	6,  // 19: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
+	14, // 20: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_rebuild_proto_init() }
@@ -1184,6 +1135,7 @@ func file_rebuild_proto_init() {
 	if File_rebuild_proto != nil {
 		return
 	}
+	file_archive_proto_init()
 	file_evidence_proto_init()
 	file_range_proto_init()
 	file_replica_proto_init()
@@ -1194,7 +1146,7 @@ func file_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rebuild_proto_rawDesc), len(file_rebuild_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -206,28 +206,12 @@ func (m *StoreSurvey) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ArchiveChain) CloneVT() *ArchiveChain {
-	if m == nil {
-		return (*ArchiveChain)(nil)
-	}
-	r := new(ArchiveChain)
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ArchiveChain) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *RebuildSource) CloneVT() *RebuildSource {
 	if m == nil {
 		return (*RebuildSource)(nil)
 	}
 	r := new(RebuildSource)
-	r.Chain = m.Chain.CloneVT()
+	r.Position = m.Position.CloneVT()
 	r.Address = m.Address
 	r.StoreId = m.StoreId
 	r.RangeId = m.RangeId
@@ -265,13 +249,6 @@ func (m *PlanRequest) CloneVT() *PlanRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Stores = tmpContainer
-	}
-	if rhs := m.Marks; rhs != nil {
-		tmpContainer := make([]*Mark, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Marks = tmpContainer
 	}
 	if rhs := m.FailedSources; rhs != nil {
 		tmpContainer := make([]*RebuildSource, len(rhs))
@@ -692,29 +669,13 @@ func (this *StoreSurvey) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *ArchiveChain) EqualVT(that *ArchiveChain) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ArchiveChain) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ArchiveChain)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *RebuildSource) EqualVT(that *RebuildSource) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if !this.Chain.EqualVT(that.Chain) {
+	if !this.Position.EqualVT(that.Position) {
 		return false
 	}
 	if this.Address != that.Address {
@@ -779,23 +740,6 @@ func (this *PlanRequest) EqualVT(that *PlanRequest) bool {
 			}
 			if q == nil {
 				q = &StoreSurvey{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Marks) != len(that.Marks) {
-		return false
-	}
-	for i, vx := range this.Marks {
-		vy := that.Marks[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Mark{}
-			}
-			if q == nil {
-				q = &Mark{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1470,39 +1414,6 @@ func (m *StoreSurvey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ArchiveChain) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ArchiveChain) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ArchiveChain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *RebuildSource) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1552,8 +1463,8 @@ func (m *RebuildSource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.Chain != nil {
-		size, err := m.Chain.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Position != nil {
+		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1598,18 +1509,6 @@ func (m *PlanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if len(m.FailedSources) > 0 {
 		for iNdEx := len(m.FailedSources) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.FailedSources[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x2a
-		}
-	}
-	if len(m.Marks) > 0 {
-		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Marks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -2113,24 +2012,14 @@ func (m *StoreSurvey) SizeVT() (n int) {
 	return n
 }
 
-func (m *ArchiveChain) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *RebuildSource) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Chain != nil {
-		l = m.Chain.SizeVT()
+	if m.Position != nil {
+		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Address)
@@ -2167,12 +2056,6 @@ func (m *PlanRequest) SizeVT() (n int) {
 	}
 	if len(m.Stores) > 0 {
 		for _, e := range m.Stores {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Marks) > 0 {
-		for _, e := range m.Marks {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3422,57 +3305,6 @@ func (m *StoreSurvey) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ArchiveChain) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ArchiveChain: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ArchiveChain: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *RebuildSource) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -3504,7 +3336,7 @@ func (m *RebuildSource) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chain", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Position", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3531,10 +3363,10 @@ func (m *RebuildSource) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Chain == nil {
-				m.Chain = &ArchiveChain{}
+			if m.Position == nil {
+				m.Position = &ArchivePosition{}
 			}
-			if err := m.Chain.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3742,40 +3574,6 @@ func (m *PlanRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Marks", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Marks = append(m.Marks, &Mark{})
-			if err := m.Marks[len(m.Marks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FailedSources", wireType)
 			}

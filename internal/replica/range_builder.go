@@ -25,8 +25,9 @@ const (
 	builderMemTableSize = 32 << 20
 	builderCacheSize    = 4 * builderMemTableSize
 	// A store that refuses a rebuilt replica is asked again, because it may be busy, registering its boot or behind a split.
-	installRetryInterval   = 100 * time.Millisecond
-	maxInstallFailureCount = 150
+	installRetryInterval       = 100 * time.Millisecond
+	maxRefusedInstallCount     = 150
+	maxUnreachableInstallCount = 3
 )
 
 // ErrUnusableSource means that the source of a rebuild is absent or damaged, or does not cover the span.
@@ -218,13 +219,13 @@ func (b *RangeBuilder) narrowToTarget() error {
 }
 
 // LoadFencedReplica passes the records and the whole log of one of the store's fenced replicas to the builder.
-func (b *RangeBuilder) LoadFencedReplica(rangeID uint64) error {
+func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID uint64) error {
 	s := b.store
 	s.installMutex.Lock()
 	fenced := s.fenced.findReplica(rangeID)
-	if fenced == nil || fenced.Applied.IsDamaged {
+	if storeID != s.storeID || fenced == nil || fenced.Applied.IsDamaged {
 		s.installMutex.Unlock()
-		return fmt.Errorf("%w: store %x has no intact fenced replica of range %x", ErrUnusableSource, s.storeID, rangeID)
+		return fmt.Errorf("%w: %s has no intact fenced replica of range %x in store %x", ErrUnusableSource, s.options.Address, rangeID, storeID)
 	}
 	bounds, prefixSize := getFencedBounds(fenced)
 	logBounds := pebble.KeyRange{Start: makeEntryKey(rangeID, 0), End: makeEntryKey(rangeID, math.MaxUint64)}
@@ -268,17 +269,20 @@ func (b *RangeBuilder) measureRecords() (*pb.RebuildResponse, error) {
 
 // installReplica sends the records as a snapshot without a rate limit.
 func (b *RangeBuilder) installReplica(listed *pb.ReplicaDescriptor, header *pb.SnapshotHeader) error {
-	for failureCount := 0; ; {
+	descriptor, refusalCount, unreachableCount := header.Record.Range, 0, 0
+	for {
 		_, err := b.store.streamSnapshot(b.ctx, listed, header, b.engine.db, math.MaxInt64)
-		if err == nil {
+		switch {
+		case err == nil:
 			return nil
+		case errors.Is(err, rpc.ErrUnreachable):
+			unreachableCount++
+		case !errors.Is(err, object.SlowDown):
+			refusalCount++
 		}
-		if !errors.Is(err, object.SlowDown) {
-			failureCount++
-		}
-		if failureCount == maxInstallFailureCount || errors.Is(err, rpc.ErrUnreachable) || b.store.IsFenced(header.Record.Range) ||
+		if refusalCount == maxRefusedInstallCount || unreachableCount == maxUnreachableInstallCount || b.store.IsFenced(descriptor) ||
 			clock.WaitForDuration(b.ctx, installRetryInterval) != nil {
-			return object.NewError(object.ServiceUnavailable, "install range %x on %s: %v", header.Record.Range.RangeId, listed.Address, err)
+			return object.NewError(object.ServiceUnavailable, "install range %x on %s: %v", descriptor.RangeId, listed.Address, err)
 		}
 	}
 }

@@ -89,6 +89,11 @@ func (r *replica) destroyReplica() error {
 		if s.fenced.putReplica(r.makeFencedRecord()); r.recovery.hasDiverged {
 			s.boot.divergedLogCount.Add(-1)
 		}
+		for _, listed := range r.newest.Replicas {
+			if p := s.getPeer(listed); p != nil {
+				p.sendDescriptor(r.removal.Range)
+			}
+		}
 		s.logger.Warn("a recovery has fenced the replica", "range", r.rangeID, "start_key", r.span.Start, "progress", r.applied.Progress)
 	}
 	s.registry.unregisterReplica(r, r.removal)

@@ -26,8 +26,11 @@ import (
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
-// fenceTimeout allows for one synced write for each of a store's replicas.
-const fenceTimeout = 2 * time.Minute
+const (
+	// storeTimeout allows for one synced write for each of a store's replicas.
+	storeTimeout   = 2 * time.Minute
+	witnessTimeout = 10 * time.Second
+)
 
 // FenceOptions are the arguments of FenceSpans.
 type FenceOptions struct {
@@ -48,13 +51,10 @@ type Round struct {
 
 	options FenceOptions
 	fences  []*pb.Mark
-	marks   witness.MarkMap
 }
 
 // FenceSpans durably stops the ranges in options.Spans. Even after an error they may serve no more until a later round has rebuilt them.
 func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (*Round, error) {
-	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
-	defer cancel()
 	round := &Round{options: options}
 	if err := round.chooseEpoch(ctx, client); err != nil {
 		return nil, err
@@ -63,7 +63,7 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 		round.fences = append(round.fences, witness.MakeFence(span, round.Epoch))
 	}
 	request := &pb.FenceRequest{ClusterId: options.ClusterID, Fences: round.fences}
-	responses, err := callNodes(ctx, client, witness.StoreFences, options.StorageAddresses, request)
+	responses, err := callNodes(ctx, client, witness.StoreFences, options.StorageAddresses, request, witnessTimeout)
 	storedCount := 0
 	for _, response := range responses {
 		if response.HighestEpoch < round.Epoch {
@@ -71,21 +71,18 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 		} else {
 			err = fmt.Errorf("another recovery has taken epoch %x", response.HighestEpoch)
 		}
-		for _, mark := range response.Marks {
-			round.marks.MergeMark(mark)
-		}
 	}
 	if err := round.checkMajority(storedCount, err); err != nil {
 		return nil, err
 	}
-	if round.Stores, err = callNodes(ctx, client, fenceStore, options.MetadataAddresses, request); err != nil {
+	if round.Stores, err = callNodes(ctx, client, fenceStore, options.MetadataAddresses, request, storeTimeout); err != nil {
 		return nil, fmt.Errorf("fence the metadata nodes: %w", err)
 	}
 	return round, nil
 }
 
 func (r *Round) chooseEpoch(ctx context.Context, client *rpc.Client) error {
-	stores, err := callNodes(ctx, client, SurveyStore, r.options.MetadataAddresses, &pb.Empty{})
+	stores, err := callNodes(ctx, client, SurveyStore, r.options.MetadataAddresses, &pb.Empty{}, storeTimeout)
 	if err != nil {
 		return fmt.Errorf("survey the metadata nodes: %w", err)
 	}
@@ -96,7 +93,7 @@ func (r *Round) chooseEpoch(ctx context.Context, client *rpc.Client) error {
 		}
 		highestEpoch = max(highestEpoch, store.HighestEpoch)
 	}
-	responses, err := callNodes(ctx, client, witness.StoreFences, r.options.StorageAddresses, &pb.FenceRequest{ClusterId: r.options.ClusterID})
+	responses, err := callNodes(ctx, client, witness.StoreFences, r.options.StorageAddresses, &pb.FenceRequest{}, witnessTimeout)
 	for _, response := range responses {
 		highestEpoch = max(highestEpoch, response.HighestEpoch)
 	}
@@ -113,8 +110,10 @@ func (r *Round) checkMajority(count int, cause error) error {
 
 // callNodes returns the responses of the nodes that have answered, in the order of addresses, and the errors of the others.
 func callNodes[Request, Response rpc.Message](ctx context.Context, client *rpc.Client, method rpc.Method[Request, Response],
-	addresses []string, request Request,
+	addresses []string, request Request, timeout time.Duration,
 ) (answered []Response, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	responses, failures := make([]Response, len(addresses)), make([]error, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {
@@ -133,7 +132,7 @@ func callNodes[Request, Response rpc.Message](ctx context.Context, client *rpc.C
 
 // MakePlanRequest returns the argument of PlanRanges for the round's spans.
 func (r *Round) MakePlanRequest() *pb.PlanRequest {
-	request := &pb.PlanRequest{StorageAddresses: r.options.StorageAddresses, Spans: r.fences, Marks: r.marks.ListMarks()}
+	request := &pb.PlanRequest{StorageAddresses: r.options.StorageAddresses, Spans: r.fences}
 	for _, store := range r.Stores {
 		fenced := slices.DeleteFunc(slices.Clone(store.Replicas), func(survivor *pb.SurvivingReplica) bool { return !survivor.IsFenced })
 		request.Stores = append(request.Stores, &pb.StoreSurvey{Identity: store.Identity, Replicas: fenced})

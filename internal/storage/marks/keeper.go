@@ -144,7 +144,7 @@ func (k *Keeper) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb
 	if err := k.waitForLoad(ctx); err != nil {
 		return nil, err
 	}
-	if clusterID := k.options.Disks.GetClusterID(); clusterID == 0 || clusterID != request.ClusterId {
+	if clusterID := k.options.Disks.GetClusterID(); clusterID == 0 || len(request.Fences) > 0 && clusterID != request.ClusterId {
 		return nil, object.NewError(object.Conflict, "the node's disks have the cluster ID %016x, expected %016x", clusterID, request.ClusterId)
 	}
 	if k.options.GetKey() == nil {
