@@ -51,7 +51,7 @@ func formatSize(size int64) string { return humanize.IBytes(uint64(size)) }
 func printUsage(usages ...admin.BucketUsage) {
 	if slices.ContainsFunc(usages, func(usage admin.BucketUsage) bool { return !usage.IsComplete }) {
 		fmt.Fprintln(os.Stderr,
-			"Usage is incomplete: the data of earlier releases is counted in the background after `rangestore upgrade finalize`.")
+			"Usage is incomplete: it is counted in the background after `rangestore upgrade finalize` and after a recovery.")
 	}
 	table := newTable("BUCKET\tOBJECTS\tVERSIONS\tSIZE\tDELETE MARKERS\tUPLOADS\tUPLOAD SIZE\tLAST WRITE\tQUOTA")
 	defer table.Flush()

@@ -115,7 +115,7 @@ func readUsage(ctx context.Context, metadata Reader, buckets []*pb.Bucket) ([]Bu
 func addBucketGauges(usages []BucketUsage, addGauge func(name, help string, value float64, labels prometheus.Labels)) {
 	addGauge("cluster_buckets", "Buckets.", float64(len(usages)), nil)
 	isIncomplete := slices.ContainsFunc(usages, func(usage BucketUsage) bool { return !usage.IsComplete })
-	addGauge("cluster_usage_complete", "1 if the bucket metrics include the data of earlier releases.", convertBool(!isIncomplete), nil)
+	addGauge("cluster_usage_complete", "1 if the bucket metrics include all data.", convertBool(!isIncomplete), nil)
 	exceededCount := 0.0
 	for _, usage := range usages {
 		exceededCount += convertBool(usage.IsQuotaExceeded)

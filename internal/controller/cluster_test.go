@@ -220,8 +220,9 @@ func (c *testCluster) splitRange(key keys.RangeKey) {
 // applyCommand requires the mutex.
 func (c *testCluster) applyCommand(key keys.RangeKey, command []byte) ([]byte, error) {
 	batch := c.db.NewIndexedBatch()
-	result, err := c.ranges[c.findRange(key)].machine.Apply(batch, key, command, true)
-	return result, errors.Join(err, batch.Commit(pebble.NoSync), batch.Close())
+	machine := c.ranges[c.findRange(key)].machine
+	result, err := machine.Apply(batch, key, command, true)
+	return result, errors.Join(err, machine.FinishEntry(batch), batch.Commit(pebble.NoSync), batch.Close())
 }
 
 // openView requires the mutex.

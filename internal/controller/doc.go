@@ -88,4 +88,14 @@
 // bucket's writes and deletions of the last 2 hours (48 hours for those with x-amz-client-token): 3 to 5 s for 500,000 outcomes
 // and 20 s for 2 million, with a whole development cluster on 4 shared cores and tmpfs. After 30 s the client gets 503, and the
 // creation continues.
+//
+// # Reconciliation
+//
+// Each recovered range has the state of its own instant. The controller inspects all ranges, and then:
+//
+//  1. After a recovery of the system range, raises the uptime to the highest that a range or a node has seen.
+//  2. After a recovery of a volume range, begins a new term, whose planner adopts the members that no record names.
+//  3. Gives each bucket the newest configuration that its record or a range has. A bucket with versions or uploads and
+//     without a record is named recovered-ID.
+//  4. Has the usage of the affected divided buckets counted again, and lets the object ranges accept writes.
 package controller

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,20 +28,39 @@ type clusterInspection struct {
 	// epoch is the highest of any range.
 	epoch, volumeEpoch uint64
 	newestSample       *pb.TimeSample
-	recoveredRanges    []recoveredRange
-	buckets            map[uint64]*bucketCopies
+	// ranges are the object ranges in key order.
+	ranges  []inspectedRange
+	buckets map[uint64]*bucketCopies
 }
 
-type recoveredRange struct {
-	span     keys.Span
+type inspectedRange struct {
+	span keys.Span
+	// recovery may be nil.
 	recovery *pb.RangeRecovery
 }
 
-func (i *clusterInspection) listRanges(isSelected func(*pb.RangeRecovery) bool) (selected []recoveredRange) {
-	for _, recovered := range i.recoveredRanges {
-		if isSelected(recovered.recovery) {
-			selected = append(selected, recovered)
+func (i *clusterInspection) listRanges(isSelected func(*pb.RangeRecovery) bool) (selected []inspectedRange) {
+	for _, inspected := range i.ranges {
+		if isSelected(inspected.recovery) {
+			selected = append(selected, inspected)
 		}
+	}
+	return selected
+}
+
+// listRecountedRanges returns each run of ranges that is connected by divided buckets and includes an unreconciled range. A split
+// leaves the usage of the divided bucket on its left side, so the terms add up only if both sides have the same split.
+func (i *clusterInspection) listRecountedRanges() (selected []inspectedRange) {
+	firstIndex, isAffected := 0, false
+	for index, inspected := range i.ranges {
+		isAffected = isAffected || inspected.recovery.GetIsUnreconciled()
+		if _, objectKey, _ := inspected.span.End.ParseObjectKey(); len(objectKey) > 0 {
+			continue
+		}
+		if isAffected && index > firstIndex {
+			selected = append(selected, i.ranges[firstIndex:index+1]...)
+		}
+		firstIndex, isAffected = index+1, false
 	}
 	return selected
 }
@@ -67,6 +87,7 @@ func (t *term) inspectCluster() *clusterInspection {
 		return page.GetNextKey(), err
 	})
 	inspection.epoch = max(inspection.epoch, inspection.volumeEpoch)
+	slices.SortFunc(inspection.ranges, func(left, right inspectedRange) int { return bytes.Compare(left.span.Start, right.span.Start) })
 	return inspection
 }
 
@@ -76,9 +97,7 @@ func (t *term) inspectRange(ctx context.Context, key keys.RangeKey, request *pb.
 }
 
 func (i *clusterInspection) addPage(span keys.Span, page *pb.RangeInspection) {
-	if page.Recovery != nil {
-		i.epoch, i.recoveredRanges = max(i.epoch, page.Recovery.Epoch), append(i.recoveredRanges, recoveredRange{span, page.Recovery})
-	}
+	i.epoch, i.ranges = max(i.epoch, page.Recovery.GetEpoch()), append(i.ranges, inspectedRange{span, page.Recovery})
 	if page.Sample.GetUptimeUs() > i.newestSample.GetUptimeUs() {
 		i.newestSample = page.Sample
 	}
@@ -116,13 +135,13 @@ func (t *term) visitRangesInOrder(span keys.Span, visit rangeVisitor) error {
 }
 
 // proposeToRanges reaches both sides of a range that has split since the inspection.
-func (t *term) proposeToRanges(ranges []recoveredRange, makeCommand func(epoch uint64) *pb.Command) error {
+func (t *term) proposeToRanges(ranges []inspectedRange, makeCommand func(epoch uint64) *pb.Command) error {
 	var group errgroup.Group
 	group.SetLimit(maxParallelRequests)
 	for _, target := range ranges {
 		group.Go(func() error {
 			return t.visitRangesInOrder(target.span, func(ctx context.Context, remaining keys.Span) (keys.RangeKey, error) {
-				command := makeCommand(target.recovery.Epoch)
+				command := makeCommand(target.recovery.GetEpoch())
 				command.Time, command.RequiredVersion = t.getTime(t.confirmed.Load().sample), clusterversion.Third
 				outcome, err := t.proposeObject(ctx, remaining.Start, command)
 				return outcome.GetRangeEndKey(), err

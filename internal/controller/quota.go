@@ -90,7 +90,10 @@ func (t *term) findQuotaChanges(buckets []*pb.Bucket) map[string]*pb.QuotaState 
 	for _, bucket := range buckets {
 		quota := bucket.Config.Quota
 		isExceeded := object.GetUsedBytes(sums.Buckets[bucket.Id]) >= quota.MaxBytes
-		if isExceeded != quota.IsExceeded && !slices.ContainsFunc(sums.FailedSpans, keys.GetBucketSpan(bucket.Id).Overlaps) {
+		overlapsBucket := keys.GetBucketSpan(bucket.Id).Overlaps
+		isUnknown := slices.ContainsFunc(sums.FailedSpans, overlapsBucket) ||
+			!isExceeded && slices.ContainsFunc(sums.IncompleteSpans, overlapsBucket)
+		if isExceeded != quota.IsExceeded && !isUnknown {
 			changes[bucket.Name] = &pb.QuotaState{BucketId: bucket.Id, Quota: &pb.Quota{MaxBytes: quota.MaxBytes, IsExceeded: isExceeded}}
 		}
 	}

@@ -119,6 +119,12 @@ func (t *term) resolveDifferences(inspection *clusterInspection) error {
 	if !volumes.IsLoaded {
 		return errors.New("the volume records are being loaded")
 	}
+	err = t.proposeToRanges(inspection.listRecountedRanges(), func(uint64) *pb.Command {
+		return &pb.Command{Operation: &pb.Command_RecountUsage{RecountUsage: inspection.epoch}}
+	})
+	if err != nil {
+		return err
+	}
 	err = t.proposeToRanges(unreconciled, func(epoch uint64) *pb.Command {
 		request := &pb.ReconcileRange{Epoch: epoch, LastVolumeId: volumes.LastVolumeId, FloorLagUs: t.GetSettings().CommitFloorUs}
 		return &pb.Command{Operation: &pb.Command_ReconcileRange{ReconcileRange: request}}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -345,5 +346,38 @@ func TestResumeDeletionsEndsEveryHoldAndIsAudited(t *testing.T) {
 		require.Zero(t, c.waitForReconciliation().SizeVT())
 		c.stopAll()
 		require.Contains(t, c.log.String(), "deletions resumed")
+	})
+}
+
+// The left side of a split keeps the bucket's total. Here it is recovered without the object that the right side has inherited.
+func TestUsageIsRecountedAcrossASplitInTheLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		bucket := c.createBucket(1)
+		backfillUsage := func(index int) {
+			command := &pb.Command{RequiredVersion: clusterversion.Third, Operation: &pb.Command_BackfillUsage{BackfillUsage: &pb.Empty{}}}
+			_, err := c.proposeObject(c.ctx, makeTestKey(bucket, index), command)
+			require.NoError(t, err)
+		}
+		backfillUsage(0)
+		left := c.archiveRange(makeTestKey(bucket, 0))
+		for index := range 3 {
+			_, err := c.putEmptyObject(makeTestKey(bucket, index))
+			require.NoError(t, err)
+		}
+		c.splitRange(makeTestKey(bucket, 1))
+		c.splitRange(makeTestKey(bucket, 2))
+		_, err := c.putEmptyObject(makeTestKey(bucket, 3))
+		require.NoError(t, err)
+		left.span.End = makeTestKey(bucket, 1)
+		c.recoverRanges(left)
+		c.waitForReconciliation()
+		for index := range 3 {
+			backfillUsage(index)
+		}
+		sums, err := metadataclient.SumUsage(c.ctx, c.queryObject, []keys.Span{keys.GetBucketSpan(bucket.Id)})
+		require.NoError(t, err)
+		require.Empty(t, sums.IncompleteSpans)
+		require.EqualValues(t, 3, sums.Buckets[bucket.Id].GetObjectCount())
 	})
 }

@@ -33,6 +33,15 @@ func (t *transaction) startUsageIfEmpty() {
 	}
 }
 
+func (t *transaction) recountUsage(epoch uint64) *pb.Outcome {
+	if epoch > t.state.UsageEpoch {
+		t.writeOutUsageLog()
+		t.deleteRecords(t.span.GetBounds(keys.ColumnUsage))
+		t.state.UsageEpoch, t.state.UsageCursor = epoch, nil
+	}
+	return &pb.Outcome{RangeEndKey: t.span.End}
+}
+
 func (t *transaction) isCounted(column keys.Column, key keys.RangeKey, suffix []byte) bool {
 	cursor := t.state.UsageCursor
 	return string(cursor) == finalUsageCursor || len(cursor) > 0 && bytes.Compare(t.bufferRecordKey(column, key, suffix), cursor) < 0

@@ -970,6 +970,7 @@ type Command struct {
 	//	*Command_MarkRecovered
 	//	*Command_ReconcileRange
 	//	*Command_ResumeDeletions
+	//	*Command_RecountUsage
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The sender may not change the bucket's lock configuration, so its default and maximum retention bind it.
 	IsRetentionBounded bool `protobuf:"varint,25,opt,name=is_retention_bounded,json=isRetentionBounded,proto3" json:"is_retention_bounded,omitempty"`
@@ -1257,6 +1258,15 @@ func (x *Command) GetResumeDeletions() uint64 {
 	return 0
 }
 
+func (x *Command) GetRecountUsage() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecountUsage); ok {
+			return x.RecountUsage
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetIsRetentionBounded() bool {
 	if x != nil {
 		return x.IsRetentionBounded
@@ -1384,7 +1394,7 @@ type Command_MoveChunk struct {
 }
 
 type Command_MarkRecovered struct {
-	// These three are from cluster version 3, and return range_end_key.
+	// These four are from cluster version 3, and return range_end_key.
 	MarkRecovered *MarkRecovered `protobuf:"bytes,140,opt,name=mark_recovered,json=markRecovered,proto3,oneof"`
 }
 
@@ -1395,6 +1405,11 @@ type Command_ReconcileRange struct {
 type Command_ResumeDeletions struct {
 	// Clears RangeRecovery.holds_deletions if the range has this epoch.
 	ResumeDeletions uint64 `protobuf:"varint,142,opt,name=resume_deletions,json=resumeDeletions,proto3,oneof"`
+}
+
+type Command_RecountUsage struct {
+	// Discards the usage counters and starts their backfill, once for each epoch.
+	RecountUsage uint64 `protobuf:"varint,143,opt,name=recount_usage,json=recountUsage,proto3,oneof"`
 }
 
 func (*Command_PutObject) isCommand_Operation() {}
@@ -1444,6 +1459,8 @@ func (*Command_MarkRecovered) isCommand_Operation() {}
 func (*Command_ReconcileRange) isCommand_Operation() {}
 
 func (*Command_ResumeDeletions) isCommand_Operation() {}
+
+func (*Command_RecountUsage) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
 type PutObject struct {
@@ -4123,7 +4140,7 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xe0\x0e\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\x88\x0f\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -4155,7 +4172,8 @@ const file_object_proto_rawDesc = "" +
 	"move_chunk\x18< \x01(\v2\x15.rangestore.MoveChunkH\x00R\tmoveChunk\x12C\n" +
 	"\x0emark_recovered\x18\x8c\x01 \x01(\v2\x19.rangestore.MarkRecoveredH\x00R\rmarkRecovered\x12F\n" +
 	"\x0freconcile_range\x18\x8d\x01 \x01(\v2\x1a.rangestore.ReconcileRangeH\x00R\x0ereconcileRange\x12,\n" +
-	"\x10resume_deletions\x18\x8e\x01 \x01(\x04H\x00R\x0fresumeDeletions\x120\n" +
+	"\x10resume_deletions\x18\x8e\x01 \x01(\x04H\x00R\x0fresumeDeletions\x12&\n" +
+	"\rrecount_usage\x18\x8f\x01 \x01(\x04H\x00R\frecountUsage\x120\n" +
 	"\x14is_retention_bounded\x18\x19 \x01(\bR\x12isRetentionBounded\x12,\n" +
 	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
 	"\x11source_version_id\x18\x1b \x01(\tR\x0fsourceVersionId\x12)\n" +
@@ -4634,6 +4652,7 @@ func file_object_proto_init() {
 		(*Command_MarkRecovered)(nil),
 		(*Command_ReconcileRange)(nil),
 		(*Command_ResumeDeletions)(nil),
+		(*Command_RecountUsage)(nil),
 	}
 	file_object_proto_msgTypes[14].OneofWrappers = []any{}
 	file_object_proto_msgTypes[32].OneofWrappers = []any{

@@ -61,7 +61,9 @@ type ObjectRangeState struct {
 	// For write IDs that began in these intervals, a missing record proves nothing. Sorted and disjoint.
 	Quarantines []*UptimeInterval `protobuf:"bytes,50,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
 	// Absent unless the range or an ancestor was rebuilt.
-	Recovery      *RangeRecovery `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *RangeRecovery `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The epoch of the last recount_usage.
+	UsageEpoch    uint64 `protobuf:"varint,141,opt,name=usage_epoch,json=usageEpoch,proto3" json:"usage_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +236,13 @@ func (x *ObjectRangeState) GetRecovery() *RangeRecovery {
 		return x.Recovery
 	}
 	return nil
+}
+
+func (x *ObjectRangeState) GetUsageEpoch() uint64 {
+	if x != nil {
+		return x.UsageEpoch
+	}
+	return 0
 }
 
 // VersionDetails are the fields of a version that listings do not need.
@@ -593,7 +602,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xfe\x06\n" +
+	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xa0\a\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -615,7 +624,9 @@ const file_object_record_proto_rawDesc = "" +
 	"\x0etrace_start_us\x18\x0f \x01(\x03R\ftraceStartUs\x12*\n" +
 	"\x11trace_write_count\x18\x10 \x01(\x04R\x0ftraceWriteCount\x12<\n" +
 	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\x126\n" +
-	"\brecovery\x18\x8c\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\"\xa0\x02\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x12 \n" +
+	"\vusage_epoch\x18\x8d\x01 \x01(\x04R\n" +
+	"usageEpoch\"\xa0\x02\n" +
 	"\x0eVersionDetails\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +

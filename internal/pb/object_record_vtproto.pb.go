@@ -42,6 +42,7 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.TraceStartUs = m.TraceStartUs
 	r.TraceWriteCount = m.TraceWriteCount
 	r.Recovery = m.Recovery.CloneVT()
+	r.UsageEpoch = m.UsageEpoch
 	if rhs := m.UsageCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -261,6 +262,9 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	if !this.Recovery.EqualVT(that.Recovery) {
 		return false
 	}
+	if this.UsageEpoch != that.UsageEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -440,6 +444,13 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsageEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsageEpoch))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Recovery != nil {
 		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
@@ -973,6 +984,9 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UsageEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsageEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1557,6 +1571,25 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageEpoch", wireType)
+			}
+			m.UsageEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsageEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

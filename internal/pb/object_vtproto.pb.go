@@ -501,6 +501,15 @@ func (m *Command_ResumeDeletions) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_RecountUsage) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_RecountUsage)(nil)
+	}
+	r := new(Command_RecountUsage)
+	r.RecountUsage = m.RecountUsage
+	return r
+}
+
 func (m *PutObject) CloneVT() *PutObject {
 	if m == nil {
 		return (*PutObject)(nil)
@@ -2485,6 +2494,23 @@ func (this *Command_ResumeDeletions) EqualVT(thatIface isCommand_Operation) bool
 		return false
 	}
 	if this.ResumeDeletions != that.ResumeDeletions {
+		return false
+	}
+	return true
+}
+
+func (this *Command_RecountUsage) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_RecountUsage)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RecountUsage != that.RecountUsage {
 		return false
 	}
 	return true
@@ -5097,6 +5123,20 @@ func (m *Command_ResumeDeletions) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	dAtA[i] = 0x8
 	i--
 	dAtA[i] = 0xf0
+	return len(dAtA) - i, nil
+}
+func (m *Command_RecountUsage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RecountUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecountUsage))
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0xf8
 	return len(dAtA) - i, nil
 }
 func (m *PutObject) MarshalVT() (dAtA []byte, err error) {
@@ -8156,6 +8196,15 @@ func (m *Command_ResumeDeletions) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeDeletions))
+	return n
+}
+func (m *Command_RecountUsage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RecountUsage))
 	return n
 }
 func (m *PutObject) SizeVT() (n int) {
@@ -11924,6 +11973,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Operation = &Command_ResumeDeletions{ResumeDeletions: v}
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecountUsage", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &Command_RecountUsage{RecountUsage: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

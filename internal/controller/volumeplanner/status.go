@@ -103,7 +103,7 @@ func (p *Planner) getBlockingCause() string {
 func (p *Planner) checkNode(address string, check func(*node) error) (err error) {
 	p.observeCluster()
 	p.runLocked(func() {
-		if !p.isLoaded {
+		if !p.isLoaded || p.distrustsComparisons() && !p.areMembersAdopted() {
 			err = object.NewError(object.ServiceUnavailable, "the volume records are not loaded yet")
 		} else if n := p.nodes[address]; n != nil {
 			err = check(n)

@@ -18,7 +18,7 @@ func (w *Worker) makeBackfillJob() job {
 		name: "usage backfill",
 		getWriteCount: func(state *pb.ObjectRangeState) uint64 {
 			if objectstate.NeedsUsageBackfill(state) && w.options.Cluster.GetClusterVersion() >= clusterversion.Third {
-				return 1
+				return 1 + state.UsageEpoch
 			}
 			return 0
 		},
