@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/pb"
@@ -50,7 +51,8 @@ func SendContacts(ctx context.Context, adminURL string, key []byte, contacts *pb
 func (o *ServerOptions) receiveContacts(writer http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxContactsSize))
 	contacts := &pb.Contacts{}
-	if err != nil || len(body) < sha256.Size || !hmac.Equal(body[:sha256.Size], signContacts(o.ContactsKey, body[sha256.Size:])) ||
+	isSigningKey := func(key []byte) bool { return hmac.Equal(body[:sha256.Size], signContacts(key, body[sha256.Size:])) }
+	if err != nil || len(body) < sha256.Size || !slices.ContainsFunc(o.Credentials.ListContactsKeys(), isSigningKey) ||
 		contacts.UnmarshalVT(body[sha256.Size:]) != nil {
 		http.Error(writer, "the body is not signed with the cluster secret", http.StatusForbidden)
 		return

@@ -13,12 +13,13 @@ import (
 )
 
 func TestGatewayAcceptsOnlySignedContacts(t *testing.T) {
-	options := ServerOptions{ContactsKey: []byte("key"), Metadata: metadataclient.New(rpctest.Start(t, "", nil).Client, nil)}
+	endpoint := rpctest.Start(t, "", nil)
+	options := ServerOptions{Credentials: endpoint.Credentials, Metadata: metadataclient.New(endpoint.Client, nil)}
 	server := httptest.NewServer(http.HandlerFunc(options.receiveContacts))
 	defer server.Close()
 	contacts := &pb.Contacts{ClusterId: 7, MetadataAddresses: []string{server.Listener.Addr().String()}}
 	require.NoError(t, SendContacts(t.Context(), server.URL, []byte("another key"), contacts))
 	require.Empty(t, options.Metadata.GetContacts().MetadataAddresses)
-	require.NoError(t, SendContacts(t.Context(), server.URL, options.ContactsKey, contacts))
+	require.NoError(t, SendContacts(t.Context(), server.URL, endpoint.Credentials.ListContactsKeys()[0], contacts))
 	require.Equal(t, contacts.MetadataAddresses, options.Metadata.GetContacts().MetadataAddresses)
 }

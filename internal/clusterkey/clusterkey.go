@@ -33,10 +33,10 @@ const (
 )
 
 // ErrWrongSecret means that the cluster key was wrapped by another cluster secret.
-var ErrWrongSecret = errors.New("the cluster secret is not the one that the cluster was created with; restore the original secret file")
+var ErrWrongSecret = errors.New("the cluster secret does not unwrap the cluster key; put the current secret of the cluster in the secret file")
 
-// Secret is the cluster secret.
-type Secret struct{ text []byte }
+// Secret is a cluster secret. It is comparable.
+type Secret struct{ text string }
 
 // ParseSecret reads the content of a secret file. Its encoding (UTF-8, or UTF-16 with a byte-order mark), its line
 // endings and the white space around each line are not part of the secret.
@@ -55,11 +55,13 @@ func ParseSecret(content []byte) (Secret, error) {
 	if len(text) < minSecretSize {
 		return Secret{}, fmt.Errorf("cluster secret has %d bytes, expected at least %d", len(text), minSecretSize)
 	}
-	return Secret{text}, nil
+	return Secret{string(text)}, nil
 }
 
 // DeriveKey returns size bytes that are independent for each purpose.
-func (s Secret) DeriveKey(purpose string, size int) []byte { return deriveKey(s.text, purpose, size) }
+func (s Secret) DeriveKey(purpose string, size int) []byte {
+	return deriveKey([]byte(s.text), purpose, size)
+}
 
 func deriveKey(source []byte, purpose string, size int) []byte {
 	key, err := hkdf.Key(sha256.New, source, nil, purpose, size)
@@ -80,10 +82,10 @@ func (s Secret) wrapNewKey(salt []byte) []byte {
 }
 
 func (s Secret) newWrapper(salt []byte) sealer {
-	source := s.text
+	source := []byte(s.text)
 	if len(salt) > 0 {
 		var err error
-		if source, err = pbkdf2.Key(sha256.New, string(s.text), salt, iterationCount, keySize); err != nil {
+		if source, err = pbkdf2.Key(sha256.New, s.text, salt, iterationCount, keySize); err != nil {
 			panic(fmt.Sprintf("derive a key with a salt of %d bytes: %v", len(salt), err))
 		}
 	}
@@ -96,12 +98,20 @@ func generateBytes(size int) []byte {
 	return result
 }
 
-// UnwrapKey returns the cluster key, or ErrWrongSecret.
-func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
+func (s Secret) openKey(wrapped []byte) ([]byte, error) {
 	sealedOffset := max(0, len(wrapped)-sealedKeySize)
 	key, err := s.newWrapper(wrapped[:sealedOffset]).openValue("", wrapped[sealedOffset:])
 	if err != nil {
 		return nil, ErrWrongSecret
+	}
+	return key, nil
+}
+
+// UnwrapKey returns the cluster key, or ErrWrongSecret.
+func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
+	key, err := s.openKey(wrapped)
+	if err != nil {
+		return nil, err
 	}
 	partKeys := deriveKey(key, "rangestore part keys", 2*keySize)
 	return &Key{

@@ -95,13 +95,13 @@ func TestGeneratedSecretsAreStrong(t *testing.T) {
 		for _, text := range []string{
 			base64.StdEncoding.EncodeToString(value), hex.EncodeToString(value[:16]), base32.StdEncoding.EncodeToString(value)[:26], string(value),
 		} {
-			require.NoError(t, Secret{[]byte(text)}.CheckStrength(), "%q", text)
+			require.NoError(t, Secret{text}.CheckStrength(), "%q", text)
 		}
 	}
 }
 
 func BenchmarkUnwrapKey(b *testing.B) {
-	secret := Secret{[]byte("0123456789abcdef")}
+	secret := Secret{"0123456789abcdef"}
 	wrapped := secret.CreateWrappedKey()
 	for b.Loop() {
 		_, _ = secret.UnwrapKey(wrapped)

@@ -20,7 +20,7 @@ func (s Secret) CheckStrength() error {
 	if len(s.text) < minStrongSize {
 		return fmt.Errorf("the cluster secret is guessable: it has %d bytes, expected at least %d random ones", len(s.text), minStrongSize)
 	}
-	if estimateEntropyBits(string(s.text[:min(len(s.text), maxExaminedSize)])) < minEntropyBits {
+	if estimateEntropyBits(s.text[:min(len(s.text), maxExaminedSize)]) < minEntropyBits {
 		return fmt.Errorf("the cluster secret is guessable: its words, sequences or repetitions leave under %d bits of entropy", minEntropyBits)
 	}
 	return nil

@@ -66,7 +66,7 @@ func (n *Node) announceContacts(ctx context.Context, target *pb.NodeReport, cont
 		n.metadata.StartExchange(target.Address, contacts)
 	} else if target.AdminUrl != "" {
 		// The gateway is usually down, and the controller repeats the call.
-		_ = admin.SendContacts(ctx, target.AdminUrl, n.credentials.GetContactsKey(), contacts)
+		_ = admin.SendContacts(ctx, target.AdminUrl, n.credentials.ListContactsKeys()[0], contacts)
 	}
 }
 

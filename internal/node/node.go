@@ -235,7 +235,7 @@ func (n *Node) startAdminServer() {
 	if n.adminListener == nil {
 		return
 	}
-	server := admin.NewServer(admin.ServerOptions{NodeName: n.options.Name, Token: n.credentials.GetAdminToken(), ContactsKey: n.credentials.GetContactsKey(),
+	server := admin.NewServer(admin.ServerOptions{NodeName: n.options.Name, Credentials: n.credentials,
 		Metadata: n.metadata, Transport: n.client, IsReady: n.isReady, Stopping: n.stopping, JoinAddresses: n.options.JoinAddresses,
 		IsController: n.isController, S3Metrics: prometheus.Gatherers{n.metrics, n.trafficMetrics}, Logger: n.options.Logger})
 	go func() { _ = server.Serve(n.adminListener) }()

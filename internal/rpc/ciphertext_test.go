@@ -81,7 +81,7 @@ func newTestCredentials(t testing.TB, isFormerRelease bool) *Credentials {
 	credentials, err := NewCredentials([]byte("the secret of this test"))
 	require.NoError(t, err)
 	if isFormerRelease {
-		credentials.config.NextProtos = []string{protocolName}
+		credentials.protocolNames = []string{protocolName}
 	}
 	return credentials
 }

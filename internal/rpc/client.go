@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -172,6 +173,9 @@ func (c *Client) sendRequest(
 }
 
 func wrapUnreachable(address string, cause error) error {
+	if errors.Is(cause, ErrDifferentSecret) {
+		return fmt.Errorf("%w: %s: %w", ErrUnreachable, address, cause)
+	}
 	// The cause is flattened, so that a closed client's context error is not taken for the caller's.
 	return fmt.Errorf("%w: %s: %s", ErrUnreachable, address, cause.Error())
 }

@@ -85,12 +85,18 @@ func (c *clientConnection) exchangeFrames(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { _ = dialed.Close() })
 	credentials := c.client.options.Credentials
 	raw := newSocket(dialed, &c.hasReceived)
-	secured := tls.Client(raw, credentials.config)
+	identities := credentials.getIdentities()
+	secured := tls.Client(raw, identities.newTLSConfig(credentials.protocolNames))
 	if err := secured.Handshake(); err != nil {
 		return err
 	}
 	c.queue.attachConnection(secured, raw)
 	go func() { c.stopConnection(c.queue.runWriter()) }()
+	authenticated, err := credentials.openSession(secured, identities, &c.queue, framePing, func() { c.stopConnection(ErrDifferentSecret) })
+	if err != nil {
+		return err
+	}
+	defer authenticated.closeSession()
 	reader := frameReader{secured: secured, raw: raw}
 	for {
 		header, message, payload, err := reader.readFrame()
@@ -103,6 +109,8 @@ func (c *clientConnection) exchangeFrames(ctx context.Context) error {
 		}
 		if header.kind != framePong {
 			c.calls.finishCall(header, message, payload)
+		} else if err := authenticated.receiveProofs(framePong, message); err != nil {
+			return err
 		}
 	}
 }

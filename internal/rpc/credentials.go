@@ -1,15 +1,11 @@
 package rpc
 
 import (
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/sha256"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"math/big"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/rangestore/rangestore/internal/clusterkey"
@@ -25,57 +21,85 @@ const (
 	firstProtocolName = "rangestore/1"
 )
 
-// Credentials are one node's proof of cluster membership, shared by its Server and Client.
+// Credentials are one node's proof of cluster membership, shared by its Server and Client. They hold one cluster
+// secret, or several during a rotation. Two nodes communicate while they hold a common one.
 type Credentials struct {
-	config    *tls.Config
-	secret    clusterkey.Secret
-	clusterID atomic.Uint64
-	foreign   foreignClusters
+	identities    atomic.Pointer[identityList]
+	sessions      sync.Map // set of *session
+	protocolNames []string
+	clusterID     atomic.Uint64
+	foreign       foreignClusters
 }
 
-// NewCredentials derives a key pair from the content of the secret file. Each side of a connection proves
-// that it has that key, so certificate dates and names are ignored.
+// NewCredentials returns credentials with the secret in the content of a secret file.
 func NewCredentials(secretFileContent []byte) (*Credentials, error) {
 	secret, err := clusterkey.ParseSecret(secretFileContent)
 	if err != nil {
 		return nil, err
 	}
-	privateKey := ed25519.NewKeyFromSeed(secret.DeriveKey("rangestore internal TLS key", ed25519.SeedSize))
-	publicKey := privateKey.Public().(ed25519.PublicKey)
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
-	if err != nil {
-		return nil, fmt.Errorf("create TLS certificate: %w", err)
+	credentials := &Credentials{protocolNames: []string{flagsProtocolName, protocolName}}
+	return credentials, credentials.SetSecrets(secret)
+}
+
+// SetSecrets replaces the secrets with one or more, oldest first, and closes the connections whose peer holds none of them.
+func (c *Credentials) SetSecrets(secrets ...clusterkey.Secret) (err error) {
+	identities := make(identityList, len(secrets))
+	for index, secret := range secrets {
+		if identities[index], err = newIdentity(secret); err != nil {
+			return err
+		}
 	}
-	return &Credentials{secret: secret, config: &tls.Config{
-		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
-		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{flagsProtocolName, protocolName},
-		ClientAuth:                  tls.RequireAnyClientCert,
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
-		// VerifyConnection replaces chain verification on both sides.
-		InsecureSkipVerify: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 || !publicKey.Equal(state.PeerCertificates[0].PublicKey) {
-				return errors.New("peer has a different cluster secret")
-			}
-			return nil
-		},
-	}}, nil
+	c.identities.Store(&identities)
+	for key := range c.sessions.Range {
+		if established := key.(*session); established.hasSharedSecret() {
+			go established.sendProofs()
+		} else {
+			established.closeConnection()
+		}
+	}
+	return nil
 }
 
-// GetAdminToken returns the password of the read-only admin pages. It does not reveal the secret.
-func (c *Credentials) GetAdminToken() string {
-	return hex.EncodeToString(c.secret.DeriveKey("rangestore admin token", adminTokenSize))
+func (c *Credentials) getIdentities() identityList { return *c.identities.Load() }
+
+// ListSecrets returns the secrets, oldest first.
+func (c *Credentials) ListSecrets() (secrets []clusterkey.Secret) {
+	for _, held := range c.getIdentities() {
+		secrets = append(secrets, held.secret)
+	}
+	return secrets
 }
 
-// GetSecret returns the cluster secret.
-func (c *Credentials) GetSecret() clusterkey.Secret { return c.secret }
+// GetSecret returns the oldest secret.
+func (c *Credentials) GetSecret() clusterkey.Secret { return c.getIdentities()[0].secret }
 
-// GetContactsKey returns the key that signs contacts which travel over HTTP.
-func (c *Credentials) GetContactsKey() []byte {
-	return c.secret.DeriveKey("rangestore contacts key", sha256.Size)
+// UnwrapKey returns the cluster key, or clusterkey.ErrWrongSecret if none of the secrets unwraps it.
+func (c *Credentials) UnwrapKey(wrapped []byte) (*clusterkey.Key, error) {
+	for _, secret := range c.ListSecrets() {
+		if key, err := secret.UnwrapKey(wrapped); err == nil {
+			return key, nil
+		}
+	}
+	return nil, clusterkey.ErrWrongSecret
+}
+
+// ListAdminTokens returns the passwords of the read-only admin pages, newest first. They do not reveal the secrets.
+func (c *Credentials) ListAdminTokens() (tokens []string) {
+	for _, secret := range slices.Backward(c.ListSecrets()) {
+		tokens = append(tokens, hex.EncodeToString(secret.DeriveKey("rangestore admin token", adminTokenSize)))
+	}
+	return tokens
+}
+
+// GetAdminToken returns the newest admin token.
+func (c *Credentials) GetAdminToken() string { return c.ListAdminTokens()[0] }
+
+// ListContactsKeys returns the keys that verify contacts which travel over HTTP. The first signs them.
+func (c *Credentials) ListContactsKeys() (keys [][]byte) {
+	for _, secret := range c.ListSecrets() {
+		keys = append(keys, secret.DeriveKey("rangestore contacts key", sha256.Size))
+	}
+	return keys
 }
 
 // SetClusterID makes every later frame carry id, and refuses frames that carry another. A node

@@ -17,6 +17,7 @@
 //     Start returns. So hold no lock across Start that the callback takes.
 //  6. Only a payload that the caller declares to be ciphertext travels outside TLS. An altered
 //     request payload closes the connection, and reaches no handler.
+//  7. A connection is open only while both sides hold a common cluster secret.
 package rpc
 
 import (

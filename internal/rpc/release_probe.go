@@ -8,8 +8,7 @@ import (
 
 // IsFirstRelease reports whether the node at address runs the first release. It only performs a handshake.
 func (c *Client) IsFirstRelease(ctx context.Context, address string) (bool, error) {
-	dialer := tls.Dialer{Config: c.options.Credentials.config.Clone()}
-	dialer.Config.NextProtos = []string{protocolName, firstProtocolName}
+	dialer := tls.Dialer{Config: c.options.Credentials.getIdentities().newTLSConfig([]string{protocolName, firstProtocolName})}
 	dialed, err := dialer.DialContext(ctx, "tcp", cmp.Or(c.options.AddressMap[address], address))
 	if err != nil {
 		return false, err

@@ -51,9 +51,9 @@ func checkInlineWrites(t *testing.T, flags frameFlags) {
 	require.NoError(t, err)
 	defer accepted.Close()
 	queue, raw := newTestQueue(0), newSocket(dialed, new(atomic.Bool))
-	queue.secured, queue.raw = tls.Client(raw, credentials.config), raw
+	queue.secured, queue.raw = tls.Client(raw, credentials.getIdentities().newTLSConfig(credentials.protocolNames)), raw
 	receiving := newSocket(accepted, new(atomic.Bool))
-	receiver, handshakes := tls.Server(receiving, credentials.config), make(chan error, 1)
+	receiver, handshakes := tls.Server(receiving, credentials.getIdentities().newTLSConfig(credentials.protocolNames)), make(chan error, 1)
 	go func() { handshakes <- receiver.Handshake() }()
 	require.NoError(t, queue.secured.Handshake())
 	require.NoError(t, <-handshakes)

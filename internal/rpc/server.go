@@ -173,7 +173,8 @@ func (s *Server) serveConnection(accepted net.Conn) {
 		connection.queue.closeQueue(net.ErrClosed)
 	})
 	raw := newSocket(accepted, &connection.hasReceived)
-	secured := tls.Server(raw, s.credentials.config)
+	identities := s.credentials.getIdentities()
+	secured := tls.Server(raw, identities.newTLSConfig(s.credentials.protocolNames))
 	handshakeContext, cancelHandshake := context.WithTimeout(ctx, handshakeTimeout)
 	err := secured.HandshakeContext(handshakeContext)
 	cancelHandshake()
@@ -186,6 +187,11 @@ func (s *Server) serveConnection(accepted net.Conn) {
 		_ = connection.queue.runWriter()
 		cancel()
 	}()
+	authenticated, err := s.credentials.openSession(secured, identities, &connection.queue, framePong, cancel)
+	if err != nil {
+		return
+	}
+	defer authenticated.closeSession()
 	host, _, _ := net.SplitHostPort(accepted.RemoteAddr().String())
 	reader := frameReader{secured: secured, raw: raw}
 	for {
@@ -197,6 +203,9 @@ func (s *Server) serveConnection(accepted net.Conn) {
 		case err != nil:
 			return
 		case header.kind == framePing:
+			if authenticated.receiveProofs(framePing, message) != nil {
+				return
+			}
 			_ = connection.sendFrame(frameHeader{kind: framePong}, nil, buffer.Slice{})
 		default:
 			if header.callID != 0 {
