@@ -25,15 +25,16 @@ linters:
             - {pkg: github.com/rangestore/rangestore/internal/storage, desc: service layer}
             - {pkg: github.com/rangestore/rangestore/internal/controller, desc: service layer}
         clients:
-          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,metadataclient,volume,archivestore,membership}/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,metadataclient,volume,archivestore,keyring,membership}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/metadataclient, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/volume$, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/volume/, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/membership, desc: client layer}
+            - {pkg: github.com/rangestore/rangestore/internal/keyring, desc: client layer}
             - {pkg: github.com/rangestore/rangestore/internal/archivestore, desc: client layer}
         engines:
-          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,metadataclient,volume,archivestore,membership,replica,objectstate,systemstate,volumefile}/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/{s3api,auth,admin,devcluster,bench,node,gateway,metadata,storage,controller,metadataclient,volume,archivestore,keyring,membership,replica,objectstate,systemstate,volumefile}/**", "!$test"]
           deny:
             - {pkg: github.com/rangestore/rangestore/internal/replica, desc: engine layer}
             - {pkg: github.com/rangestore/rangestore/internal/objectstate, desc: engine layer}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -61,6 +62,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 	case rootKey == nil:
 		return errors.New("the cluster exists, and its root key has been deleted; create a key with `rangestore key create`")
 	}
+	fmt.Fprintf(os.Stderr, "Keep a copy of %s outside the cluster. Without it, no object can be read or recovered.\n", c.getSecretPath())
 	output := credentialsOutput{rootKey.Id, rootKey.Secret, stored.Region}
 	return c.printResult(output, output.printText)
 }

@@ -118,6 +118,13 @@ func (f *adminFlags) connectCluster(ctx context.Context) (*admin.Client, error) 
 	return client, client.CheckController(ctx)
 }
 
+func (f *adminFlags) getSecretPath() string {
+	if f.Dir != "" {
+		return devcluster.GetSecretPath(f.Dir)
+	}
+	return f.SecretFile
+}
+
 func (f *adminFlags) newClient() (*admin.Client, error) {
 	if f.Dir != "" {
 		if len(f.Join) > 0 || f.SecretFile != "" {
@@ -132,7 +139,7 @@ func (f *adminFlags) newClient() (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return admin.NewClient(secret, f.Join, f.AddressMap)
+	return admin.NewFileClient(secret, f.SecretFile, f.Join, f.AddressMap)
 }
 
 type outputFlags struct {

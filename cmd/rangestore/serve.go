@@ -159,7 +159,7 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	options := node.Options{Name: f.Name, FailureDomain: member.FailureDomain, Version: getVersion(), ListenAddress: member.Listen,
 		AdvertisedAddress: member.Advertise, AdminAddress: f.AdminListen, JoinAddresses: f.Join, AddressMap: f.AddressMap, Secret: secret,
 		StopDelay: f.StopDelay, MountGuard: member.getMountGuard(), Clock: localClock, Logger: logger, Canceled: ctx.Done(),
-		AuditLogger: auditWriter.NewLogger().With("node", f.Name)}
+		SecretFile: f.SecretFile, AuditLogger: auditWriter.NewLogger().With("node", f.Name)}
 	for {
 		startedAt := time.Now()
 		running, err := start(options)

@@ -160,7 +160,7 @@ func (c *Client) getClusterKey(ctx context.Context) (*clusterkey.Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.Credentials.GetSecret().UnwrapKey(result.State.GetWrappedClusterKey())
+	return c.Credentials.UnwrapKey(result.State.GetWrappedClusterKey())
 }
 
 func (v *verifier) makeListRequest() *gateway.ListRequest {

@@ -12,7 +12,7 @@ import (
 )
 
 func generateKey(t testing.TB) *Key {
-	secret := Secret{[]byte("0123456789abcdef")}
+	secret := Secret{"0123456789abcdef"}
 	key, err := secret.UnwrapKey(secret.CreateUnsaltedKey())
 	require.NoError(t, err)
 	return key

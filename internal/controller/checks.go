@@ -49,10 +49,14 @@ const (
 	checkErasureCodeUnsafe          = "erasure_code_unsafe"
 	checkForeignCluster             = "foreign_cluster"
 	checkSecretWeak                 = "secret_weak"
+	checkSecretRotating             = "secret_rotating"
 	checkWritesFailing              = "writes_failing"
 	checkRecoveryUnreconciled       = "recovery_unreconciled"
 	checkDeletionsHeld              = "deletions_held"
 )
+
+// CheckSecretPurging is the code of the check that fails while a live node stores a superseded wrapped key.
+const CheckSecretPurging = "secret_purging"
 
 type checkDefinition struct {
 	severity pb.Severity
@@ -115,13 +119,15 @@ func getCheckDefinition(code string) checkDefinition {
 			"Two clusters share addresses and a secret, and the other one may hold your data. Erase nothing. If `init` ran on erased nodes, stop " +
 				"them and start the former metadata nodes with their data directories. Otherwise correct `join`, or stop the other cluster's nodes."},
 		checkSecretWeak: {warning, false, "A cluster secret that can be guessed offline",
-			"The secret cannot be changed. Restrict access to the internal ports, and erase every disk that leaves the cluster. " +
-				"To end the risk, copy the objects to a new cluster with a random secret."},
+			"Replace it with `rangestore secret rotate`, and erase the disks that have left the cluster."},
 		checkRecoveryUnreconciled: {warning, true, "Recovered ranges that are being reconciled with the rest of the cluster",
 			"This ends within seconds once every range is available."},
 		checkDeletionsHeld: {warning, false, "Recovered ranges that refuse to delete versions and run no lifecycle rule",
 			"Repeat the retention extensions, legal holds and lifecycle changes that the recovery may have lost, " +
 				"and then run `rangestore range resume-deletions`."},
+		// checkSecretRotation sets the next two remedies.
+		checkSecretRotating: {warning, false, "Nodes in an unfinished rotation of the cluster secret", ""},
+		CheckSecretPurging:  {warning, false, "Nodes whose disks the old cluster secret still opens", ""},
 		checkNodeRemovalBlocked: {warning, false, "Drains or decommissions that make no progress",
 			"Remove the cause, or cancel with `rangestore node activate NAME` or `rangestore disk activate NAME DISK`."},
 	}[code]

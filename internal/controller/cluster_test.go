@@ -19,20 +19,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
+	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
-var testSecret, _ = clusterkey.ParseSecret([]byte("81d68ce194ff4b35fdc7ab22d9d7cef33604d34a"))
+func newTestKeyring(logger *slog.Logger) *keyring.Keyring {
+	credentials, _ := rpc.NewCredentials([]byte("81d68ce194ff4b35fdc7ab22d9d7cef33604d34a"))
+	return keyring.New(keyring.Options{Credentials: credentials, Logger: logger})
+}
 
 const testClusterID = 77
 
@@ -132,7 +136,7 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 	for index, replica := range replicas {
 		node := c.makeNode(&pb.NodeReport{Name: fmt.Sprint("metadata-", index), Role: pb.NodeRole_NODE_ROLE_METADATA, Address: replica.Address, StoreId: replica.StoreId})
 		node.index = index
-		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger, Secret: testSecret})
+		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger, Keyring: newTestKeyring(c.logger)})
 		node.controller.proposeObject, node.controller.queryObject = c.proposeObject, c.queryObject
 		node.controller.querySystem = c.querySystem
 		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }

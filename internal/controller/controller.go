@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
-	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
+	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
@@ -45,7 +45,7 @@ type Options struct {
 	CheckWitness func(ctx context.Context, address string) error
 	// AnnounceContacts sends contacts to a node that sends no heartbeats. It may block, and may be nil.
 	AnnounceContacts func(ctx context.Context, target *pb.NodeReport, contacts *pb.Contacts)
-	Secret           clusterkey.Secret
+	Keyring          *keyring.Keyring
 }
 
 // volumePlanner is *volumeplanner.Planner.
@@ -62,11 +62,11 @@ type volumePlanner interface {
 
 // Controller exists in every metadata node, and is active while its store leads the system range.
 type Controller struct {
-	store  Store
-	clock  clock.Clock
-	meter  *starvation.Meter
-	logger *slog.Logger
-	secret clusterkey.Secret
+	store   Store
+	clock   clock.Clock
+	meter   *starvation.Meter
+	logger  *slog.Logger
+	keyring *keyring.Keyring
 
 	proposeObject    func(context.Context, keys.RangeKey, *pb.Command) (*pb.Outcome, error)
 	queryObject      func(context.Context, keys.RangeKey, *pb.Query) (*pb.QueryResult, error)
@@ -84,8 +84,8 @@ type Controller struct {
 func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
-		secret: options.Secret, meter: options.Meter,
-		querySystem:   options.Metadata.QuerySystem,
+		querySystem: options.Metadata.QuerySystem,
+		keyring:     options.Keyring, meter: options.Meter,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query, checkWitness: options.CheckWitness,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)
@@ -196,6 +196,8 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 		response.Volume, err = t.volumes.HandleRequest(ctx, operation.Volume)
 	case *pb.ControlRequest_FinalizeUpgrade:
 		response.ClusterVersion, err = t.finalizeUpgrade(ctx, config.ClusterVersion)
+	case *pb.ControlRequest_RotateSecret:
+		err = t.rotateSecret(ctx, operation.RotateSecret, config)
 	case *pb.ControlRequest_GetSettings:
 		response.Settings = config.Settings
 	case *pb.ControlRequest_UpdateSettings:

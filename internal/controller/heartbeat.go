@@ -87,7 +87,7 @@ func (t *term) loadConfirmedState(view statemachine.View) error {
 	}
 	if state.ConfigVersion != next.config.GetVersion() {
 		next.config = &pb.ClusterConfig{Version: state.ConfigVersion, Settings: state.Settings, RootKeyId: state.RootKeyId,
-			ClusterVersion: state.ClusterVersion, WrappedClusterKey: state.WrappedClusterKey}
+			ClusterVersion: state.ClusterVersion, WrappedClusterKey: state.WrappedClusterKey, RewrapControllerId: state.RewrapControllerId}
 		if next.config.AccessKeys, err = systemstate.ReadAccessKeys(view); err != nil {
 			return err
 		}

@@ -110,7 +110,7 @@ func (t *term) removeNode(name string) error {
 // runNodeMaintenance finishes decommissions and unregisters expired nodes. A failed step is repeated.
 func (t *term) runNodeMaintenance() {
 	for t.sleepFor(nodeMaintenanceInterval) {
-		err := t.finishDecommissions()
+		err := errors.Join(t.finishDecommissions(), t.restoreWrappedKey())
 		for _, name := range t.nodes.listExpiredNames(nodeExpiry) {
 			err = errors.Join(err, t.removeNode(name))
 		}

@@ -31,7 +31,8 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	if t.needsReconciliation() {
 		checks.addFinding(checkRecoveryUnreconciled, 1, "requests may fail with 503 meanwhile")
 	}
-	if err := t.secret.CheckStrength(); err != nil {
+	checks.checkSecretRotation(status.Nodes, t.confirmed.Load().config.GetWrappedClusterKey())
+	if err := t.keyring.GetSecret().CheckStrength(); err != nil {
 		checks.addFinding(checkSecretWeak, 1, "%v", err)
 	}
 	t.nodeStateMutex.Lock()

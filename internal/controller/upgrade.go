@@ -24,7 +24,7 @@ func (t *term) prepareSystemRange(state *pb.SystemState) (err error) {
 		}
 		state = result.State
 	}
-	if t.clusterKey, err = t.secret.UnwrapKey(state.WrappedClusterKey); err != nil {
+	if err := t.loadClusterKey(state.WrappedClusterKey); err != nil {
 		return err
 	}
 	if state.ClusterVersion >= clusterversion.Base {
@@ -40,12 +40,13 @@ func (t *term) prepareSystemRange(state *pb.SystemState) (err error) {
 // createClusterKey uses the salted format only for a new cluster. One of format 1 becomes version Base, which has no salt.
 func (t *term) createClusterKey(isNewCluster bool) (*pb.SystemResult, error) {
 	if !isNewCluster {
-		return t.proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_CreateClusterKey{CreateClusterKey: t.secret.CreateUnsaltedKey()}})
+		creation := &pb.SystemCommand_CreateClusterKey{CreateClusterKey: t.keyring.GetSecret().CreateUnsaltedKey()}
+		return t.proposeCommand(&pb.SystemCommand{Operation: creation})
 	}
 	if _, err := t.raiseClusterVersion(clusterversion.Latest); err != nil {
 		return nil, err
 	}
-	creation := &pb.SystemCommand_CreateClusterKey{CreateClusterKey: t.secret.CreateWrappedKey()}
+	creation := &pb.SystemCommand_CreateClusterKey{CreateClusterKey: t.keyring.GetSecret().CreateWrappedKey()}
 	return t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: creation})
 }
 

@@ -77,17 +77,20 @@ type Cluster struct {
 	tmpfsDirectory string
 }
 
+// GetSecretPath returns the secret file of the cluster in directory.
+func GetSecretPath(directory string) string { return filepath.Join(directory, secretFileName) }
+
 // Connect returns an admin client for the cluster in directory.
 func Connect(directory string) (*admin.Client, error) {
 	stored, err := readLayout(directory)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a directory of `rangestore dev`: %w", directory, err)
 	}
-	secret, err := os.ReadFile(filepath.Join(directory, secretFileName))
+	secret, err := os.ReadFile(GetSecretPath(directory))
 	if err != nil {
 		return nil, err
 	}
-	return admin.NewClient(secret, stored.getJoinAddresses(), stored.getAddressMap())
+	return admin.NewFileClient(secret, GetSecretPath(directory), stored.getJoinAddresses(), stored.getAddressMap())
 }
 
 // Start creates or reopens the cluster in options.Directory, and returns once it serves.

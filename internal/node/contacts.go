@@ -100,7 +100,7 @@ func (n *Node) runContactsFile(ctx context.Context, file contactsFile) {
 		if current == nil || current.EqualVT(stored) {
 			continue
 		}
-		if err := saveContacts(file, current); err != nil {
+		if err := saveMessage(file, current); err != nil {
 			n.options.Logger.Warn("the contacts file was not written", "error", err)
 			_ = clock.WaitForDuration(ctx, contactsRetryInterval)
 			continue

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
 
@@ -41,8 +42,8 @@ func frameContacts(encoded []byte) []byte {
 	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
 }
 
-func saveContacts(file contactsFile, contacts *pb.Contacts) error {
-	encoded, err := contacts.MarshalVT()
+func saveMessage(file contactsFile, message interface{ MarshalVT() ([]byte, error) }) error {
+	encoded, err := message.MarshalVT()
 	if err != nil {
 		return err
 	}
@@ -50,34 +51,42 @@ func saveContacts(file contactsFile, contacts *pb.Contacts) error {
 }
 
 func loadContacts(file contactsFile) (*pb.Contacts, error) {
-	opened, err := file.openFile()
-	if err != nil {
+	contacts := &pb.Contacts{}
+	if err := loadMessage(file, contacts); err != nil {
 		return nil, err
-	}
-	defer opened.Close()
-	content, err := io.ReadAll(io.NewSectionReader(opened, 0, maxContactsFileSize))
-	if err != nil {
-		return nil, err
-	}
-	decoder := packed.Decoder{Data: content}
-	decoder.ReadBytes(1)
-	encoded, contacts := decoder.ReadField(), &pb.Contacts{}
-	if !bytes.HasPrefix(content, frameContacts(encoded)) || contacts.UnmarshalVT(encoded) != nil {
-		return nil, fmt.Errorf("file %q has a wrong checksum, or a format version other than %d", file, contactsFileVersion)
 	}
 	return contacts, nil
 }
 
-type metadataContactsFile struct {
-	fileSystem vfs.FS
-	directory  string
+func loadMessage(file contactsFile, message rpc.Message) error {
+	opened, err := file.openFile()
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	content, err := io.ReadAll(io.NewSectionReader(opened, 0, maxContactsFileSize))
+	if err != nil {
+		return err
+	}
+	decoder := packed.Decoder{Data: content}
+	decoder.ReadBytes(1)
+	encoded := decoder.ReadField()
+	if !bytes.HasPrefix(content, frameContacts(encoded)) || message.UnmarshalVT(encoded) != nil {
+		return fmt.Errorf("file %q has a wrong checksum, or a format version other than %d", file, contactsFileVersion)
+	}
+	return nil
 }
 
-func (f metadataContactsFile) String() string { return filepath.Join(f.directory, contactsFileName) }
+type metadataFile struct {
+	fileSystem      vfs.FS
+	directory, name string
+}
 
-func (f metadataContactsFile) openFile() (readableFile, error) { return f.fileSystem.Open(f.String()) }
+func (f metadataFile) String() string { return filepath.Join(f.directory, f.name) }
 
-func (f metadataContactsFile) replaceFile(content []byte) error {
+func (f metadataFile) openFile() (readableFile, error) { return f.fileSystem.Open(f.String()) }
+
+func (f metadataFile) replaceFile(content []byte) error {
 	file, err := f.fileSystem.Create(f.String()+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

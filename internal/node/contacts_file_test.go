@@ -15,8 +15,8 @@ import (
 func TestDamagedContactsFileGivesNoWrongAddress(t *testing.T) {
 	expected := &pb.Contacts{ClusterId: 7, MetadataAddresses: []string{"127.0.0.1:1", "127.0.0.1:2"}}
 	contentSize := len(frameContacts(make([]byte, expected.SizeVT())))
-	for _, file := range []contactsFile{metadataContactsFile{vfs.Default, t.TempDir()}, storageContactsFile{volumefile.OSFS{}, t.TempDir()}} {
-		require.NoError(t, saveContacts(file, expected))
+	for _, file := range []contactsFile{metadataFile{vfs.Default, t.TempDir(), contactsFileName}, storageContactsFile{volumefile.OSFS{}, t.TempDir()}} {
+		require.NoError(t, saveMessage(file, expected))
 		loaded, err := loadContacts(file)
 		require.NoError(t, err)
 		require.True(t, expected.EqualVT(loaded))

@@ -47,6 +47,11 @@ func StartMetadata(options Options, metadataOptions MetadataOptions) (*Node, err
 }
 
 func (n *Node) startMetadata(options MetadataOptions) error {
+	fileSystem := cmp.Or(options.FS, vfs.Default)
+	keyCopy := &keyFile{metadataFile: metadataFile{fileSystem, options.Directory, keyFileName}}
+	if err := n.loadKeyFile(keyCopy); err != nil {
+		return err
+	}
 	if err := n.options.MountGuard.AdmitDirectory(options.Directory); err != nil {
 		return fmt.Errorf("open data directory %q: %w", options.Directory, err)
 	}
@@ -103,6 +108,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		report.Disks, report.Integrity = []*pb.DiskReport{store.DescribeDisk()}, store.DescribeIntegrity()
 		report.BootObstacle = store.GetBoot().GetObstacle()
 		report.RecoveredRanges = maintainer.GetRecoveredRanges()
+		report.Secret.HasSupersededKey = !keyCopy.isPurged(n.config.Load())
 		disk.Store(report.Disks[0])
 	}, store.SetClusterID)
 	n.startBlobClient()
@@ -111,7 +117,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Server: n.server, Client: n.client,
 		Controller: n.metadata, Cluster: n.member, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
-		Meter: n.meter, AnnounceContacts: n.announceContacts, Secret: n.credentials.GetSecret(), CheckWitness: witnessed.CheckWitness})
+		Meter: n.meter, AnnounceContacts: n.announceContacts, Keyring: n.keyring, CheckWitness: witnessed.CheckWitness})
 	startedController.Store(control)
 	control.NotifyLeadershipChange()
 	handleControl := func(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
@@ -133,9 +139,9 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		location, _ := store.LocateRange(keys.MakeSystemKey())
 		return location
 	})
-	n.startContactsFile(metadataContactsFile{cmp.Or(options.FS, vfs.Default), options.Directory})
+	n.startContactsFile(metadataFile{fileSystem, options.Directory, contactsFileName})
 	n.startWorker(maintainer.Run)
-	n.startWorker(func(ctx context.Context) { n.purgeFormat1Secrets(ctx, store) })
+	n.startWorker(func(ctx context.Context) { n.runSecretPurges(ctx, store, keyCopy) })
 	n.startWorker(func(ctx context.Context) { n.pruneQuarantines(ctx, store) })
 	return nil
 }

@@ -5,7 +5,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -26,6 +25,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/gateway"
+	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/mountpoint"
@@ -47,9 +47,11 @@ type Options struct {
 	AdminAddress  string
 	JoinAddresses []string
 	AddressMap    map[string]string
-	Secret        []byte
-	Clock         clock.Clock
-	Logger        *slog.Logger
+	// Secret is the content of SecretFile at the start. If that path is set, the node follows a rotation of the secret.
+	Secret     []byte
+	SecretFile string
+	Clock      clock.Clock
+	Logger     *slog.Logger
 	// AuditLogger receives the audit records of requests and lifecycle rules. It must not block, and defaults to Logger.
 	AuditLogger *slog.Logger
 	// MountGuard refuses the data directories whose disk is not mounted.
@@ -71,6 +73,7 @@ type Node struct {
 	address     string
 	adminURL    string
 	credentials *rpc.Credentials
+	keyring     *keyring.Keyring
 	server      *rpc.Server
 	client      *rpc.Client
 	metadata    *metadataclient.Client
@@ -83,9 +86,9 @@ type Node struct {
 	metrics, trafficMetrics *prometheus.Registry
 	traffic                 trafficSummary
 	admission               *admission.Metrics
-	// clusterKey is nil until the first configuration has arrived.
-	clusterKey        atomic.Pointer[clusterkey.Key]
-	wrappedClusterKey atomic.Pointer[[]byte]
+	// clusterKey and config are nil until the first configuration has arrived.
+	clusterKey atomic.Pointer[clusterkey.Key]
+	config     atomic.Pointer[pb.ClusterConfig]
 	// storedContacts is what a contacts file held at the start.
 	storedContacts atomic.Pointer[pb.Contacts]
 	heartbeats     admin.HeartbeatTable
@@ -117,6 +120,7 @@ func startNode(options Options, role pb.NodeRole, startRole func(*Node) error) (
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.startWorker(n.runKeyring)
 	n.startAdminServer()
 	options.Logger.Info("node started", "role", role.String(), "address", n.address, "s3_address", n.S3Address, "admin_url", n.adminURL, "version", options.Version)
 	return n, nil
@@ -157,7 +161,10 @@ func (n *Node) startTransport() (err error) {
 	n.metadata = metadataclient.New(n.client, options.JoinAddresses)
 	n.slowNodes = slownode.NewMonitor(n.client, n.server, n.address)
 	n.slowNodes.AddListener(n.metadata.SetExclusions)
+	n.keyring = keyring.New(keyring.Options{Credentials: n.credentials, SecretFile: options.SecretFile, Client: n.client,
+		JoinAddresses: options.JoinAddresses, Logger: options.Logger})
 	if n.server != nil {
+		n.keyring.ServeKeys(n.server)
 		n.metadata.ServeContacts(n.server)
 	}
 	return nil
@@ -184,7 +191,8 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 	options.Report = func() *pb.NodeReport {
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
 			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: n.summarizeTraffic(),
-			MaxClusterVersion: clusterversion.Latest, Latency: n.slowNodes.MakeReport()}
+			MaxClusterVersion: clusterversion.Latest, Latency: n.slowNodes.MakeReport(), Secret: n.keyring.MakeReport()}
+		report.Secret.KeyDigest = clusterkey.ComputeDigest(n.config.Load().GetWrappedClusterKey())
 		report.ForeignClusters = n.credentials.ListForeignClusters(admin.MaxForeignContactAge)
 		if objects := n.gateway.Load(); objects != nil {
 			report.OldestWriteUptimeUs = objects.GetOldestWriteUptime()
@@ -208,7 +216,7 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 		if config.ClusterVersion > clusterversion.Latest {
 			n.reportFailure(fmt.Errorf("%w: the cluster has version %d, and this build supports up to %d",
 				clusterversion.ErrUnsupported, config.ClusterVersion, clusterversion.Latest))
-		} else if err := n.unwrapClusterKey(config.WrappedClusterKey); err != nil {
+		} else if err := n.acceptClusterKey(config); err != nil {
 			n.reportFailure(err)
 		} else if n.metadata.SetClusterVersion(config.ClusterVersion); onConfig != nil {
 			onConfig(config)
@@ -218,15 +226,11 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 	n.metrics.MustRegister(n.member.ListCollectors()...)
 }
 
-func (n *Node) unwrapClusterKey(wrapped []byte) error {
-	// Unwrapping is deliberately slow, and every configuration has the key.
-	if previous := n.wrappedClusterKey.Load(); previous != nil && bytes.Equal(*previous, wrapped) {
-		return nil
-	}
-	key, err := n.credentials.GetSecret().UnwrapKey(wrapped)
+func (n *Node) acceptClusterKey(config *pb.ClusterConfig) error {
+	key, err := n.keyring.AcceptKey(config.WrappedClusterKey)
 	if err == nil {
 		n.clusterKey.Store(key)
-		n.wrappedClusterKey.Store(&wrapped)
+		n.config.Store(config)
 	}
 	return err
 }

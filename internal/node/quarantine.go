@@ -21,7 +21,7 @@ func (n *Node) pruneQuarantines(ctx context.Context, store *replica.Store) {
 	for clock.WaitForDuration(ctx, quarantineCheckInterval) == nil {
 		paths, err := store.ListSurplusQuarantines()
 		if err == nil && len(paths) > 0 {
-			if status, err := admin.GetStatus(ctx, n.metadata); err != nil || !controller.HasAllRanges(status.Cluster) {
+			if !n.hasAllRanges(ctx) {
 				continue
 			}
 			err = store.DeleteQuarantine(paths[0])
@@ -30,4 +30,9 @@ func (n *Node) pruneQuarantines(ctx context.Context, store *replica.Store) {
 			n.options.Logger.Warn("deleting a quarantined store failed", "error", err)
 		}
 	}
+}
+
+func (n *Node) hasAllRanges(ctx context.Context) bool {
+	status, err := admin.GetStatus(ctx, n.metadata)
+	return err == nil && controller.HasAllRanges(status.Cluster)
 }

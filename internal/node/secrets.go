@@ -1,40 +1,47 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
 
-	"github.com/rangestore/rangestore/internal/clusterversion"
-	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/replica"
-	"github.com/rangestore/rangestore/internal/statemachine"
-	"github.com/rangestore/rangestore/internal/systemstate"
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/metadataclient"
 )
 
-// checkClusterKey fails if the store has a replica of the system range whose cluster key the node's secret does not
-// unwrap. A replica that cannot be read is left to the store's handling of damage.
-func (n *Node) checkClusterKey(store *replica.Store) error {
-	location, _ := store.LocateRange(keys.MakeSystemKey())
-	if location == nil {
-		return nil
+const (
+	secretPollInterval = 500 * time.Millisecond
+	// keyOfferFanOut is the number of nodes to which a node offers its wrapped key in each interval.
+	keyOfferFanOut = 3
+)
+
+// runKeyring follows the secret files. While the controller does not confirm the node's rewrapped key, it offers that key
+// to the metadata nodes, which may all have disks from before the rotation.
+func (n *Node) runKeyring(ctx context.Context) {
+	for clock.WaitForDuration(ctx, secretPollInterval) == nil {
+		n.keyring.ReloadFiles()
+		switch wrapped, joinAddresses := n.keyring.GetWrappedKey(), n.options.JoinAddresses; {
+		case wrapped == nil:
+			// Without a stored key, only the join nodes can show that the secret is wrong.
+			if err := n.keyring.ExchangeKeys(ctx, joinAddresses); err != nil {
+				n.reportFailure(fmt.Errorf("no node in --join holds the secret in --secret-file: %w", err))
+			}
+		case clusterkey.IsRewrapped(wrapped) && (!n.member.IsReady() || !bytes.Equal(wrapped, n.config.Load().GetWrappedClusterKey())):
+			addresses := slices.Concat(joinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts()))
+			rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
+			_ = n.keyring.ExchangeKeys(ctx, addresses[:min(len(addresses), keyOfferFanOut)]) // The next interval repeats it.
+		}
 	}
-	view, err := store.ReadReplica(context.Background(), location.Range.RangeId, 0, keys.MakeSystemKey())
-	if err != nil {
-		return nil
-	}
-	defer view.Iterator.Close()
-	if state, _ := systemstate.ReadState(view); state.WrappedClusterKey != nil {
-		_, err = n.credentials.GetSecret().UnwrapKey(state.WrappedClusterKey)
-	}
-	return err
 }
 
-// purgeFormat1Secrets removes the text of the access secrets from a migrated store, after the controller has sealed them.
-func (n *Node) purgeFormat1Secrets(ctx context.Context, store *replica.Store) {
-	err := store.PurgeFormat1Values(ctx, func(view statemachine.View) (bool, error) {
-		state, err := systemstate.ReadState(view)
-		return state.ClusterVersion >= clusterversion.Base, err
-	})
-	if err != nil && ctx.Err() == nil {
-		n.options.Logger.Warn("purging the secrets of format 1 failed, and is repeated at the next start", "error", err)
+// checkStoredKey fails unless the node can use a wrapped key from one of its disks.
+func (n *Node) checkStoredKey(wrapped []byte) error {
+	if n.config.Load() != nil {
+		return n.keyring.CheckKey(wrapped)
 	}
+	return n.keyring.WaitForKey(wrapped)
 }

@@ -2,9 +2,7 @@ package node
 
 import (
 	"cmp"
-	"sync/atomic"
 
-	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/storage"
@@ -31,21 +29,17 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		return err
 	}
 	var service *storage.Service
-	// The witness needs the key before the system range serves.
-	var storedKey atomic.Pointer[clusterkey.Key]
-	n.joinCluster(membership.Options{OnConfig: func(config *pb.ClusterConfig) { service.SetClusterKey(config.WrappedClusterKey) }},
-		func(report *pb.NodeReport) { report.Disks = service.ListDisks() },
+	n.joinCluster(membership.Options{OnConfig: func(*pb.ClusterConfig) { service.SetClusterKey(n.keyring.GetWrappedKey()) }},
+		func(report *pb.NodeReport) {
+			report.Disks, report.Secret.HasSupersededKey = service.ListDisks(), !service.IsClusterKeySaved()
+		},
 		func(id uint64) error { return service.SetClusterID(id) })
 	service, err := storage.Open(storage.Options{Directories: options.Directories, FS: options.FS, Address: n.address, Server: n.server,
 		MountGuard: n.options.MountGuard, BootID: n.bootID, Clock: n.options.Clock, GetSettings: n.member.GetSettings, Logger: n.options.Logger,
 
 		IsDiskSlow: n.slowNodes.HasSlowDisk, Meter: n.meter, Admission: n.admission,
 		BeforeMigration: func() error { return n.waitForUpgrade(nil) },
-		CheckClusterKey: func(wrapped []byte) error {
-			key, err := n.credentials.GetSecret().UnwrapKey(wrapped)
-			storedKey.CompareAndSwap(nil, key)
-			return err
-		}})
+		CheckClusterKey: n.checkStoredKey})
 	if err != nil {
 		return err
 	}
@@ -59,7 +53,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		Cluster: n.member, ListDisks: service.ListDisks, GetKey: n.clusterKey.Load, Logger: n.options.Logger})
 	n.startWorker(service.Run)
 	n.startWorker(marks.New(marks.Options{Server: n.server, FS: options.FS, Disks: service, Logger: n.options.Logger,
-		GetKey:            func() *clusterkey.Key { return cmp.Or(n.clusterKey.Load(), storedKey.Load()) },
+		GetKey:            n.keyring.GetKey,
 		GetClusterVersion: n.member.GetClusterVersion}).Run)
 	n.startWorker(n.member.Run)
 	n.startContactExchange(locateNoReplica)

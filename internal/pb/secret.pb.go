@@ -125,10 +125,10 @@ func (x *SecretProof) GetSignature() []byte {
 type WrappedKey struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Content []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	// Only in the key file of a metadata node: its store holds no predecessor of content.
-	IsPurged      bool `protobuf:"varint,2,opt,name=is_purged,json=isPurged,proto3" json:"is_purged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in the key file of a metadata node: the rewrap_controller_id for which the predecessors of content were purged.
+	PurgedControllerId uint64 `protobuf:"fixed64,2,opt,name=purged_controller_id,json=purgedControllerId,proto3" json:"purged_controller_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WrappedKey) Reset() {
@@ -168,17 +168,17 @@ func (x *WrappedKey) GetContent() []byte {
 	return nil
 }
 
-func (x *WrappedKey) GetIsPurged() bool {
+func (x *WrappedKey) GetPurgedControllerId() uint64 {
 	if x != nil {
-		return x.IsPurged
+		return x.PurgedControllerId
 	}
-	return false
+	return 0
 }
 
 // SecretReport is a node's progress in a rotation.
 type SecretReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the newest wrapped key that the node has.
+	// Of the wrapped key in the node's configuration.
 	KeyDigest uint64 `protobuf:"fixed64,1,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
 	// The ID of the secret that the node accepts beside the one in use, or empty.
 	NewSecretId string `protobuf:"bytes,2,opt,name=new_secret_id,json=newSecretId,proto3" json:"new_secret_id,omitempty"`
@@ -186,7 +186,7 @@ type SecretReport struct {
 	FileError string `protobuf:"bytes,3,opt,name=file_error,json=fileError,proto3" json:"file_error,omitempty"`
 	// A secret file holds a secret that a rotation has replaced.
 	HasRetiredSecret bool `protobuf:"varint,4,opt,name=has_retired_secret,json=hasRetiredSecret,proto3" json:"has_retired_secret,omitempty"`
-	// A working disk may still hold a predecessor of the newest wrapped key.
+	// A working disk may still hold a predecessor of that key.
 	HasSupersededKey bool `protobuf:"varint,5,opt,name=has_superseded_key,json=hasSupersededKey,proto3" json:"has_superseded_key,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -257,6 +257,58 @@ func (x *SecretReport) GetHasSupersededKey() bool {
 	return false
 }
 
+type RotateSecret struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	SecretId         string                 `protobuf:"bytes,1,opt,name=secret_id,json=secretId,proto3" json:"secret_id,omitempty"`
+	SkipsAbsentNodes bool                   `protobuf:"varint,2,opt,name=skips_absent_nodes,json=skipsAbsentNodes,proto3" json:"skips_absent_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RotateSecret) Reset() {
+	*x = RotateSecret{}
+	mi := &file_secret_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateSecret) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateSecret) ProtoMessage() {}
+
+func (x *RotateSecret) ProtoReflect() protoreflect.Message {
+	mi := &file_secret_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateSecret.ProtoReflect.Descriptor instead.
+func (*RotateSecret) Descriptor() ([]byte, []int) {
+	return file_secret_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RotateSecret) GetSecretId() string {
+	if x != nil {
+		return x.SecretId
+	}
+	return ""
+}
+
+func (x *RotateSecret) GetSkipsAbsentNodes() bool {
+	if x != nil {
+		return x.SkipsAbsentNodes
+	}
+	return false
+}
+
 var File_secret_proto protoreflect.FileDescriptor
 
 const file_secret_proto_rawDesc = "" +
@@ -268,11 +320,11 @@ const file_secret_proto_rawDesc = "" +
 	"\vSecretProof\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"C\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"X\n" +
 	"\n" +
 	"WrappedKey\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\x12\x1b\n" +
-	"\tis_purged\x18\x02 \x01(\bR\bisPurged\"\xcc\x01\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\x120\n" +
+	"\x14purged_controller_id\x18\x02 \x01(\x06R\x12purgedControllerId\"\xcc\x01\n" +
 	"\fSecretReport\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x01 \x01(\x06R\tkeyDigest\x12\"\n" +
@@ -280,7 +332,10 @@ const file_secret_proto_rawDesc = "" +
 	"\n" +
 	"file_error\x18\x03 \x01(\tR\tfileError\x12,\n" +
 	"\x12has_retired_secret\x18\x04 \x01(\bR\x10hasRetiredSecret\x12,\n" +
-	"\x12has_superseded_key\x18\x05 \x01(\bR\x10hasSupersededKeyB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x12has_superseded_key\x18\x05 \x01(\bR\x10hasSupersededKey\"Y\n" +
+	"\fRotateSecret\x12\x1b\n" +
+	"\tsecret_id\x18\x01 \x01(\tR\bsecretId\x12,\n" +
+	"\x12skips_absent_nodes\x18\x02 \x01(\bR\x10skipsAbsentNodesB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_secret_proto_rawDescOnce sync.Once
@@ -294,12 +349,13 @@ func file_secret_proto_rawDescGZIP() []byte {
 	return file_secret_proto_rawDescData
 }
 
-var file_secret_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_secret_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_secret_proto_goTypes = []any{
 	(*SecretProofs)(nil), // 0: rangestore.SecretProofs
 	(*SecretProof)(nil),  // 1: rangestore.SecretProof
 	(*WrappedKey)(nil),   // 2: rangestore.WrappedKey
 	(*SecretReport)(nil), // 3: rangestore.SecretReport
+	(*RotateSecret)(nil), // 4: rangestore.RotateSecret
 }
 var file_secret_proto_depIdxs = []int32{
 	1, // 0: rangestore.SecretProofs.proofs:type_name -> rangestore.SecretProof
@@ -321,7 +377,7 @@ func file_secret_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_secret_proto_rawDesc), len(file_secret_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

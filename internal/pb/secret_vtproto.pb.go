@@ -74,7 +74,7 @@ func (m *WrappedKey) CloneVT() *WrappedKey {
 		return (*WrappedKey)(nil)
 	}
 	r := new(WrappedKey)
-	r.IsPurged = m.IsPurged
+	r.PurgedControllerId = m.PurgedControllerId
 	if rhs := m.Content; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -109,6 +109,24 @@ func (m *SecretReport) CloneVT() *SecretReport {
 }
 
 func (m *SecretReport) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RotateSecret) CloneVT() *RotateSecret {
+	if m == nil {
+		return (*RotateSecret)(nil)
+	}
+	r := new(RotateSecret)
+	r.SecretId = m.SecretId
+	r.SkipsAbsentNodes = m.SkipsAbsentNodes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RotateSecret) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -176,7 +194,7 @@ func (this *WrappedKey) EqualVT(that *WrappedKey) bool {
 	if string(this.Content) != string(that.Content) {
 		return false
 	}
-	if this.IsPurged != that.IsPurged {
+	if this.PurgedControllerId != that.PurgedControllerId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -215,6 +233,28 @@ func (this *SecretReport) EqualVT(that *SecretReport) bool {
 
 func (this *SecretReport) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SecretReport)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RotateSecret) EqualVT(that *RotateSecret) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SecretId != that.SecretId {
+		return false
+	}
+	if this.SkipsAbsentNodes != that.SkipsAbsentNodes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RotateSecret) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RotateSecret)
 	if !ok {
 		return false
 	}
@@ -342,15 +382,11 @@ func (m *WrappedKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsPurged {
+	if m.PurgedControllerId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PurgedControllerId))
 		i--
-		if m.IsPurged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x11
 	}
 	if len(m.Content) > 0 {
 		i -= len(m.Content)
@@ -435,6 +471,56 @@ func (m *SecretReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *RotateSecret) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RotateSecret) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RotateSecret) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SkipsAbsentNodes {
+		i--
+		if m.SkipsAbsentNodes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.SecretId) > 0 {
+		i -= len(m.SecretId)
+		copy(dAtA[i:], m.SecretId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecretId)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *SecretProofs) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -479,8 +565,8 @@ func (m *WrappedKey) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsPurged {
-		n += 2
+	if m.PurgedControllerId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -507,6 +593,23 @@ func (m *SecretReport) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasSupersededKey {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RotateSecret) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.SecretId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SkipsAbsentNodes {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -781,25 +884,15 @@ func (m *WrappedKey) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPurged", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgedControllerId", wireType)
 			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.PurgedControllerId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			m.IsPurged = bool(v != 0)
+			m.PurgedControllerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -965,6 +1058,109 @@ func (m *SecretReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSupersededKey = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RotateSecret) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RotateSecret: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RotateSecret: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecretId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecretId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsAbsentNodes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsAbsentNodes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

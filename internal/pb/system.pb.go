@@ -465,8 +465,9 @@ type NodeReport struct {
 	ForeignClusters   []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
 	Latency           *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
 	// Gateways and storage nodes: no write that the node may still commit began before this uptime. 0 if unknown.
-	OldestWriteUptimeUs int64        `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
-	BootObstacle        BootObstacle `protobuf:"varint,51,opt,name=boot_obstacle,json=bootObstacle,proto3,enum=rangestore.BootObstacle" json:"boot_obstacle,omitempty"`
+	OldestWriteUptimeUs int64         `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
+	BootObstacle        BootObstacle  `protobuf:"varint,51,opt,name=boot_obstacle,json=bootObstacle,proto3,enum=rangestore.BootObstacle" json:"boot_obstacle,omitempty"`
+	Secret              *SecretReport `protobuf:"bytes,230,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -667,6 +668,13 @@ func (x *NodeReport) GetBootObstacle() BootObstacle {
 		return x.BootObstacle
 	}
 	return BootObstacle_BOOT_OBSTACLE_NONE
+}
+
+func (x *NodeReport) GetSecret() *SecretReport {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
 }
 
 // ForeignCluster is a cluster that a node is in contact with, but does not belong to.
@@ -1046,11 +1054,12 @@ type ClusterConfig struct {
 	Settings   *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	AccessKeys []*AccessKey           `protobuf:"bytes,3,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
 	// Empty from a controller that supports only cluster version 2.
-	RootKeyId         string `protobuf:"bytes,16,opt,name=root_key_id,json=rootKeyId,proto3" json:"root_key_id,omitempty"`
-	ClusterVersion    uint32 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	WrappedClusterKey []byte `protobuf:"bytes,15,opt,name=wrapped_cluster_key,json=wrappedClusterKey,proto3" json:"wrapped_cluster_key,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	RootKeyId          string `protobuf:"bytes,16,opt,name=root_key_id,json=rootKeyId,proto3" json:"root_key_id,omitempty"`
+	RewrapControllerId uint64 `protobuf:"fixed64,230,opt,name=rewrap_controller_id,json=rewrapControllerId,proto3" json:"rewrap_controller_id,omitempty"`
+	ClusterVersion     uint32 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	WrappedClusterKey  []byte `protobuf:"bytes,15,opt,name=wrapped_cluster_key,json=wrappedClusterKey,proto3" json:"wrapped_cluster_key,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterConfig) Reset() {
@@ -1109,6 +1118,13 @@ func (x *ClusterConfig) GetRootKeyId() string {
 		return x.RootKeyId
 	}
 	return ""
+}
+
+func (x *ClusterConfig) GetRewrapControllerId() uint64 {
+	if x != nil {
+		return x.RewrapControllerId
+	}
+	return 0
 }
 
 func (x *ClusterConfig) GetClusterVersion() uint32 {
@@ -1333,6 +1349,7 @@ type ControlRequest struct {
 	//	*ControlRequest_RecordKeyUses
 	//	*ControlRequest_Reconcile
 	//	*ControlRequest_ResumeDeletions
+	//	*ControlRequest_RotateSecret
 	Operation isControlRequest_Operation `protobuf_oneof:"operation"`
 	// Random, and the same on every retry of update_settings, change_access_key or set_node_state,
 	// which then take effect once. Optional.
@@ -1562,6 +1579,15 @@ func (x *ControlRequest) GetResumeDeletions() *Empty {
 	return nil
 }
 
+func (x *ControlRequest) GetRotateSecret() *RotateSecret {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_RotateSecret); ok {
+			return x.RotateSecret
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
@@ -1684,6 +1710,11 @@ type ControlRequest_ResumeDeletions struct {
 	ResumeDeletions *Empty `protobuf:"bytes,141,opt,name=resume_deletions,json=resumeDeletions,proto3,oneof"`
 }
 
+type ControlRequest_RotateSecret struct {
+	// From cluster version 3. Fails with Conflict while nodes are not ready.
+	RotateSecret *RotateSecret `protobuf:"bytes,230,opt,name=rotate_secret,json=rotateSecret,proto3,oneof"`
+}
+
 func (*ControlRequest_Heartbeat) isControlRequest_Operation() {}
 
 func (*ControlRequest_LookupRanges) isControlRequest_Operation() {}
@@ -1723,6 +1754,8 @@ func (*ControlRequest_RecordKeyUses) isControlRequest_Operation() {}
 func (*ControlRequest_Reconcile) isControlRequest_Operation() {}
 
 func (*ControlRequest_ResumeDeletions) isControlRequest_Operation() {}
+
+func (*ControlRequest_RotateSecret) isControlRequest_Operation() {}
 
 type Initialize struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2621,6 +2654,8 @@ type SystemState struct {
 	// 0 in format 1.
 	ClusterVersion    uint32 `protobuf:"varint,14,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	WrappedClusterKey []byte `protobuf:"bytes,15,opt,name=wrapped_cluster_key,json=wrappedClusterKey,proto3" json:"wrapped_cluster_key,omitempty"`
+	// The controller that last replaced wrapped_cluster_key, or 0. It changes if a recovered range needs the same replacement again.
+	RewrapControllerId uint64 `protobuf:"fixed64,230,opt,name=rewrap_controller_id,json=rewrapControllerId,proto3" json:"rewrap_controller_id,omitempty"`
 	// Every bucket has a header record. Format 1 has none.
 	HasBucketHeaders bool `protobuf:"varint,20,opt,name=has_bucket_headers,json=hasBucketHeaders,proto3" json:"has_bucket_headers,omitempty"`
 	// Absent unless a range was rebuilt.
@@ -2706,6 +2741,13 @@ func (x *SystemState) GetWrappedClusterKey() []byte {
 		return x.WrappedClusterKey
 	}
 	return nil
+}
+
+func (x *SystemState) GetRewrapControllerId() uint64 {
+	if x != nil {
+		return x.RewrapControllerId
+	}
+	return 0
 }
 
 func (x *SystemState) GetHasBucketHeaders() bool {
@@ -3060,6 +3102,7 @@ type SystemCommand struct {
 	//	*SystemCommand_ChangeAccessKey
 	//	*SystemCommand_RaiseClusterVersion
 	//	*SystemCommand_CreateClusterKey
+	//	*SystemCommand_ReplaceWrappedKey
 	//	*SystemCommand_SealAccessSecrets
 	//	*SystemCommand_RegisterNode
 	//	*SystemCommand_RemoveNode
@@ -3186,6 +3229,15 @@ func (x *SystemCommand) GetCreateClusterKey() []byte {
 	if x != nil {
 		if x, ok := x.Operation.(*SystemCommand_CreateClusterKey); ok {
 			return x.CreateClusterKey
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetReplaceWrappedKey() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_ReplaceWrappedKey); ok {
+			return x.ReplaceWrappedKey
 		}
 	}
 	return nil
@@ -3351,6 +3403,11 @@ type SystemCommand_CreateClusterKey struct {
 	CreateClusterKey []byte `protobuf:"bytes,29,opt,name=create_cluster_key,json=createClusterKey,proto3,oneof"`
 }
 
+type SystemCommand_ReplaceWrappedKey struct {
+	// From cluster version 3: a successor of the stored wrapped key. Returns state.
+	ReplaceWrappedKey []byte `protobuf:"bytes,230,opt,name=replace_wrapped_key,json=replaceWrappedKey,proto3,oneof"`
+}
+
 type SystemCommand_SealAccessSecrets struct {
 	SealAccessSecrets *SealAccessSecrets `protobuf:"bytes,30,opt,name=seal_access_secrets,json=sealAccessSecrets,proto3,oneof"`
 }
@@ -3418,6 +3475,8 @@ func (*SystemCommand_ChangeAccessKey) isSystemCommand_Operation() {}
 func (*SystemCommand_RaiseClusterVersion) isSystemCommand_Operation() {}
 
 func (*SystemCommand_CreateClusterKey) isSystemCommand_Operation() {}
+
+func (*SystemCommand_ReplaceWrappedKey) isSystemCommand_Operation() {}
 
 func (*SystemCommand_SealAccessSecrets) isSystemCommand_Operation() {}
 
@@ -3812,7 +3871,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -3834,7 +3893,7 @@ const file_system_proto_rawDesc = "" +
 	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
 	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
 	"\aKeyUses\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x84\b\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xb7\b\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3862,7 +3921,8 @@ const file_system_proto_rawDesc = "" +
 	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x124\n" +
 	"\alatency\x18\x82\x01 \x01(\v2\x19.rangestore.LatencyReportR\alatency\x123\n" +
 	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\x12=\n" +
-	"\rboot_obstacle\x183 \x01(\x0e2\x18.rangestore.BootObstacleR\fbootObstacle\"E\n" +
+	"\rboot_obstacle\x183 \x01(\x0e2\x18.rangestore.BootObstacleR\fbootObstacle\x121\n" +
+	"\x06secret\x18\xe6\x01 \x01(\v2\x18.rangestore.SecretReportR\x06secret\"E\n" +
 	"\x0eForeignCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -3902,13 +3962,14 @@ const file_system_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fcontacts_digest\x18( \x01(\aR\x0econtactsDigest\x12:\n" +
-	"\fcarried_time\x18) \x01(\v2\x17.rangestore.CarriedTimeR\vcarriedTime\"\x8c\x02\n" +
+	"\fcarried_time\x18) \x01(\v2\x17.rangestore.CarriedTimeR\vcarriedTime\"\xbf\x02\n" +
 	"\rClusterConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\bsettings\x18\x02 \x01(\v2\x14.rangestore.SettingsR\bsettings\x126\n" +
 	"\vaccess_keys\x18\x03 \x03(\v2\x15.rangestore.AccessKeyR\n" +
 	"accessKeys\x12\x1e\n" +
-	"\vroot_key_id\x18\x10 \x01(\tR\trootKeyId\x12'\n" +
+	"\vroot_key_id\x18\x10 \x01(\tR\trootKeyId\x121\n" +
+	"\x14rewrap_controller_id\x18\xe6\x01 \x01(\x06R\x12rewrapControllerId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
 	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\x85\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
@@ -3929,8 +3990,7 @@ const file_system_proto_rawDesc = "" +
 	"handlingUs\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xe8\n" +
-	"\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xaa\v\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -3956,7 +4016,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0eroll_back_keys\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackRequestH\x00R\frollBackKeys\x12>\n" +
 	"\x0frecord_key_uses\x18\xaa\x01 \x01(\v2\x13.rangestore.KeyUsesH\x00R\rrecordKeyUses\x122\n" +
 	"\treconcile\x18\x8c\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\treconcile\x12?\n" +
-	"\x10resume_deletions\x18\x8d\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x0fresumeDeletions\x12\x1d\n" +
+	"\x10resume_deletions\x18\x8d\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x0fresumeDeletions\x12@\n" +
+	"\rrotate_secret\x18\xe6\x01 \x01(\v2\x18.rangestore.RotateSecretH\x00R\frotateSecret\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
 	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoining\x12G\n" +
@@ -4040,7 +4101,7 @@ const file_system_proto_rawDesc = "" +
 	"\twitnesses\x182 \x01(\v2\x17.rangestore.WitnessListR\twitnesses\x128\n" +
 	"\brollback\x18\xb5\x01 \x01(\v2\x1b.rangestore.RollbackOutcomeR\brollback\x12L\n" +
 	"\x12clock_confirmation\x18( \x01(\v2\x1d.rangestore.ClockConfirmationR\x11clockConfirmation\x12C\n" +
-	"\x0ereconciliation\x18\x8c\x01 \x01(\v2\x1a.rangestore.ReconciliationR\x0ereconciliation\"\x9c\x03\n" +
+	"\x0ereconciliation\x18\x8c\x01 \x01(\v2\x1a.rangestore.ReconciliationR\x0ereconciliation\"\xcf\x03\n" +
 	"\vSystemState\x12.\n" +
 	"\x06sample\x18\x02 \x01(\v2\x16.rangestore.TimeSampleR\x06sample\x12#\n" +
 	"\rcontroller_id\x18\x03 \x01(\x06R\fcontrollerId\x12%\n" +
@@ -4048,7 +4109,8 @@ const file_system_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x14.rangestore.SettingsR\bsettings\x12\x1e\n" +
 	"\vroot_key_id\x18\x06 \x01(\tR\trootKeyId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\x12,\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\x121\n" +
+	"\x14rewrap_controller_id\x18\xe6\x01 \x01(\x06R\x12rewrapControllerId\x12,\n" +
 	"\x12has_bucket_headers\x18\x14 \x01(\bR\x10hasBucketHeaders\x128\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x1b.rangestore.ClusterRecoveryR\brecovery\"\x96\x01\n" +
 	"\n" +
@@ -4077,7 +4139,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xb6\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xe9\n" +
 	"\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
@@ -4092,7 +4154,8 @@ const file_system_proto_rawDesc = "" +
 	"\fput_settings\x18\x05 \x01(\v2\x14.rangestore.SettingsH\x00R\vputSettings\x12I\n" +
 	"\x11change_access_key\x18\x06 \x01(\v2\x1b.rangestore.AccessKeyChangeH\x00R\x0fchangeAccessKey\x124\n" +
 	"\x15raise_cluster_version\x18\x1c \x01(\rH\x00R\x13raiseClusterVersion\x12.\n" +
-	"\x12create_cluster_key\x18\x1d \x01(\fH\x00R\x10createClusterKey\x12O\n" +
+	"\x12create_cluster_key\x18\x1d \x01(\fH\x00R\x10createClusterKey\x121\n" +
+	"\x13replace_wrapped_key\x18\xe6\x01 \x01(\fH\x00R\x11replaceWrappedKey\x12O\n" +
 	"\x13seal_access_secrets\x18\x1e \x01(\v2\x1d.rangestore.SealAccessSecretsH\x00R\x11sealAccessSecrets\x12=\n" +
 	"\rregister_node\x18\a \x01(\v2\x16.rangestore.NodeReportH\x00R\fregisterNode\x12!\n" +
 	"\vremove_node\x18\b \x01(\tH\x00R\n" +
@@ -4211,36 +4274,38 @@ var file_system_proto_goTypes = []any{
 	(*DiskReport)(nil),            // 37: rangestore.DiskReport
 	(*LatencyReport)(nil),         // 38: rangestore.LatencyReport
 	(BootObstacle)(0),             // 39: rangestore.BootObstacle
-	(*Exclusion)(nil),             // 40: rangestore.Exclusion
-	(*RangeReport)(nil),           // 41: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 42: rangestore.CarriedTime
-	(*Settings)(nil),              // 43: rangestore.Settings
-	(*TimeSample)(nil),            // 44: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 45: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 46: rangestore.Contacts
-	(*ExclusionList)(nil),         // 47: rangestore.ExclusionList
-	(*BucketChange)(nil),          // 48: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 49: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 50: rangestore.Empty
-	(*ConfirmClock)(nil),          // 51: rangestore.ConfirmClock
-	(*RollbackRequest)(nil),       // 52: rangestore.RollbackRequest
-	(*BucketRequester)(nil),       // 53: rangestore.BucketRequester
-	(*VolumeStatus)(nil),          // 54: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 55: rangestore.Redundancy
-	(*Error)(nil),                 // 56: rangestore.Error
-	(*RangeLocation)(nil),         // 57: rangestore.RangeLocation
-	(*Bucket)(nil),                // 58: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 59: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 60: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 61: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 62: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 63: rangestore.Reconciliation
-	(*ClusterRecovery)(nil),       // 64: rangestore.ClusterRecovery
-	(*CommandTime)(nil),           // 65: rangestore.CommandTime
-	(*Volume)(nil),                // 66: rangestore.Volume
-	(*MarkRecovered)(nil),         // 67: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 68: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 69: rangestore.ReconcileBucket
+	(*SecretReport)(nil),          // 40: rangestore.SecretReport
+	(*Exclusion)(nil),             // 41: rangestore.Exclusion
+	(*RangeReport)(nil),           // 42: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 43: rangestore.CarriedTime
+	(*Settings)(nil),              // 44: rangestore.Settings
+	(*TimeSample)(nil),            // 45: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 46: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 47: rangestore.Contacts
+	(*ExclusionList)(nil),         // 48: rangestore.ExclusionList
+	(*BucketChange)(nil),          // 49: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 50: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 51: rangestore.Empty
+	(*ConfirmClock)(nil),          // 52: rangestore.ConfirmClock
+	(*RollbackRequest)(nil),       // 53: rangestore.RollbackRequest
+	(*RotateSecret)(nil),          // 54: rangestore.RotateSecret
+	(*BucketRequester)(nil),       // 55: rangestore.BucketRequester
+	(*VolumeStatus)(nil),          // 56: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 57: rangestore.Redundancy
+	(*Error)(nil),                 // 58: rangestore.Error
+	(*RangeLocation)(nil),         // 59: rangestore.RangeLocation
+	(*Bucket)(nil),                // 60: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 61: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 62: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 63: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 64: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 65: rangestore.Reconciliation
+	(*ClusterRecovery)(nil),       // 66: rangestore.ClusterRecovery
+	(*CommandTime)(nil),           // 67: rangestore.CommandTime
+	(*Volume)(nil),                // 68: rangestore.Volume
+	(*MarkRecovered)(nil),         // 69: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 70: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 71: rangestore.ReconcileBucket
 }
 var file_system_proto_depIdxs = []int32{
 	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
@@ -4253,111 +4318,113 @@ var file_system_proto_depIdxs = []int32{
 	7,   // 7: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
 	38,  // 8: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
 	39,  // 9: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
-	34,  // 10: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
-	6,   // 11: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,   // 12: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	40,  // 13: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
-	6,   // 14: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	41,  // 15: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	42,  // 16: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	43,  // 17: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,   // 18: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	44,  // 19: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	11,  // 20: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,   // 21: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	45,  // 22: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	46,  // 23: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	47,  // 24: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	10,  // 25: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	13,  // 26: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	48,  // 27: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	49,  // 28: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	15,  // 29: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	50,  // 30: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	50,  // 31: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	43,  // 32: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	16,  // 33: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	50,  // 34: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	50,  // 35: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	17,  // 36: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	18,  // 37: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	51,  // 38: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	52,  // 39: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	5,   // 40: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	50,  // 41: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
-	50,  // 42: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	53,  // 43: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	43,  // 44: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,   // 45: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,   // 46: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,   // 47: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,   // 48: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,   // 49: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 50: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 51: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 52: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19,  // 53: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,   // 54: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	54,  // 55: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20,  // 56: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	44,  // 57: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	55,  // 58: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	19,  // 59: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	56,  // 60: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12,  // 61: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	57,  // 62: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	58,  // 63: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	59,  // 64: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	43,  // 65: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,   // 66: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21,  // 67: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	41,  // 68: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22,  // 69: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	60,  // 70: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	61,  // 71: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	62,  // 72: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	63,  // 73: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	44,  // 74: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	43,  // 75: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	64,  // 76: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	6,   // 77: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 78: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	58,  // 79: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	56,  // 80: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	48,  // 81: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	65,  // 82: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	53,  // 83: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 84: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	66,  // 85: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	50,  // 86: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	44,  // 87: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 88: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	43,  // 89: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 90: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 91: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 92: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 93: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 94: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 95: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 96: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	67,  // 97: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	68,  // 98: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	69,  // 99: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	32,  // 100: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	50,  // 101: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	50,  // 102: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	56,  // 103: rangestore.SystemResult.error:type_name -> rangestore.Error
-	58,  // 104: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	66,  // 105: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 106: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 107: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 108: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 109: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	40,  // 10: rangestore.NodeReport.secret:type_name -> rangestore.SecretReport
+	34,  // 11: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
+	6,   // 12: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,   // 13: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	41,  // 14: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
+	6,   // 15: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	42,  // 16: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	43,  // 17: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	44,  // 18: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,   // 19: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	45,  // 20: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	11,  // 21: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,   // 22: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	46,  // 23: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	47,  // 24: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	48,  // 25: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	10,  // 26: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	13,  // 27: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	49,  // 28: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	50,  // 29: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	15,  // 30: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	51,  // 31: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	51,  // 32: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	44,  // 33: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	16,  // 34: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	51,  // 35: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	51,  // 36: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	17,  // 37: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	18,  // 38: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	52,  // 39: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	53,  // 40: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	5,   // 41: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	51,  // 42: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	51,  // 43: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	54,  // 44: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	55,  // 45: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	44,  // 46: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,   // 47: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,   // 48: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,   // 49: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,   // 50: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,   // 51: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 52: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 53: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 54: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19,  // 55: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,   // 56: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	56,  // 57: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20,  // 58: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	45,  // 59: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	57,  // 60: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	19,  // 61: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	58,  // 62: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12,  // 63: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	59,  // 64: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	60,  // 65: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	61,  // 66: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	44,  // 67: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,   // 68: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21,  // 69: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	42,  // 70: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22,  // 71: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	62,  // 72: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	63,  // 73: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	64,  // 74: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	65,  // 75: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	45,  // 76: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	44,  // 77: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	66,  // 78: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	6,   // 79: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 80: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	60,  // 81: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	58,  // 82: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	49,  // 83: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	67,  // 84: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	55,  // 85: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 86: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	68,  // 87: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	51,  // 88: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	45,  // 89: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 90: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	44,  // 91: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 92: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 93: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 94: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 95: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 96: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 97: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 98: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	69,  // 99: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	70,  // 100: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	71,  // 101: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	32,  // 102: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	51,  // 103: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	51,  // 104: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	58,  // 105: rangestore.SystemResult.error:type_name -> rangestore.Error
+	60,  // 106: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	68,  // 107: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 108: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 109: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 110: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 111: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4374,6 +4441,7 @@ func file_system_proto_init() {
 	file_range_proto_init()
 	file_reconciliation_proto_init()
 	file_rollback_proto_init()
+	file_secret_proto_init()
 	file_slow_node_proto_init()
 	file_storage_proto_init()
 	file_volume_control_proto_init()
@@ -4399,6 +4467,7 @@ func file_system_proto_init() {
 		(*ControlRequest_RecordKeyUses)(nil),
 		(*ControlRequest_Reconcile)(nil),
 		(*ControlRequest_ResumeDeletions)(nil),
+		(*ControlRequest_RotateSecret)(nil),
 	}
 	file_system_proto_msgTypes[13].OneofWrappers = []any{
 		(*AccessKeyChange_Create)(nil),
@@ -4417,6 +4486,7 @@ func file_system_proto_init() {
 		(*SystemCommand_ChangeAccessKey)(nil),
 		(*SystemCommand_RaiseClusterVersion)(nil),
 		(*SystemCommand_CreateClusterKey)(nil),
+		(*SystemCommand_ReplaceWrappedKey)(nil),
 		(*SystemCommand_SealAccessSecrets)(nil),
 		(*SystemCommand_RegisterNode)(nil),
 		(*SystemCommand_RemoveNode)(nil),

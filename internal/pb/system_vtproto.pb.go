@@ -133,6 +133,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Latency = m.Latency.CloneVT()
 	r.OldestWriteUptimeUs = m.OldestWriteUptimeUs
 	r.BootObstacle = m.BootObstacle
+	r.Secret = m.Secret.CloneVT()
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -290,6 +291,7 @@ func (m *ClusterConfig) CloneVT() *ClusterConfig {
 	r.Version = m.Version
 	r.Settings = m.Settings.CloneVT()
 	r.RootKeyId = m.RootKeyId
+	r.RewrapControllerId = m.RewrapControllerId
 	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.AccessKeys; rhs != nil {
 		tmpContainer := make([]*AccessKey, len(rhs))
@@ -578,6 +580,15 @@ func (m *ControlRequest_ResumeDeletions) CloneVT() isControlRequest_Operation {
 	}
 	r := new(ControlRequest_ResumeDeletions)
 	r.ResumeDeletions = m.ResumeDeletions.CloneVT()
+	return r
+}
+
+func (m *ControlRequest_RotateSecret) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_RotateSecret)(nil)
+	}
+	r := new(ControlRequest_RotateSecret)
+	r.RotateSecret = m.RotateSecret.CloneVT()
 	return r
 }
 
@@ -902,6 +913,7 @@ func (m *SystemState) CloneVT() *SystemState {
 	r.Settings = m.Settings.CloneVT()
 	r.RootKeyId = m.RootKeyId
 	r.ClusterVersion = m.ClusterVersion
+	r.RewrapControllerId = m.RewrapControllerId
 	r.HasBucketHeaders = m.HasBucketHeaders
 	r.Recovery = m.Recovery.CloneVT()
 	if rhs := m.WrappedClusterKey; rhs != nil {
@@ -1131,6 +1143,19 @@ func (m *SystemCommand_CreateClusterKey) CloneVT() isSystemCommand_Operation {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.CreateClusterKey = tmpBytes
+	}
+	return r
+}
+
+func (m *SystemCommand_ReplaceWrappedKey) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_ReplaceWrappedKey)(nil)
+	}
+	r := new(SystemCommand_ReplaceWrappedKey)
+	if rhs := m.ReplaceWrappedKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ReplaceWrappedKey = tmpBytes
 	}
 	return r
 }
@@ -1625,6 +1650,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if !this.RecoveredRanges.EqualVT(that.RecoveredRanges) {
 		return false
 	}
+	if !this.Secret.EqualVT(that.Secret) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1874,6 +1902,9 @@ func (this *ClusterConfig) EqualVT(that *ClusterConfig) bool {
 		return false
 	}
 	if this.RootKeyId != that.RootKeyId {
+		return false
+	}
+	if this.RewrapControllerId != that.RewrapControllerId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2498,6 +2529,31 @@ func (this *ControlRequest_RollBackKeys) EqualVT(thatIface isControlRequest_Oper
 	return true
 }
 
+func (this *ControlRequest_RotateSecret) EqualVT(thatIface isControlRequest_Operation) bool {
+	that, ok := thatIface.(*ControlRequest_RotateSecret)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RotateSecret, that.RotateSecret; p != q {
+		if p == nil {
+			p = &RotateSecret{}
+		}
+		if q == nil {
+			q = &RotateSecret{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Initialize) EqualVT(that *Initialize) bool {
 	if this == that {
 		return true
@@ -3074,6 +3130,9 @@ func (this *SystemState) EqualVT(that *SystemState) bool {
 		return false
 	}
 	if !this.Recovery.EqualVT(that.Recovery) {
+		return false
+	}
+	if this.RewrapControllerId != that.RewrapControllerId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3717,6 +3776,23 @@ func (this *SystemCommand_DeleteFindings) EqualVT(thatIface isSystemCommand_Oper
 	return true
 }
 
+func (this *SystemCommand_ReplaceWrappedKey) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_ReplaceWrappedKey)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if string(this.ReplaceWrappedKey) != string(that.ReplaceWrappedKey) {
+		return false
+	}
+	return true
+}
+
 func (this *SystemQuery) EqualVT(that *SystemQuery) bool {
 	if this == that {
 		return true
@@ -4247,6 +4323,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Secret != nil {
+		size, err := m.Secret.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.RecoveredRanges != nil {
 		size, err := m.RecoveredRanges.MarshalToSizedBufferVT(dAtA[:i])
@@ -4831,6 +4919,14 @@ func (m *ClusterConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RewrapControllerId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RewrapControllerId))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb1
 	}
 	if len(m.RootKeyId) > 0 {
 		i -= len(m.RootKeyId)
@@ -5513,6 +5609,27 @@ func (m *ControlRequest_RollBackKeys) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *ControlRequest_RotateSecret) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_RotateSecret) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RotateSecret != nil {
+		size, err := m.RotateSecret.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -6404,6 +6521,14 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RewrapControllerId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RewrapControllerId))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.Recovery != nil {
 		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7209,6 +7334,22 @@ func (m *SystemCommand_DeleteFindings) MarshalToSizedBufferVT(dAtA []byte) (int,
 	dAtA[i] = 0xf8
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_ReplaceWrappedKey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_ReplaceWrappedKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.ReplaceWrappedKey)
+	copy(dAtA[i:], m.ReplaceWrappedKey)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplaceWrappedKey)))
+	i--
+	dAtA[i] = 0xe
+	i--
+	dAtA[i] = 0xb2
+	return len(dAtA) - i, nil
+}
 func (m *SystemQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7766,6 +7907,10 @@ func (m *NodeReport) SizeVT() (n int) {
 		l = m.RecoveredRanges.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Secret != nil {
+		l = m.Secret.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7942,6 +8087,9 @@ func (m *ClusterConfig) SizeVT() (n int) {
 	l = len(m.RootKeyId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RewrapControllerId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8272,6 +8420,18 @@ func (m *ControlRequest_RollBackKeys) SizeVT() (n int) {
 	_ = l
 	if m.RollBackKeys != nil {
 		l = m.RollBackKeys.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *ControlRequest_RotateSecret) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RotateSecret != nil {
+		l = m.RotateSecret.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -8679,6 +8839,9 @@ func (m *SystemState) SizeVT() (n int) {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RewrapControllerId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9035,6 +9198,16 @@ func (m *SystemCommand_DeleteFindings) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.DeleteFindings))
+	return n
+}
+func (m *SystemCommand_ReplaceWrappedKey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ReplaceWrappedKey)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *SystemQuery) SizeVT() (n int) {
@@ -10427,6 +10600,42 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Secret == nil {
+				m.Secret = &SecretReport{}
+			}
+			if err := m.Secret.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11651,6 +11860,16 @@ func (m *ClusterConfig) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RootKeyId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 230:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewrapControllerId", wireType)
+			}
+			m.RewrapControllerId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RewrapControllerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13022,6 +13241,47 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &ControlRequest_RollBackKeys{RollBackKeys: v}
+			}
+			iNdEx = postIndex
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RotateSecret", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_RotateSecret); ok {
+				if err := oneof.RotateSecret.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RotateSecret{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_RotateSecret{RotateSecret: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -15468,6 +15728,16 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewrapControllerId", wireType)
+			}
+			m.RewrapControllerId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RewrapControllerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17045,6 +17315,39 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Operation = &SystemCommand_DeleteFindings{DeleteFindings: v}
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceWrappedKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Operation = &SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: v}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -81,6 +81,8 @@ func (r *replica) refreshFollowers() {
 			factor = 1
 		}
 		needsSnapshot := m.match != 0 && m.match < r.applied.TruncatedIndex
+		// A purge does not wait for a follower that is down.
+		needsSnapshot = needsSnapshot || m.match < r.purgeIndex && m.peer.isUnresponsive()
 		if m.isListed && !needsSnapshot && r.log.size <= factor*maxLogSize && int64(r.log.getEntryCount()) <= factor*maxLogCount {
 			r.truncationIndex = min(r.truncationIndex, m.match)
 		}

@@ -16,9 +16,9 @@ const (
 // Open sets its files aside and creates a new store.
 var ErrQuarantined = errors.New("the store is quarantined")
 
-// ListSurplusQuarantines returns the quarantined stores of this store's cluster, without the newest unless
-// space is short. A directory of another or an unknown cluster may be the only trace of it, and is never listed.
-func (s *Store) ListSurplusQuarantines() (paths []string, err error) {
+// ListQuarantines returns the quarantined stores of this store's cluster, oldest first.
+// A directory of another or an unknown cluster may be the only trace of it, and is never listed.
+func (s *Store) ListQuarantines() (paths []string, err error) {
 	e, clusterID := s.engine, s.clusterID.Load()
 	names, err := e.fs.List(e.directory)
 	slices.Sort(names)
@@ -30,13 +30,19 @@ func (s *Store) ListSurplusQuarantines() (paths []string, err error) {
 			paths = append(paths, e.getPath(name))
 		}
 	}
+	return paths, err
+}
+
+// ListSurplusQuarantines is ListQuarantines without the newest store, unless space is short.
+func (s *Store) ListSurplusQuarantines() ([]string, error) {
+	paths, err := s.ListQuarantines()
 	if disk := s.DescribeDisk(); 100*(disk.CapacityBytes-disk.AvailableBytes) <= maxQuarantineFillPercent*disk.CapacityBytes {
 		paths = paths[:max(0, len(paths)-1)]
 	}
 	return paths, err
 }
 
-// DeleteQuarantine deletes a result of ListSurplusQuarantines. The caller has established, after that call,
+// DeleteQuarantine deletes a result of ListQuarantines. The caller has established, after that call,
 // that every range has a leader and intact replicas without it.
 func (s *Store) DeleteQuarantine(path string) error {
 	fileSystem := s.engine.fs

@@ -3,12 +3,19 @@ package storage
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/volumefile"
 	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
@@ -17,7 +24,14 @@ type clusterKeyState struct {
 	WrappedKey []byte `json:"wrapped_key"`
 }
 
-const clusterKeyFileName = "cluster-key"
+const (
+	clusterKeyFileName   = "cluster-key"
+	formerKeyPrefix      = clusterKeyFileName + ".former-"
+	keySaveRetryInterval = 10 * time.Second
+)
+
+// encodedKeyPattern matches what may be a wrapped key in the JSON of a state file.
+var encodedKeyPattern = regexp.MustCompile(`[A-Za-z0-9+/]{80,}=*`)
 
 // checkClusterKey fails if the disk holds an intact key that the node's cluster secret does not unwrap.
 func checkClusterKey(options Options, directory string) error {
@@ -42,26 +56,42 @@ func (s *Service) SetClusterKey(wrapped []byte) {
 	}
 }
 
+// IsClusterKeySaved reports whether every working disk stores the argument of SetClusterKey, and no predecessor of it.
+func (s *Service) IsClusterKeySaved() bool {
+	return !slices.ContainsFunc(s.listDisks(), (*disk).hasUnsavedClusterKey)
+}
+
+func (d *disk) hasUnsavedClusterKey() bool {
+	return d.store.GetFailure() == nil && d.savedClusterKey.Load() != d.clusterKey.Load()
+}
+
 func (d *disk) notifyStateWriter() { wakeup.NotifyWaiter(d.stateChanged) }
 
 func (d *disk) runStateWriter(ctx context.Context) {
 	for {
+		var retry <-chan time.Time
+		if d.hasUnsavedClusterKey() {
+			retry = time.After(keySaveRetryInterval)
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.stateChanged:
-			d.saveNodeState()
+		case <-retry:
 		}
+		d.saveNodeState()
 	}
 }
 
 // saveNodeState rewrites the files that every disk of the node has, if they are missing, damaged or outdated.
 func (d *disk) saveNodeState() {
-	if state := d.clusterKey.Load(); state != nil {
-		if err := d.preserveOtherClusterKey(state); err != nil {
-			d.options.Logger.Warn("preserving the stored cluster key failed", "directory", d.directory, "error", err)
+	d.nodeStateMutex.Lock()
+	defer d.nodeStateMutex.Unlock()
+	if state := d.clusterKey.Load(); state != nil && d.store.GetFailure() == nil {
+		if err := d.saveClusterKey(state); err != nil {
+			d.options.Logger.Warn("saving the cluster key failed", "directory", d.directory, "error", err)
 		} else {
-			d.saveStateFile(clusterKeyFileName, state)
+			d.savedClusterKey.Store(state)
 		}
 	}
 	if state := d.mounts.Load(); state != nil {
@@ -69,20 +99,56 @@ func (d *disk) saveNodeState() {
 	}
 }
 
+// saveClusterKey removes the predecessors of current only after it is durable.
+func (d *disk) saveClusterKey(current *clusterKeyState) error {
+	fileSystem := d.options.FS
+	if err := d.preserveOtherClusterKey(current); err != nil {
+		return err
+	}
+	err := repairStateFile(fileSystem, filepath.Join(d.directory, clusterKeyFileName), current)
+	if err != nil || !clusterkey.IsRewrapped(current.WrappedKey) {
+		return err
+	}
+	names, err := fileSystem.ListDirectory(d.directory)
+	for _, name := range names {
+		path := filepath.Join(d.directory, name)
+		if strings.HasPrefix(name, formerKeyPrefix) && hasSupersededKey(fileSystem, path, current.WrappedKey) {
+			err = errors.Join(err, fileSystem.RemoveFile(path))
+		}
+	}
+	return errors.Join(err, fileSystem.SyncDirectory(d.directory))
+}
+
+// hasSupersededKey searches a file that was set aside, and so may be damaged around its key, for a predecessor of current.
+func hasSupersededKey(fileSystem volumefile.FS, path string, current []byte) bool {
+	file, err := fileSystem.OpenFile(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	content := make([]byte, stateCopyCount*volumefile.BlockSize)
+	for offset := 0; offset < len(content); offset += volumefile.BlockSize {
+		_, _ = file.ReadAt(content[offset:][:volumefile.BlockSize], int64(offset)) // An unreadable block proves nothing.
+	}
+	return slices.ContainsFunc(encodedKeyPattern.FindAll(content, -1), func(encoded []byte) bool {
+		wrapped, err := base64.StdEncoding.AppendDecode(nil, encoded)
+		return err == nil && clusterkey.IsSuperseded(wrapped, current)
+	})
+}
+
 // preserveOtherClusterKey renames a file that may hold another key than current: it may be the last key to the
 // disk's former members.
 func (d *disk) preserveOtherClusterKey(current *clusterKeyState) error {
-	if err := d.store.GetFailure(); err != nil {
-		return err
-	}
 	path, stored := filepath.Join(d.directory, clusterKeyFileName), clusterKeyState{}
 	switch err := readStateFile(d.options.FS, path, &stored); {
 	case errors.Is(err, fs.ErrNotExist) || err == nil && bytes.Equal(stored.WrappedKey, current.WrappedKey):
 		return nil
+	case err == nil && clusterkey.IsSuperseded(stored.WrappedKey, current.WrappedKey):
+		return nil
 	case err != nil && !isStateLost(err):
 		return err
 	}
-	formerPath := fmt.Sprintf("%s.former-%016x", path, object.NewRandomID())
+	formerPath := filepath.Join(d.directory, fmt.Sprintf("%s%016x", formerKeyPrefix, object.NewRandomID()))
 	if err := d.options.FS.RenameFile(path, formerPath); err != nil {
 		return err
 	}

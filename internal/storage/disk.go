@@ -46,11 +46,12 @@ type disk struct {
 
 	mountDistance int
 	// These two are what the disk held when it was opened.
-	storedClusterKey clusterKeyState
-	storedMounts     mountDistances
-	mounts           atomic.Pointer[mountDistances]
-	clusterKey       atomic.Pointer[clusterKeyState]
-	stateChanged     chan struct{}
+	storedClusterKey            clusterKeyState
+	storedMounts                mountDistances
+	mounts                      atomic.Pointer[mountDistances]
+	clusterKey, savedClusterKey atomic.Pointer[clusterKeyState]
+	nodeStateMutex              sync.Mutex
+	stateChanged                chan struct{}
 
 	// unscrubbedCount is the number of members that the running scrub pass has left.
 	unscrubbedCount atomic.Int64

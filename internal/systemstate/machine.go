@@ -142,6 +142,8 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 		return t.raiseClusterVersion(operation.RaiseClusterVersion), nil
 	case *pb.SystemCommand_CreateClusterKey:
 		return t.createClusterKey(operation.CreateClusterKey), nil
+	case *pb.SystemCommand_ReplaceWrappedKey:
+		return t.replaceWrappedKey(operation.ReplaceWrappedKey)
 	case *pb.SystemCommand_SealAccessSecrets:
 		return t.sealAccessSecrets(operation.SealAccessSecrets), nil
 	case *pb.SystemCommand_RegisterNode:

@@ -80,6 +80,7 @@ func listFileClasses() []fileClass {
 		{roleMetadata, "log-table", tablePattern, selectTables(0x07, 0x0f), tableRegions},
 		{roleMetadata, "record-table", tablePattern, selectTables(0x10, 0xff), tableRegions},
 		{roleMetadata, "metadata-contacts", regexp.MustCompile(`^contacts$`), nil, anywhere},
+		{roleMetadata, "metadata-cluster-key", regexp.MustCompile(`^cluster-key$`), nil, anywhere},
 		{roleStorage, "storage-contacts", regexp.MustCompile(`^contacts$`), nil, []region{{"content", selectHead(64)}}},
 		{roleStorage, "disk-identity", regexp.MustCompile(`^disk-identity$`), nil, append(anywhere, region{"first-copy", selectHead(64)})},
 		{roleStorage, "identity-backup", regexp.MustCompile(`^members-\w+/disk-identity$`), nil, []region{{"first-copy", selectHead(64)}}},
@@ -96,7 +97,7 @@ func listFileClasses() []fileClass {
 
 // unreadPatterns match the files whose content no later start reads: temporary files, and what a node has quarantined.
 var unreadPatterns = map[role]*regexp.Regexp{
-	roleMetadata: regexp.MustCompile(`^(snapshots/.*|corrupt-[^/]+/.*|contacts\.new|pebble/CORRUPT|pebble/temporary\.\d+\.dbtmp)$`),
+	roleMetadata: regexp.MustCompile(`^(snapshots/.*|corrupt-[^/]+/.*|(contacts|cluster-key)\.new|pebble/CORRUPT|pebble/temporary\.\d+\.dbtmp)$`),
 	roleStorage:  regexp.MustCompile(`\.(new|rewrite|unreadable|former-\w+)$`),
 }
 

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/rangestore/rangestore/internal/keyring"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+type secretCommands struct {
+	Rotate secretRotateCommand `cmd:"" help:"Replace the cluster secret with the one that every host has in SECRET-FILE.new."`
+}
+
+type secretRotateCommand struct {
+	adminFlags      `embed:""`
+	SkipAbsentNodes bool `help:"Rotate without the nodes that are down. They need the new secret to return."`
+}
+
+func (c *secretRotateCommand) Run(ctx context.Context) error {
+	client, err := c.newClient()
+	if err != nil {
+		return err
+	}
+	path := c.getSecretPath()
+	newPath := path + keyring.NewFileSuffix
+	secretID, err := keyring.AddNewSecret(client.Credentials, path)
+	if err == nil && secretID == rpc.ComputeSecretID(client.Credentials.GetSecret()) {
+		err = fmt.Errorf("%s holds the same secret as %s", newPath, path)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nPut one output of `head -c 32 /dev/urandom | base64` in %s on every host", err, newPath)
+	}
+	if err := client.CheckController(ctx); err != nil {
+		return err
+	}
+	if err := client.RotateSecret(ctx, &pb.RotateSecret{SecretId: secretID, SkipsAbsentNodes: c.SkipAbsentNodes}); err != nil {
+		return err
+	}
+	absentNames, err := client.WaitForKeyPurge(ctx)
+	if err != nil {
+		return fmt.Errorf("the secret is rotated, and `rangestore status` shows the remaining steps: %w", err)
+	}
+	return c.printResult(map[string]any{"secret_id": secretID, "absent_nodes": absentNames}, func() {
+		fmt.Println("The cluster accepts only the new secret. Keep a copy of it outside the cluster.")
+		if len(absentNames) > 0 {
+			fmt.Printf("The old secret opens the disks of these nodes until they return: %s\n", strings.Join(absentNames, ", "))
+		}
+		fmt.Printf("Finish on every host with: mv %s %s\n", newPath, path)
+	})
+}

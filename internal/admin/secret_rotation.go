@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/controller"
+	"github.com/rangestore/rangestore/internal/keyring"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// readinessTimeout covers the time in which nodes read a file that has just been written, or are found dead.
+	readinessTimeout     = 5 * time.Second
+	purgeTimeout         = 2 * time.Minute
+	rotationPollInterval = 250 * time.Millisecond
+)
+
+// NewFileClient is NewClient for the content of the file at secretPath. The client works at every step of a rotation.
+func NewFileClient(secret []byte, secretPath string, joinAddresses []string, addressMap map[string]string) (*Client, error) {
+	client, err := NewClient(secret, joinAddresses, addressMap)
+	if err == nil {
+		_, _ = keyring.AddNewSecret(client.Credentials, secretPath) // Only `secret rotate` requires a usable new secret.
+	}
+	return client, err
+}
+
+// RotateSecret makes the secret that the request names the only one of the cluster.
+func (c *Client) RotateSecret(ctx context.Context, request *pb.RotateSecret) error {
+	for deadline := time.Now().Add(readinessTimeout); ; {
+		_, err := c.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_RotateSecret{RotateSecret: request}})
+		if !errors.Is(err, object.Conflict) || time.Now().After(deadline) || clock.WaitForDuration(ctx, rotationPollInterval) != nil {
+			return err
+		}
+	}
+}
+
+// WaitForKeyPurge returns once no live node stores a superseded wrapped key, with the names of the other nodes that have disks.
+func (c *Client) WaitForKeyPurge(ctx context.Context) (absentNames []string, _ error) {
+	for deadline := time.Now().Add(purgeTimeout); ; {
+		status, err := GetStatus(ctx, c.Metadata)
+		if err != nil {
+			return nil, err
+		}
+		absentNames = []string{}
+		var pending []string
+		for _, node := range status.Cluster.Nodes {
+			if node.IsLive && !node.HasReported {
+				pending = append(pending, node.Report.Name+": has not reported")
+			} else if !node.IsLive && node.Report.Role != pb.NodeRole_NODE_ROLE_GATEWAY {
+				absentNames = append(absentNames, node.Report.Name)
+			}
+		}
+		if index := slices.IndexFunc(status.Checks, func(check Check) bool { return check.Code == controller.CheckSecretPurging }); index >= 0 {
+			pending = append(pending, status.Checks[index].Details...)
+		}
+		if len(pending) == 0 {
+			return absentNames, nil
+		}
+		if time.Now().After(deadline) || clock.WaitForDuration(ctx, rotationPollInterval) != nil {
+			return nil, fmt.Errorf("nodes have not finished within %v:\n%s", purgeTimeout, strings.Join(pending, "\n"))
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package keyring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+const (
+	exchangeTimeout = time.Second
+	// successorTimeout lets the other nodes start too.
+	successorTimeout      = 10 * time.Second
+	successorPollInterval = 200 * time.Millisecond
+)
+
+// exchangeKeys gives each side the newest wrapped key of the other. A node of cluster version 2 refuses it as unknown.
+var exchangeKeys = rpc.NewMethod[pb.WrappedKey, pb.WrappedKey](230, rpc.LaneBackground)
+
+// ServeKeys makes server take part in ExchangeKeys.
+func (k *Keyring) ServeKeys(server *rpc.Server) {
+	exchangeKeys.Handle(server, func(_ context.Context, offered *pb.WrappedKey) (*pb.WrappedKey, error) {
+		k.receiveKey(offered)
+		return &pb.WrappedKey{Content: k.GetWrappedKey()}, nil
+	})
+}
+
+func (k *Keyring) receiveKey(offered *pb.WrappedKey) {
+	if clusterkey.IsRewrapped(offered.GetContent()) {
+		_ = k.CheckKey(offered.Content) // The key is only a hint.
+	}
+}
+
+// ExchangeKeys exchanges the newest wrapped keys with the nodes at addresses. It fails only if each of them has a different secret.
+func (k *Keyring) ExchangeKeys(ctx context.Context, addresses []string) error {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	failures := make([]error, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() {
+			var response *pb.WrappedKey
+			response, failures[index] = exchangeKeys.Call(ctx, k.options.Client, address, &pb.WrappedKey{Content: k.GetWrappedKey()})
+			k.receiveKey(response)
+		})
+	}
+	calls.Wait()
+	if slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, rpc.ErrDifferentSecret) }) {
+		return nil
+	}
+	return errors.Join(failures...)
+}
+
+// WaitForKey is CheckKey for a starting node, whose disk may have missed a rotation. It waits for a successor of wrapped.
+func (k *Keyring) WaitForKey(wrapped []byte) error {
+	err := k.CheckKey(wrapped)
+	if err == nil {
+		return nil
+	}
+	k.options.Logger.Warn("the cluster secret does not unwrap the stored cluster key; asking other nodes whether the secret was rotated")
+	ctx, cancel := context.WithTimeout(context.Background(), successorTimeout)
+	defer cancel()
+	for {
+		// A node with a different secret decides nothing: it may be the one that is wrong.
+		if _ = k.ExchangeKeys(ctx, k.options.JoinAddresses); k.current.Load().isKnownKey(wrapped) {
+			return nil
+		}
+		if clock.WaitForDuration(ctx, successorPollInterval) != nil {
+			return fmt.Errorf("%w. If this node has missed a rotation of the secret, start the other nodes first", err)
+		}
+	}
+}
