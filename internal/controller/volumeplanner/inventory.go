@@ -101,7 +101,8 @@ func (p *Planner) checkDisks() {
 		}
 		if p.now >= d.inspectAt {
 			p.startInspection(d, p.inspectDisk)
-		} else if d.inspection == inspectionComparing && d.uncomparedCount == 0 {
+		} else if d.inspection == inspectionComparing && d.uncomparedCount == 0 && d.repairCount == 0 {
+			// A running repair may have withdrawn the comparison for a member that the planner does not know yet.
 			p.startInspection(d, p.recordComparison)
 		}
 	}

@@ -250,3 +250,28 @@ func TestThousandNodesRecoverFromTheLossOfTwenty(t *testing.T) {
 		require.Greater(t, len(targets), 100, "repair must spread over many nodes")
 	})
 }
+
+// A repair that leaves its target incomplete withdraws the disk's comparison, which the planner must not record again before it knows.
+func TestComparisonIsNotRecordedWhileTheDiskIsARepairTarget(t *testing.T) {
+	runSimulation(t, 3, 1, func(s *simulator) {
+		s.addSealedVolume(1<<20, 0, 1, 2)
+		s.startPlanner()
+		s.requireFullRedundancy()
+		s.wipeNode(2)
+		isRecorded, repairSampleCount := false, 0
+		for range 100 {
+			advanceTime(simulatedRepairTime / 10)
+			s.changeNode(2, func(n *simulatedNode) {
+				for _, d := range n.disks {
+					isRecorded = d.comparedBoot != 0
+				}
+			})
+			if s.planner.GetStatus().RunningRepairCount > 0 {
+				repairSampleCount++
+				require.False(t, isRecorded)
+			}
+		}
+		require.Positive(t, repairSampleCount)
+		require.True(t, isRecorded)
+	})
+}
