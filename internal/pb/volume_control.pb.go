@@ -335,7 +335,8 @@ type VolumeStatus struct {
 	// False until the planner has loaded the volume records.
 	IsLoaded    bool   `protobuf:"varint,1,opt,name=is_loaded,json=isLoaded,proto3" json:"is_loaded,omitempty"`
 	VolumeCount uint64 `protobuf:"varint,2,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
-	OpenCount   uint64 `protobuf:"varint,3,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
+	// Without archive volumes.
+	OpenCount uint64 `protobuf:"varint,3,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
 	// Volumes with a member that is vacant, lost, unreachable, damaged or not compared since a restart.
 	DegradedCount uint64 `protobuf:"varint,4,opt,name=degraded_count,json=degradedCount,proto3" json:"degraded_count,omitempty"`
 	// Volumes with fewer usable members than data shards.

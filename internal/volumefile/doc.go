@@ -27,8 +27,8 @@
 //
 // A deletion is a synced record. About a second later the node punches holes over the whole blocks of deleted records, merging
 // neighbors. Scattered small shards free few whole blocks, so a member is also rewritten: when over 5% of its space is unused
-// and it has not changed for 5 s, or, if it is sealed and still changing, at 50%. The member keeps serving meanwhile. A damaged
-// member is repaired first.
+// and it has not changed for 5 s, or, if it is sealed or holds blobs and is still changing, at 50%. The member keeps serving
+// meanwhile. A damaged member is repaired first.
 //
 // # On-disk format
 //
@@ -39,6 +39,7 @@
 //	DATA_DIR/scrub-state                                position of the scrubber
 //	DATA_DIR/mounts                                     levels between each data directory and its mount point
 //	DATA_DIR/members-DISK_ID/VOLUME_ID-SLOT.member
+//	DATA_DIR/members-DISK_ID/VOLUME_ID-SLOT.archive     a member of an archive volume, in the same format
 //	DATA_DIR/witness                                    progress and boots of the metadata tier
 //
 // The first four hold the same line twice, each padded to a block: a CRC-32 in hexadecimal, a space, and

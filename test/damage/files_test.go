@@ -88,6 +88,7 @@ func listFileClasses() []fileClass {
 		{roleStorage, "mounts", regexp.MustCompile(`^mounts$`), nil, []region{{"first-copy", selectHead(64)}}},
 		{roleStorage, "witness", regexp.MustCompile(`^witness$`), nil, append(anywhere, region{"first-frame", selectHead(32)})},
 		{roleStorage, "scrub-state", regexp.MustCompile(`^scrub-state$`), nil, anywhere},
+		{roleStorage, "archive-member", regexp.MustCompile(`^members-[0-9a-f]{16}/\d+-\d+\.archive$`), nil, memberRegions},
 		{roleStorage, "open-member", memberPattern, selectMembers(true), memberRegions},
 		{roleStorage, "sealed-member", memberPattern, selectMembers(false), append(memberRegions,
 			region{"deletion", selectMemberRecords(kindDeletion, true)}, region{"deletion-header", selectMemberRecords(kindDeletion, false)},

@@ -14,6 +14,7 @@
 //     adds a member to a domain at its limit unless the nodes allow nothing else, so spreading ends.
 //  7. A new volume has a vacant slot only if every reachable node holds a member or has failed to create one.
 //  8. No gateway gets a volume with a re-encoding uptime, and every later record of it has the same one.
+//  9. Archive volumes (see package archivestore) open only once a writer has asked for them, and are offered to no gateway.
 //
 // Periodic work is proportional to the disks and open volumes. A sealed volume is evaluated only
 // when one of its disks changes, its task ends or its timer expires.

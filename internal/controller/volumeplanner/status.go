@@ -25,7 +25,7 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		status.ExposedCount, status.WeakCount = uint64(p.exposedCount-p.misplacedCount), uint64(p.weakCount)
 		status.RunningRepairCount, status.RepairedBytes = uint64(p.runningRepairCount), p.repairedBytes
 		for _, open := range p.openVolumes {
-			if open.record != nil {
+			if open.record != nil && !open.kind.isArchive() {
 				status.OpenCount++
 			}
 		}

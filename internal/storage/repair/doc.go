@@ -17,6 +17,7 @@
 //  5. A re-encoded chunk is written as a client would write it, so a sealed member refuses it. Its move is proposed only
 //     after every member has synced its shard, and its copies are left to the owner range.
 //  6. Only a request to the owner range decrypts a shard header. A chunk whose header fails authentication is kept and repaired.
+//  7. The blobs of an archive volume have no owner range. Every intact shard of one is kept, and is restored if it can be.
 //
 // A task trusts its request only for what to try, and for facts about named boots, which stay true: a
 // stale or repeated request is harmless.
