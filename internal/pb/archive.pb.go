@@ -473,6 +473,247 @@ func (x *ArchivePiece) GetSize() int64 {
 	return 0
 }
 
+// ArchiveCursor is an applied log index, with the state of the range there.
+type ArchiveCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *ArchivePosition       `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,4,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveCursor) Reset() {
+	*x = ArchiveCursor{}
+	mi := &file_archive_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveCursor) ProtoMessage() {}
+
+func (x *ArchiveCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveCursor.ProtoReflect.Descriptor instead.
+func (*ArchiveCursor) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ArchiveCursor) GetPosition() *ArchivePosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ArchiveCursor) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ArchiveCursor) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ArchiveCursor) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+// ArchiveCheckpoint is replicated state, and the log entry that sets it. A new leader continues the archive there. It names no
+// blob, so it stays true when blobs are merged or superseded, and when a disk is restored.
+type ArchiveCheckpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the range's logs in the archive. An entry without it begins a new sequence of logs at its own index.
+	Cursor *ArchiveCursor `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The archive restores the cursor, or a later position.
+	IsRestorable bool `protobuf:"varint,2,opt,name=is_restorable,json=isRestorable,proto3" json:"is_restorable,omitempty"`
+	// The progress of the base or the split from which the logs have no gap.
+	FirstProgress uint64 `protobuf:"varint,3,opt,name=first_progress,json=firstProgress,proto3" json:"first_progress,omitempty"`
+	// Set from a split until the right side is restorable.
+	ParentRangeId uint64 `protobuf:"fixed64,4,opt,name=parent_range_id,json=parentRangeId,proto3" json:"parent_range_id,omitempty"`
+	// The stored bytes of the last base, which are 0 after a split, and of the logs since.
+	BaseSize int64 `protobuf:"varint,5,opt,name=base_size,json=baseSize,proto3" json:"base_size,omitempty"`
+	LogSize  int64 `protobuf:"varint,6,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	// The uptime up to which the range was known to be archived, or else at which archiving began.
+	UptimeUs        int64  `protobuf:"varint,7,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	RequiredVersion uint32 `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ArchiveCheckpoint) Reset() {
+	*x = ArchiveCheckpoint{}
+	mi := &file_archive_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveCheckpoint) ProtoMessage() {}
+
+func (x *ArchiveCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveCheckpoint.ProtoReflect.Descriptor instead.
+func (*ArchiveCheckpoint) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ArchiveCheckpoint) GetCursor() *ArchiveCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ArchiveCheckpoint) GetIsRestorable() bool {
+	if x != nil {
+		return x.IsRestorable
+	}
+	return false
+}
+
+func (x *ArchiveCheckpoint) GetFirstProgress() uint64 {
+	if x != nil {
+		return x.FirstProgress
+	}
+	return 0
+}
+
+func (x *ArchiveCheckpoint) GetParentRangeId() uint64 {
+	if x != nil {
+		return x.ParentRangeId
+	}
+	return 0
+}
+
+func (x *ArchiveCheckpoint) GetBaseSize() int64 {
+	if x != nil {
+		return x.BaseSize
+	}
+	return 0
+}
+
+func (x *ArchiveCheckpoint) GetLogSize() int64 {
+	if x != nil {
+		return x.LogSize
+	}
+	return 0
+}
+
+func (x *ArchiveCheckpoint) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
+	}
+	return 0
+}
+
+func (x *ArchiveCheckpoint) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
+// ArchiveStatus describes the ranges that a node leads, or all ranges.
+type ArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every command that was acknowledged this long ago is archived, except in incomplete ranges.
+	LagUs int64 `protobuf:"varint,1,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
+	// The ranges whose current state the archive cannot restore until they have a new base.
+	IncompleteRangeCount uint64 `protobuf:"varint,2,opt,name=incomplete_range_count,json=incompleteRangeCount,proto3" json:"incomplete_range_count,omitempty"`
+	// The last error of the storage tier, while it persists.
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_archive_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ArchiveStatus) GetLagUs() int64 {
+	if x != nil {
+		return x.LagUs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetIncompleteRangeCount() uint64 {
+	if x != nil {
+		return x.IncompleteRangeCount
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
@@ -512,7 +753,27 @@ const file_archive_proto_rawDesc = "" +
 	"\x06pieces\x18\x06 \x03(\v2\x18.rangestore.ArchivePieceR\x06pieces\"L\n" +
 	"\fArchivePiece\x12(\n" +
 	"\x10first_record_key\x18\x01 \x01(\fR\x0efirstRecordKey\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04sizeB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\x97\x01\n" +
+	"\rArchiveCursor\x127\n" +
+	"\bposition\x18\x01 \x01(\v2\x1b.rangestore.ArchivePositionR\bposition\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x17\n" +
+	"\aend_key\x18\x04 \x01(\fR\x06endKey\"\xba\x02\n" +
+	"\x11ArchiveCheckpoint\x121\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x19.rangestore.ArchiveCursorR\x06cursor\x12#\n" +
+	"\ris_restorable\x18\x02 \x01(\bR\fisRestorable\x12%\n" +
+	"\x0efirst_progress\x18\x03 \x01(\x04R\rfirstProgress\x12&\n" +
+	"\x0fparent_range_id\x18\x04 \x01(\x06R\rparentRangeId\x12\x1b\n" +
+	"\tbase_size\x18\x05 \x01(\x03R\bbaseSize\x12\x19\n" +
+	"\blog_size\x18\x06 \x01(\x03R\alogSize\x12\x1b\n" +
+	"\tuptime_us\x18\a \x01(\x03R\buptimeUs\x12)\n" +
+	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"r\n" +
+	"\rArchiveStatus\x12\x15\n" +
+	"\x06lag_us\x18\x01 \x01(\x03R\x05lagUs\x124\n" +
+	"\x16incomplete_range_count\x18\x02 \x01(\x04R\x14incompleteRangeCount\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05errorB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_archive_proto_rawDescOnce sync.Once
@@ -526,32 +787,37 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_archive_proto_goTypes = []any{
-	(*ArchivePosition)(nil), // 0: rangestore.ArchivePosition
-	(*ArchiveTime)(nil),     // 1: rangestore.ArchiveTime
-	(*ArchiveSegment)(nil),  // 2: rangestore.ArchiveSegment
-	(*ArchiveTail)(nil),     // 3: rangestore.ArchiveTail
-	(*ArchiveBase)(nil),     // 4: rangestore.ArchiveBase
-	(*ArchivePiece)(nil),    // 5: rangestore.ArchivePiece
-	(*RangeDescriptor)(nil), // 6: rangestore.RangeDescriptor
-	(*History)(nil),         // 7: rangestore.History
+	(*ArchivePosition)(nil),   // 0: rangestore.ArchivePosition
+	(*ArchiveTime)(nil),       // 1: rangestore.ArchiveTime
+	(*ArchiveSegment)(nil),    // 2: rangestore.ArchiveSegment
+	(*ArchiveTail)(nil),       // 3: rangestore.ArchiveTail
+	(*ArchiveBase)(nil),       // 4: rangestore.ArchiveBase
+	(*ArchivePiece)(nil),      // 5: rangestore.ArchivePiece
+	(*ArchiveCursor)(nil),     // 6: rangestore.ArchiveCursor
+	(*ArchiveCheckpoint)(nil), // 7: rangestore.ArchiveCheckpoint
+	(*ArchiveStatus)(nil),     // 8: rangestore.ArchiveStatus
+	(*RangeDescriptor)(nil),   // 9: rangestore.RangeDescriptor
+	(*History)(nil),           // 10: rangestore.History
 }
 var file_archive_proto_depIdxs = []int32{
-	0, // 0: rangestore.ArchiveSegment.end:type_name -> rangestore.ArchivePosition
-	1, // 1: rangestore.ArchiveSegment.time:type_name -> rangestore.ArchiveTime
-	2, // 2: rangestore.ArchiveTail.segments:type_name -> rangestore.ArchiveSegment
-	0, // 3: rangestore.ArchiveTail.idle_positions:type_name -> rangestore.ArchivePosition
-	1, // 4: rangestore.ArchiveTail.time:type_name -> rangestore.ArchiveTime
-	6, // 5: rangestore.ArchiveBase.range:type_name -> rangestore.RangeDescriptor
-	7, // 6: rangestore.ArchiveBase.history:type_name -> rangestore.History
-	1, // 7: rangestore.ArchiveBase.time:type_name -> rangestore.ArchiveTime
-	5, // 8: rangestore.ArchiveBase.pieces:type_name -> rangestore.ArchivePiece
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: rangestore.ArchiveSegment.end:type_name -> rangestore.ArchivePosition
+	1,  // 1: rangestore.ArchiveSegment.time:type_name -> rangestore.ArchiveTime
+	2,  // 2: rangestore.ArchiveTail.segments:type_name -> rangestore.ArchiveSegment
+	0,  // 3: rangestore.ArchiveTail.idle_positions:type_name -> rangestore.ArchivePosition
+	1,  // 4: rangestore.ArchiveTail.time:type_name -> rangestore.ArchiveTime
+	9,  // 5: rangestore.ArchiveBase.range:type_name -> rangestore.RangeDescriptor
+	10, // 6: rangestore.ArchiveBase.history:type_name -> rangestore.History
+	1,  // 7: rangestore.ArchiveBase.time:type_name -> rangestore.ArchiveTime
+	5,  // 8: rangestore.ArchiveBase.pieces:type_name -> rangestore.ArchivePiece
+	0,  // 9: rangestore.ArchiveCursor.position:type_name -> rangestore.ArchivePosition
+	6,  // 10: rangestore.ArchiveCheckpoint.cursor:type_name -> rangestore.ArchiveCursor
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -567,7 +833,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -165,6 +165,10 @@ type AppliedRecord struct {
 	// Absent until the first era begins. The message is immutable.
 	History  *History `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
 	Progress uint64   `protobuf:"varint,51,opt,name=progress,proto3" json:"progress,omitempty"`
+	// From cluster version 3. The message is immutable.
+	Checkpoint *ArchiveCheckpoint `protobuf:"bytes,200,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The last index that is known to have the position of the checkpoint.
+	CheckpointIndex uint64 `protobuf:"varint,201,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
 	// The replica skips commands, so its records do not correspond to index.
 	IsDamaged bool `protobuf:"varint,20,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// The record before the first skipped command, if the records still correspond to it, and the generation then.
@@ -267,6 +271,20 @@ func (x *AppliedRecord) GetHistory() *History {
 func (x *AppliedRecord) GetProgress() uint64 {
 	if x != nil {
 		return x.Progress
+	}
+	return 0
+}
+
+func (x *AppliedRecord) GetCheckpoint() *ArchiveCheckpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *AppliedRecord) GetCheckpointIndex() uint64 {
+	if x != nil {
+		return x.CheckpointIndex
 	}
 	return 0
 }
@@ -1379,7 +1397,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"rangestore\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\rwitness.proto\"\xc8\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\rwitness.proto\"\xc8\x01\n" +
 	"\vStoreRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.rangestore.StoreIdentityR\bidentity\x12\x1f\n" +
@@ -1388,7 +1406,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x19has_scheduled_comparisons\x18\x0e \x01(\bR\x17hasScheduledComparisons\"l\n" +
 	"\vRangeRecord\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12*\n" +
-	"\x11creation_boot_ids\x18\x02 \x03(\x06R\x0fcreationBootIds\"\x8b\x04\n" +
+	"\x11creation_boot_ids\x18\x02 \x03(\x06R\x0fcreationBootIds\"\xf7\x04\n" +
 	"\rAppliedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1398,7 +1416,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x15next_measurement_size\x18\x06 \x01(\x03R\x13nextMeasurementSize\x12#\n" +
 	"\rmachine_state\x18\a \x01(\fR\fmachineState\x12-\n" +
 	"\ahistory\x182 \x01(\v2\x13.rangestore.HistoryR\ahistory\x12\x1a\n" +
-	"\bprogress\x183 \x01(\x04R\bprogress\x12\x1d\n" +
+	"\bprogress\x183 \x01(\x04R\bprogress\x12>\n" +
+	"\n" +
+	"checkpoint\x18\xc8\x01 \x01(\v2\x1d.rangestore.ArchiveCheckpointR\n" +
+	"checkpoint\x12*\n" +
+	"\x10checkpoint_index\x18\xc9\x01 \x01(\x04R\x0fcheckpointIndex\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\x14 \x01(\bR\tisDamaged\x121\n" +
 	"\x06intact\x18\x15 \x01(\v2\x19.rangestore.AppliedRecordR\x06intact\x12+\n" +
@@ -1551,33 +1573,35 @@ var file_replica_proto_goTypes = []any{
 	(*StoreIdentity)(nil),           // 15: rangestore.StoreIdentity
 	(*RangeDescriptor)(nil),         // 16: rangestore.RangeDescriptor
 	(*History)(nil),                 // 17: rangestore.History
-	(*IntegrityReport)(nil),         // 18: rangestore.IntegrityReport
-	(*RangeLocation)(nil),           // 19: rangestore.RangeLocation
+	(*ArchiveCheckpoint)(nil),       // 18: rangestore.ArchiveCheckpoint
+	(*IntegrityReport)(nil),         // 19: rangestore.IntegrityReport
+	(*RangeLocation)(nil),           // 20: rangestore.RangeLocation
 }
 var file_replica_proto_depIdxs = []int32{
 	15, // 0: rangestore.StoreRecord.identity:type_name -> rangestore.StoreIdentity
 	16, // 1: rangestore.RangeRecord.range:type_name -> rangestore.RangeDescriptor
 	17, // 2: rangestore.AppliedRecord.history:type_name -> rangestore.History
-	2,  // 3: rangestore.AppliedRecord.intact:type_name -> rangestore.AppliedRecord
-	1,  // 4: rangestore.RangeControl.record:type_name -> rangestore.RangeRecord
-	16, // 5: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
-	5,  // 6: rangestore.RaftBatch.recovery_requests:type_name -> rangestore.RecoveryRequest
-	6,  // 7: rangestore.RaftBatch.recovery_reports:type_name -> rangestore.RecoveryReport
-	7,  // 8: rangestore.RaftBatch.descriptor_queries:type_name -> rangestore.DescriptorQuery
-	16, // 9: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
-	18, // 10: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
-	9,  // 11: rangestore.RaftBatch.term_probes:type_name -> rangestore.TermProbe
-	9,  // 12: rangestore.RaftBatch.term_answers:type_name -> rangestore.TermProbe
-	1,  // 13: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
-	2,  // 14: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
-	10, // 15: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
-	19, // 16: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
-	16, // 17: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 3: rangestore.AppliedRecord.checkpoint:type_name -> rangestore.ArchiveCheckpoint
+	2,  // 4: rangestore.AppliedRecord.intact:type_name -> rangestore.AppliedRecord
+	1,  // 5: rangestore.RangeControl.record:type_name -> rangestore.RangeRecord
+	16, // 6: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
+	5,  // 7: rangestore.RaftBatch.recovery_requests:type_name -> rangestore.RecoveryRequest
+	6,  // 8: rangestore.RaftBatch.recovery_reports:type_name -> rangestore.RecoveryReport
+	7,  // 9: rangestore.RaftBatch.descriptor_queries:type_name -> rangestore.DescriptorQuery
+	16, // 10: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
+	19, // 11: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
+	9,  // 12: rangestore.RaftBatch.term_probes:type_name -> rangestore.TermProbe
+	9,  // 13: rangestore.RaftBatch.term_answers:type_name -> rangestore.TermProbe
+	1,  // 14: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
+	2,  // 15: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
+	10, // 16: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
+	20, // 17: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
+	16, // 18: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1585,6 +1609,7 @@ func file_replica_proto_init() {
 	if File_replica_proto != nil {
 		return
 	}
+	file_archive_proto_init()
 	file_integrity_proto_init()
 	file_range_proto_init()
 	file_witness_proto_init()

@@ -75,6 +75,8 @@ func (m *AppliedRecord) CloneVT() *AppliedRecord {
 	r.NextMeasurementSize = m.NextMeasurementSize
 	r.History = m.History.CloneVT()
 	r.Progress = m.Progress
+	r.Checkpoint = m.Checkpoint.CloneVT()
+	r.CheckpointIndex = m.CheckpointIndex
 	r.IsDamaged = m.IsDamaged
 	r.Intact = m.Intact.CloneVT()
 	r.IntactGeneration = m.IntactGeneration
@@ -519,6 +521,12 @@ func (this *AppliedRecord) EqualVT(that *AppliedRecord) bool {
 		return false
 	}
 	if this.Progress != that.Progress {
+		return false
+	}
+	if !this.Checkpoint.EqualVT(that.Checkpoint) {
+		return false
+	}
+	if this.CheckpointIndex != that.CheckpointIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1201,6 +1209,25 @@ func (m *AppliedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckpointIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointIndex))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Checkpoint != nil {
+		size, err := m.Checkpoint.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Progress != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Progress))
@@ -2353,6 +2380,13 @@ func (m *AppliedRecord) SizeVT() (n int) {
 	if m.Progress != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Progress))
 	}
+	if m.Checkpoint != nil {
+		l = m.Checkpoint.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CheckpointIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckpointIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3363,6 +3397,61 @@ func (m *AppliedRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Progress |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoint", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Checkpoint == nil {
+				m.Checkpoint = &ArchiveCheckpoint{}
+			}
+			if err := m.Checkpoint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointIndex", wireType)
+			}
+			m.CheckpointIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

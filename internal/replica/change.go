@@ -33,6 +33,8 @@ type rangeChange struct {
 	// hasTriedTransfer is set once the requested leadership transfer has begun.
 	hasTriedTransfer bool
 	leadingTick      uint64
+	// checkpointDeadlineTick ends the wait for an archive checkpoint.
+	checkpointDeadlineTick uint64
 	// forwardAddress is set if a new leader has to finish the change.
 	forwardAddress string
 }
@@ -234,6 +236,8 @@ func (r *replica) continueMembershipChange(change *rangeChange, next *pb.RangeRe
 		case !isAdded && m.applied == 0:
 			// Only the snapshot has been acknowledged, so the learner may still be recovering.
 			r.wakeLeader()
+			return nil
+		case !isAdded && r.isAwaitingCheckpoint(change):
 			return nil
 		}
 	}

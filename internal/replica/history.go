@@ -180,6 +180,7 @@ func (s *Store) notifyHistoryChange() {
 // do not count, because some replicas have applied them with a release that had no progress.
 func (r *replica) raiseProgress() {
 	if r.applied.History != nil {
+		r.advanceCheckpointIndex(r.applied.Index - 1)
 		r.applied.Progress++
 	}
 }
@@ -336,6 +337,7 @@ func (r *replica) applyHistoryChange(entry *raftpb.Entry) error {
 		r.store.logger.Error("the range was rolled back and serves nothing; put the newer metadata disks back", "range", r.rangeID,
 			"start_key", r.span.Start, "progress", r.applied.Progress, "witnessed_progress", mark.Progress)
 	}
+	r.advanceCheckpointIndex(r.applied.Index)
 	r.applied.Index, r.applied.Term, r.applied.History = entry.GetIndex(), entry.GetTerm(), history
 	if err := r.commitAppliedState(batch, pebble.NoSync); err != nil {
 		return err

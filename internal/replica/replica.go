@@ -76,6 +76,8 @@ type replica struct {
 	truncationIndex uint64
 	// purgeIndex, if set, is the last entry that is truncated as soon as the leader allows it.
 	purgeIndex uint64
+	// sentSnapshotIndex is the index of the last snapshot that the replica has sent. Its recipient lacks the earlier entries.
+	sentSnapshotIndex uint64
 	// isQuiescent is set while the leader sends no heartbeats.
 	isQuiescent       bool
 	owesAppliedReport bool

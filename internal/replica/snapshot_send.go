@@ -70,6 +70,7 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 		// Unlike an iterator, this view releases its memtables once they are flushed.
 		view = s.db.NewEventuallyFileOnlySnapshot(getColumnBounds(r.span))
 		recipient.snapshotIndex, wasLeader = r.applied.Index, r.isLeader()
+		r.requestCheckpoint()
 	})
 	isComplete := false
 	if header != nil {

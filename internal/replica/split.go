@@ -199,6 +199,7 @@ func (r *replica) applySplit(control *pb.RangeControl) error {
 	rightApplied.History, rightApplied.Progress = r.applied.History, r.applied.Progress
 	rightApplied.IsDamaged, rightApplied.CheckedAtUs = r.applied.IsDamaged, r.getInheritedCheckTime()
 	rightApplied.IsUnconfirmed = r.applied.IsUnconfirmed
+	r.inheritCheckpoint(rightRecord.Range, rightApplied)
 	err := putRecord(batch, makeLocalKey(prefixRange, r.rangeID), leftRecord)
 	if isRightRemoved {
 		err = errors.Join(err, clearBounds(batch, batch, getColumnBounds(getSpan(rightRecord.Range))...))

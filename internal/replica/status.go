@@ -26,6 +26,7 @@ type status struct {
 	rateTick        uint64
 	laggingStoreIDs []uint64
 	history         historyStatus
+	archive         archiveStatus
 	condition       pb.ReplicaCondition
 	// hasDamage is false for a replica that is only unconfirmed.
 	hasDamage   bool
@@ -52,6 +53,7 @@ func (r *replica) publishStatus() {
 	}
 	next.hasDamage = r.applied.IsDamaged || r.repair.isSuspect
 	next.floor, next.hasFinishedRounds = r.getFloorStatus(), !r.recovery.isBlocking
+	next.archive = r.getArchiveStatus()
 	next.applyLag = r.log.commit - min(r.log.commit, r.applied.Index)
 	if leader := r.findMember(r.leaderID); leader != nil {
 		next.leaderPeer = leader.peer

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// entryKindCheckpoint: a pb.ArchiveCheckpoint.
+	entryKindCheckpoint byte = 17
+	// checkpointTimeoutTicks bounds the time for which the archive delays a move.
+	checkpointTimeoutTicks = 3 * ticksPerSecond
+)
+
+var checkpointSchema = clusterversion.NewSchema(&pb.ArchiveCheckpoint{})
+
+// archiveStatus is published by every replica.
+type archiveStatus struct {
+	checkpoint            *pb.ArchiveCheckpoint
+	checkpointIndex       uint64
+	isCheckpointRequested bool
+}
+
+// ProposeCheckpoint replicates checkpoint if the store leads the range in term. Every replica then keeps its later entries, within
+// the limits for a live follower. It does not block, and may have to be repeated. The cluster version must be 3.
+func (s *Store) ProposeCheckpoint(rangeID, term uint64, checkpoint *pb.ArchiveCheckpoint) {
+	checkpoint = checkpoint.CloneVT()
+	checkpoint.RequiredVersion = clusterversion.Third
+	if r := s.registry.findByID(rangeID); r != nil {
+		r.postCall(func() {
+			data, err := checkpoint.MarshalVT()
+			if err == nil && r.isLeader() && r.log.term == term && r.isServing() && r.leadership.transfer == nil {
+				_ = r.node.Propose(append([]byte{entryKindCheckpoint}, data...))
+			}
+		})
+	}
+}
+
+func isCheckpointEntry(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && entry.Data[0] == entryKindCheckpoint
+}
+
+func (r *replica) applyCheckpoint(entry *raftpb.Entry) error {
+	checkpoint := &pb.ArchiveCheckpoint{}
+	if err := checkpointSchema.DecodeCommand(entry.Data[1:], checkpoint); err != nil {
+		return err
+	}
+	r.applied.Index, r.applied.Term, checkpoint.RequiredVersion = entry.GetIndex(), entry.GetTerm(), 0
+	if checkpoint.Cursor == nil {
+		checkpoint.Cursor = makeCursor(r.record.Range, r.applied.History, r.applied.Progress, r.applied.Index)
+	}
+	if !checkpoint.Cursor.Position.EqualVT(r.applied.Checkpoint.GetCursor().GetPosition()) {
+		r.applied.CheckpointIndex = checkpoint.Cursor.Index
+	}
+	r.applied.Checkpoint = checkpoint
+	return r.commitAppliedState(r.store.db.NewBatch(), pebble.NoSync)
+}
+
+func makeCursor(descriptor *pb.RangeDescriptor, history *pb.History, progress, index uint64) *pb.ArchiveCursor {
+	return &pb.ArchiveCursor{Index: index, Generation: descriptor.Generation, EndKey: descriptor.EndKey,
+		Position: &pb.ArchivePosition{RangeId: descriptor.RangeId, Epoch: history.GetEpoch(), EraId: getCurrentEraID(history), Progress: progress}}
+}
+
+func getCurrentEraID(history *pb.History) uint64 {
+	if eras := history.GetEras(); len(eras) > 0 {
+		return eras[len(eras)-1].Id
+	}
+	return 0
+}
+
+// getCheckpoint returns nil if the range has no checkpoint in its current epoch.
+func (r *replica) getCheckpoint() *pb.ArchiveCheckpoint {
+	if r.applied.Checkpoint.GetCursor().GetPosition().GetEpoch() != r.applied.History.GetEpoch() {
+		return nil
+	}
+	return r.applied.Checkpoint
+}
+
+func (r *replica) isPastCheckpoint() bool {
+	archived := r.getCheckpoint().GetCursor().GetPosition()
+	return archived != nil && (archived.Progress != r.applied.Progress || archived.EraId != getCurrentEraID(r.applied.History))
+}
+
+// advanceCheckpointIndex precedes a change of the progress or the era. lastIndex is the entry before that change.
+func (r *replica) advanceCheckpointIndex(lastIndex uint64) {
+	if r.applied.Checkpoint != nil && !r.isPastCheckpoint() {
+		r.applied.CheckpointIndex = lastIndex
+	}
+}
+
+// getCheckpointIndex returns the last applied entry that the archive does not need.
+func (r *replica) getCheckpointIndex() uint64 {
+	if r.isPastCheckpoint() {
+		return r.applied.CheckpointIndex
+	}
+	return r.applied.Index
+}
+
+// getArchiveTruncationLimit stops holding a log that is too large. The archive then needs a new base.
+func (r *replica) getArchiveTruncationLimit() uint64 {
+	if r.log.size > liveLogFactor*maxLogSize || r.log.getEntryCount() > liveLogFactor*maxLogCount {
+		return r.applied.Index
+	}
+	return r.getCheckpointIndex()
+}
+
+func (r *replica) getArchiveStatus() archiveStatus {
+	index := r.getCheckpointIndex()
+	return archiveStatus{r.getCheckpoint(), index, index < max(r.sentSnapshotIndex, r.purgeIndex)}
+}
+
+// inheritCheckpoint makes the right side of a split keep its log from the first entry.
+func (r *replica) inheritCheckpoint(right *pb.RangeDescriptor, applied *pb.AppliedRecord) {
+	if parent := r.getCheckpoint(); parent != nil {
+		applied.CheckpointIndex = applied.Index
+		applied.Checkpoint = &pb.ArchiveCheckpoint{Cursor: makeCursor(right, applied.History, applied.Progress, applied.Index),
+			FirstProgress: applied.Progress, ParentRangeId: r.rangeID, UptimeUs: parent.UptimeUs}
+	}
+}
+
+// requestCheckpoint accompanies a snapshot, whose recipient could not continue the archive from an earlier checkpoint.
+func (r *replica) requestCheckpoint() {
+	r.sentSnapshotIndex = r.applied.Index
+	if notify := r.store.options.OnCheckpointRequest; notify != nil && r.isPastCheckpoint() {
+		r.publishStatus()
+		notify()
+	}
+}
+
+// isAwaitingCheckpoint reports whether the promotion of a learner waits for the checkpoint that its snapshot has requested.
+func (r *replica) isAwaitingCheckpoint(change *rangeChange) bool {
+	tick := r.store.getTick()
+	change.checkpointDeadlineTick = cmp.Or(change.checkpointDeadlineTick, tick+checkpointTimeoutTicks)
+	return r.getCheckpointIndex() < r.sentSnapshotIndex && tick < change.checkpointDeadlineTick
+}
