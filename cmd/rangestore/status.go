@@ -27,6 +27,9 @@ func printHealth(status *admin.Status) {
 		fmt.Printf("%d nodes, %d ranges, %d volumes; controller on %s\n", len(status.Nodes), status.RangeCount, status.Volumes.Count, status.Controller)
 		fmt.Printf("%s used and %s free on the storage disks\n", formatSize(status.Capacity.UsedBytes), formatSize(status.Capacity.FreeBytes))
 	}
+	if status.Archive != nil {
+		fmt.Println(describeArchive(status.Archive))
+	}
 	if size := status.Volumes.QuarantinedBytes; size > 0 {
 		fmt.Printf("%s of writes that a restart interrupted are quarantined, and are not swept\n", humanize.IBytes(uint64(size)))
 	}
@@ -46,6 +49,17 @@ func printHealth(status *admin.Status) {
 	}
 	fmt.Println()
 	printNodes(status.Nodes)
+}
+
+func describeArchive(archive *admin.ArchiveStatus) string {
+	switch {
+	case archive.IncompleteRangeCount > 0:
+		return fmt.Sprintf("The metadata archive is incomplete: %d ranges await a snapshot", archive.IncompleteRangeCount)
+	case archive.UnreportedRangeCount > 0:
+		return fmt.Sprintf("The metadata archive lags by at least %.1f s; %d ranges have not reported", archive.Lag, archive.UnreportedRangeCount)
+	default:
+		return fmt.Sprintf("The metadata archive lags by %.1f s", archive.Lag)
+	}
 }
 
 func newTable(header string) *tabwriter.Writer {

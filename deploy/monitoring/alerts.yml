@@ -20,6 +20,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No metadata node leads the system range. `rangestore status` names the cause.
+      - alert: RangestoreArchiveLag
+        expr: max(rangestore_archive_lag_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The metadata archive is over 10 s behind. `rangestore status` names the cause.
       - alert: RangestoreNodeNotReady
         expr: up{job="rangestore"} == 0 or rangestore_ready == 0
         for: 5m

@@ -47,6 +47,10 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	addGauge("cluster_volumes_reencoding", "Volumes with copies that await re-encoding.", float64(status.Volumes.ReencodingCount), nil)
 	addGauge("cluster_reencoded_bytes", "Bytes re-encoded under the current controller.", float64(status.Volumes.ReencodedBytes), nil)
+	if archive := status.Archive; archive != nil {
+		addGauge("archive_lag_seconds", "Age from which every acknowledged write is in the metadata archive.", archive.Lag, nil)
+		addGauge("archive_ranges_incomplete", "Ranges whose archive awaits a snapshot.", float64(archive.IncompleteRangeCount), nil)
+	}
 	for _, check := range status.Cluster.Checks {
 		addGauge("cluster_check_failing", "Items affected by a health check that does not pass.", float64(max(1, check.Count)),
 			prometheus.Labels{"code": check.Code, "severity": formatEnum(check.Severity)})

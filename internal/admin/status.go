@@ -26,6 +26,8 @@ type Status struct {
 	ClusterVersion uint32       `json:"cluster_version"`
 	Volumes        VolumeStatus `json:"volumes"`
 	Capacity       Capacity     `json:"capacity"`
+	// Archive is nil below cluster version 3.
+	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// ClusterTime is what the Date header reports. It is at most UnverifiedOffset ahead of the true time.
 	ClusterTime      time.Time `json:"cluster_time,omitzero"`
 	UnverifiedOffset float64   `json:"unverified_clock_offset_seconds"`
@@ -85,6 +87,15 @@ type VolumeStatus struct {
 	ReencodedBytes  int64  `json:"reencoded_bytes"`
 }
 
+// ArchiveStatus describes the copy of the metadata on the storage nodes.
+type ArchiveStatus struct {
+	// Lag is the age from which every acknowledged write is archived, unless its range is incomplete.
+	Lag float64 `json:"lag_seconds"`
+	// IncompleteRangeCount counts the ranges that await a snapshot, and UnreportedRangeCount those that no leader reports on.
+	IncompleteRangeCount uint64 `json:"incomplete_range_count"`
+	UnreportedRangeCount uint64 `json:"unreported_range_count"`
+}
+
 // NodeProgress describes a drain or a decommission.
 type NodeProgress struct {
 	Name                  string  `json:"name"`
@@ -113,6 +124,9 @@ func GetStatus(ctx context.Context, metadata Reader) (*Status, error) {
 	status.ClusterVersion = cluster.ClusterVersion
 	status.ClusterTime = time.UnixMicro(cluster.Time.GetWallUs()).UTC()
 	status.UnverifiedOffset = float64(max(0, cluster.Time.GetUnverifiedOffsetUs())) / 1e6
+	if archive := cluster.Archive; archive != nil {
+		status.Archive = &ArchiveStatus{float64(archive.LagUs) / 1e6, archive.IncompleteRangeCount, cluster.RangeCount - archive.RangeCount}
+	}
 	volumes := cluster.Volumes
 	status.Controller, status.Progress = cluster.ControllerName, []NodeProgress{}
 	status.Volumes = VolumeStatus{volumes.GetVolumeCount(), volumes.GetDegradedCount(), volumes.GetUnavailableCount(),

@@ -41,6 +41,7 @@ const (
 	checkClockSkew             = "clock_skew"
 	checkClockUnverified       = "clock_unverified"
 	checkReclaimBacklog        = "reclaim_backlog"
+	checkArchiveLagging        = "archive_lagging"
 	checkNodeRemovalBlocked    = "node_removal_blocked"
 
 	checkRangesMisplaced            = "ranges_misplaced"
@@ -115,6 +116,9 @@ func getCheckDefinition(code string) checkDefinition {
 			"Check that the clocks of the metadata nodes are correct, and then run `rangestore clock confirm`."},
 		checkReclaimBacklog: {warning, false, "Garbage records that await reclaiming",
 			"Reclaiming needs every member of a volume: start the dead storage nodes, or decommission those that will not return."},
+		checkArchiveLagging: {warning, false, "Causes for which the metadata archive is over 10 s behind, which also delays reclaiming",
+			"Keep all metadata disks, and resolve the other checks: the archive needs leaders and writable storage nodes. " +
+				"It then catches up by itself. Incomplete ranges are copied at up to 128 MiB/s per node."},
 		checkForeignCluster: {warning, true, "Nodes that are in contact with nodes of another cluster",
 			"Two clusters share addresses and a secret, and the other one may hold your data. Erase nothing. If `init` ran on erased nodes, stop " +
 				"them and start the former metadata nodes with their data directories. Otherwise correct `join`, or stop the other cluster's nodes."},

@@ -134,7 +134,8 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 		require.NoError(t, err)
 	}
 	for index, replica := range replicas {
-		node := c.makeNode(&pb.NodeReport{Name: fmt.Sprint("metadata-", index), Role: pb.NodeRole_NODE_ROLE_METADATA, Address: replica.Address, StoreId: replica.StoreId})
+		node := c.makeNode(&pb.NodeReport{Name: fmt.Sprint("metadata-", index), Role: pb.NodeRole_NODE_ROLE_METADATA, Address: replica.Address, StoreId: replica.StoreId,
+			Archive: &pb.ArchiveStatus{RangeCount: 1}})
 		node.index = index
 		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger, Keyring: newTestKeyring(c.logger)})
 		node.controller.proposeObject, node.controller.queryObject = c.proposeObject, c.queryObject

@@ -28,6 +28,7 @@ func (t *term) runRangePlanner() {
 		startedAt, now := time.Now(), t.clock.GetMonotonic()
 		nodes, topology := t.nodes.listNodes(), t.getTopology()
 		t.settlement.observeCluster(nodes, topology, now)
+		t.archive.observeCluster(nodes, topology, now)
 		for _, change := range t.ranges.PlanChanges(topology, t.clock.GetMonotonic(), len(findGaps(topology.Ranges)) == 0) {
 			t.startTask(func() {
 				t.runRangeChange(change)

@@ -3,6 +3,7 @@ package controller
 import (
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -28,6 +29,10 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	checks.checkDiskDrains(status.Volumes)
 	checks.checkPlacement(status, topology)
 	checks.checkClusterTime(now)
+	if status.ClusterVersion >= clusterversion.Third {
+		status.Archive = t.archive.observeCluster(status.Nodes, topology, t.clock.GetMonotonic())
+		checks.checkArchive(status)
+	}
 	if t.needsReconciliation() {
 		checks.addFinding(checkRecoveryUnreconciled, 1, "requests may fail with 503 meanwhile")
 	}

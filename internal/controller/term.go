@@ -36,6 +36,7 @@ type term struct {
 	uptime     uptimeSource
 	timeline   timeline
 	settlement settlement
+	archive    archiveMonitor
 	nodes      *registry
 	directory  directory
 	ranges     *rangeplanner.Planner

@@ -18,6 +18,7 @@ const (
 	replicaQueryTimeout = 3 * time.Second
 	// minorityTimeout is how long the other voters can still object after a majority has answered.
 	minorityTimeout = 100 * time.Millisecond
+	archiveTimeout  = 2 * time.Second
 )
 
 var queryReplica = rpc.NewMethod[pb.ReplicaQuery, pb.ReplicaResult](180, rpc.LaneBackground)
@@ -54,10 +55,32 @@ func (s *service) runConfirmedQuery(ctx context.Context, key keys.RangeKey, quer
 		return nil, err
 	}
 	s.reportDisagreement(voters.Range.RangeId, answers)
-	if key.GetSpace() == keys.SpaceObject {
-		return mergeObjectAnswers(voters, answers)
+	if key.GetSpace() != keys.SpaceObject {
+		return mergeVolumeAnswers(voters, answers)
 	}
-	return mergeVolumeAnswers(voters, answers)
+	result, err := mergeObjectAnswers(voters, answers)
+	if err != nil {
+		return nil, err
+	}
+	s.withholdUnarchivedDeletions(ctx, voters.Range, result)
+	return result.MarshalVT()
+}
+
+// withholdUnarchivedDeletions lets result permit a deletion only if the records behind it are archived. Otherwise a recovery could
+// restore a reference to deleted bytes.
+func (s *service) withholdUnarchivedDeletions(ctx context.Context, descriptor *pb.RangeDescriptor, result *pb.QueryResult) {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	permitsDeletion := len(result.GarbageDigests) > 0 || slices.Contains(result.ChunkStates, pb.ChunkState_CHUNK_STATE_RECLAIMABLE)
+	if !permitsDeletion || s.WaitUntilArchived(ctx, descriptor) == nil {
+		return
+	}
+	clear(result.GarbageDigests)
+	for index, state := range result.ChunkStates {
+		if state == pb.ChunkState_CHUNK_STATE_RECLAIMABLE {
+			result.ChunkStates[index] = pb.ChunkState_CHUNK_STATE_UNDECIDED
+		}
+	}
 }
 
 // collectAnswers returns the answers of at least a majority, with that of the leader first.
@@ -126,7 +149,7 @@ func mergeVolumeAnswers(voters *replica.Voters, answers []replicaAnswer) ([]byte
 }
 
 // mergeObjectAnswers withdraws each chunk state and garbage digest of the leader that lacks a majority or meets an objection.
-func mergeObjectAnswers(voters *replica.Voters, answers []replicaAnswer) ([]byte, error) {
+func mergeObjectAnswers(voters *replica.Voters, answers []replicaAnswer) (*pb.QueryResult, error) {
 	results := make([]*pb.QueryResult, len(answers))
 	coveredCount := 0
 	for index, answer := range answers {
@@ -140,8 +163,8 @@ func mergeObjectAnswers(voters *replica.Voters, answers []replicaAnswer) ([]byte
 		}
 	}
 	if coveredCount == 0 {
-		return (&pb.QueryResult{Error: object.EncodeError(object.NewError(object.InvalidArgument,
-			"the query checks no chunk or garbage record of range %x", voters.Range.RangeId))}).MarshalVT()
+		return &pb.QueryResult{Error: object.EncodeError(object.NewError(object.InvalidArgument,
+			"the query checks no chunk or garbage record of range %x", voters.Range.RangeId))}, nil
 	}
 	merged := &pb.QueryResult{}
 	for index := range coveredCount {
@@ -155,7 +178,7 @@ func mergeObjectAnswers(voters *replica.Voters, answers []replicaAnswer) ([]byte
 		}
 		merged.GarbageDigests = append(merged.GarbageDigests, digest)
 	}
-	return merged.MarshalVT()
+	return merged, nil
 }
 
 // mergeChunkStates returns the state of one chunk: referenced if any replica says so, and undecided unless all agree.

@@ -71,7 +71,17 @@ type damagedRange struct {
 	nodes  []*damagedNode
 	client *metadataclient.Client
 	// deleted has the write ID of every deleted chunk.
-	deleted sync.Map
+	deleted          sync.Map
+	isArchiveStalled atomic.Bool
+	refusalCount     atomic.Int64
+}
+
+func (d *damagedRange) waitUntilArchived(context.Context, *pb.RangeDescriptor) error {
+	if d.isArchiveStalled.Load() {
+		d.refusalCount.Add(1)
+		return context.DeadlineExceeded
+	}
+	return nil
 }
 
 func startDamagedRange(t *testing.T) *damagedRange {
@@ -90,7 +100,8 @@ func startDamagedRange(t *testing.T) *damagedRange {
 		t.Cleanup(n.stopNode)
 		startResumer(t, n.store)
 		RegisterService(Options{Server: n.endpoint.Server, Client: n.endpoint.Client, Credentials: n.endpoint.Credentials, Store: n.store,
-			Logger: slog.New(slog.NewTextHandler(n, nil)), HandleControl: func(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error) {
+			WaitUntilArchived: d.waitUntilArchived,
+			Logger:            slog.New(slog.NewTextHandler(n, nil)), HandleControl: func(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error) {
 				return &pb.ControlResponse{}, nil
 			}})
 		d.nodes, addresses = append(d.nodes, n), append(addresses, n.endpoint.Address)
@@ -155,15 +166,33 @@ func (d *damagedRange) isDeleted(part *pb.Part) bool {
 	return isFound
 }
 
-func TestLeaderWithoutPartRecordsReleasesNoChunk(t *testing.T) {
-	d := startDamagedRange(t)
-	key, check := makeTestKey("image"), &pb.CheckChunks{VolumeId: 1}
-	for _, part := range []*pb.Part{d.putObject("image"), objectstatetest.NewPart(1, 1, 0, 1)} {
+func (d *damagedRange) startMaintenance(n *damagedNode) {
+	var running sync.WaitGroup
+	d.Cleanup(running.Wait)
+	running.Go(func() {
+		maintenance.New(maintenance.Options{Store: n.store, Majority: d.client.RequireMajority(), Chunks: d, Cluster: d,
+			Logger: slog.New(slog.DiscardHandler)}).Run(d.Context())
+	})
+}
+
+func (d *damagedRange) advanceFloor(objectKey string) {
+	d.proposeCommand(objectKey, &pb.Command{Time: d.GetTime(), Operation: &pb.Command_AdvanceFloor{AdvanceFloor: &pb.AdvanceFloor{LagUs: 1}}})
+}
+
+func makeChunkQuery(key keys.RangeKey, parts ...*pb.Part) *pb.Query {
+	check := &pb.CheckChunks{VolumeId: 1}
+	for _, part := range parts {
 		owner := &pb.ChunkOwner{RangeKey: key, ContentId: part.WriteId, PartNumber: 1}
 		check.Chunks = append(check.Chunks, &pb.ChunkReference{Owner: owner, WriteId: part.WriteId})
 	}
-	query := &pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: check}}
-	d.proposeCommand("image", &pb.Command{Time: d.GetTime(), Operation: &pb.Command_AdvanceFloor{AdvanceFloor: &pb.AdvanceFloor{LagUs: 1}}})
+	return &pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: check}}
+}
+
+func TestLeaderWithoutPartRecordsReleasesNoChunk(t *testing.T) {
+	d := startDamagedRange(t)
+	key := makeTestKey("image")
+	query := makeChunkQuery(key, d.putObject("image"), objectstatetest.NewPart(1, 1, 0, 1))
+	d.advanceFloor("image")
 	leader, followers := d.waitForReplicas(key)
 	leader.deleteColumn(t, keys.ColumnPart, keys.SpaceObject)
 	result, err := d.client.Query(t.Context(), key, query)
@@ -193,17 +222,32 @@ func TestLeaderWithWrongGarbageRecordDeletesNoChunk(t *testing.T) {
 	require.NoError(t, leader.db.Load().Set(recordKey, record, pebble.NoSync))
 	followers[0].stopNode()
 
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	running.Go(func() {
-		maintenance.New(maintenance.Options{Store: leader.store, Majority: d.client.RequireMajority(), Chunks: d, Cluster: d,
-			Logger: slog.New(slog.DiscardHandler)}).Run(ctx)
-	})
+	d.startMaintenance(leader)
 	require.Eventually(t, func() bool { return d.isDeleted(replaced) }, confirmationTimeout, 10*time.Millisecond)
 	require.False(t, d.isDeleted(live))
 	require.NotZero(t, leader.disagreementCount.Load())
+}
+
+func TestUnarchivedRecordsReleaseNoChunk(t *testing.T) {
+	d := startDamagedRange(t)
+	d.isArchiveStalled.Store(true)
+	key, replaced := makeTestKey("image"), d.putObject("image")
+	query := makeChunkQuery(key, d.putObject("image"), objectstatetest.NewPart(1, 1, 0, 1))
+	d.advanceFloor("image")
+	getChunkStates := func() []pb.ChunkState {
+		result, err := d.client.RequireMajority().Query(t.Context(), key, query)
+		require.NoError(t, err)
+		return result.ChunkStates
+	}
+	require.Equal(t, []pb.ChunkState{pb.ChunkState_CHUNK_STATE_REFERENCED, pb.ChunkState_CHUNK_STATE_UNDECIDED}, getChunkStates())
+	leader, _ := d.waitForReplicas(key)
+	d.startMaintenance(leader)
+	require.Eventually(t, func() bool { return d.refusalCount.Load() > 2 }, confirmationTimeout, 10*time.Millisecond)
+	require.False(t, d.isDeleted(replaced))
+
+	d.isArchiveStalled.Store(false)
+	require.Equal(t, []pb.ChunkState{pb.ChunkState_CHUNK_STATE_REFERENCED, pb.ChunkState_CHUNK_STATE_RECLAIMABLE}, getChunkStates())
+	require.Eventually(t, func() bool { return d.isDeleted(replaced) }, confirmationTimeout, 10*time.Millisecond)
 }
 
 func TestLeaderWithoutVolumeRecordsIsNotConfirmed(t *testing.T) {

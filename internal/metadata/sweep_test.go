@@ -53,7 +53,8 @@ func (c *sweptCluster) startNode(fs vfs.FS, address string) *sweptNode {
 	c.Cleanup(func() { _ = store.Close() })
 	startResumer(c.T, store)
 	RegisterService(Options{
-		Server: endpoint.Server, Client: endpoint.Client, Credentials: endpoint.Credentials, Store: store,
+		WaitUntilArchived: func(context.Context, *pb.RangeDescriptor) error { return nil },
+		Server:            endpoint.Server, Client: endpoint.Client, Credentials: endpoint.Credentials, Store: store,
 		Logger: slog.New(slog.DiscardHandler),
 		HandleControl: func(context.Context, *pb.ControlRequest) (*pb.ControlResponse, error) {
 			return &pb.ControlResponse{}, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/metadata"
+	"github.com/rangestore/rangestore/internal/metadata/archive"
 	"github.com/rangestore/rangestore/internal/metadata/continuity"
 	"github.com/rangestore/rangestore/internal/metadata/maintenance"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -58,13 +59,13 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	logger := n.options.Logger
 	// The store reports leadership changes from the moment that it opens.
 	var startedController atomic.Pointer[controller.Controller]
-	historyChanges := continuity.NewSignal()
+	historyChanges, archiveRequests := continuity.NewSignal(), make(chan struct{}, 1)
 	store, err := replica.Open(replica.Options{
 		Admission: n.admission,
 		Directory: options.Directory, FS: options.FS, Address: n.address, Server: n.server, Client: n.client, Clock: n.options.Clock,
 		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: logger, OnFatal: n.reportFailure,
 		OnHistoryChange: historyChanges.NotifyWaiter, Meter: n.meter, BeforeMigration: n.waitForUpgrade,
-		OpenMarkPage: options.openMarkPage,
+		OpenMarkPage: options.openMarkPage, CheckpointRequests: archiveRequests,
 		OnLeadershipChange: func(span keys.Span, _ bool) {
 			if control := startedController.Load(); control != nil && span.Start.GetSpace() == keys.SpaceSystem {
 				control.NotifyLeadershipChange()
@@ -95,6 +96,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	n.credentials.SetClusterID(identity.ClusterId)
 
 	var maintainer *maintenance.Worker
+	var archiver *archive.Writer
 	var disk atomic.Pointer[pb.DiskReport]
 	n.joinCluster(membership.Options{
 		ListRanges: store.ListReplicas, OnNewerRanges: store.LearnDescriptors,
@@ -109,9 +111,11 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		report.BootObstacle = store.GetBoot().GetObstacle()
 		report.RecoveredRanges = maintainer.GetRecoveredRanges()
 		report.Secret.HasSupersededKey = !keyCopy.isPurged(n.config.Load())
+		report.Archive = archiver.GetStatus()
 		disk.Store(report.Disks[0])
 	}, store.SetClusterID)
 	n.startBlobClient()
+	archiver = archive.NewWriter(archive.Options{Store: store, Blobs: n.blobs, Cluster: n.member, Requests: archiveRequests, Logger: logger})
 	maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
 		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
 	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Server: n.server, Client: n.client,
@@ -128,7 +132,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		return response, err
 	}
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger, Admission: n.admission,
-		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain,
+		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain, WaitUntilArchived: archiver.WaitUntilArchived,
 		AuditLogger: auditlog.DeriveLogger(logger), HandleControl: handleControl, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: store, GetBootObstacle: store.GetBoot().GetObstacle})
@@ -142,6 +146,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	n.startContactsFile(metadataFile{fileSystem, options.Directory, contactsFileName})
 	n.startWorker(maintainer.Run)
 	n.startWorker(func(ctx context.Context) { n.runSecretPurges(ctx, store, keyCopy) })
+	n.startWorker(archiver.Run)
 	n.startWorker(func(ctx context.Context) { n.pruneQuarantines(ctx, store) })
 	return nil
 }

@@ -658,7 +658,9 @@ type ArchiveStatus struct {
 	// The ranges whose current state the archive cannot restore until they have a new base.
 	IncompleteRangeCount uint64 `protobuf:"varint,2,opt,name=incomplete_range_count,json=incompleteRangeCount,proto3" json:"incomplete_range_count,omitempty"`
 	// The last error of the storage tier, while it persists.
-	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// The ranges that a live, serving leader archives.
+	RangeCount    uint64 `protobuf:"varint,4,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *ArchiveStatus) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *ArchiveStatus) GetRangeCount() uint64 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
 }
 
 var File_archive_proto protoreflect.FileDescriptor
@@ -769,11 +778,13 @@ const file_archive_proto_rawDesc = "" +
 	"\tbase_size\x18\x05 \x01(\x03R\bbaseSize\x12\x19\n" +
 	"\blog_size\x18\x06 \x01(\x03R\alogSize\x12\x1b\n" +
 	"\tuptime_us\x18\a \x01(\x03R\buptimeUs\x12)\n" +
-	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"r\n" +
+	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\x93\x01\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_us\x18\x01 \x01(\x03R\x05lagUs\x124\n" +
 	"\x16incomplete_range_count\x18\x02 \x01(\x04R\x14incompleteRangeCount\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05errorB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x1f\n" +
+	"\vrange_count\x18\x04 \x01(\x04R\n" +
+	"rangeCountB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_archive_proto_rawDescOnce sync.Once

@@ -245,6 +245,7 @@ func (m *ArchiveStatus) CloneVT() *ArchiveStatus {
 	r.LagUs = m.LagUs
 	r.IncompleteRangeCount = m.IncompleteRangeCount
 	r.Error = m.Error
+	r.RangeCount = m.RangeCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -556,6 +557,9 @@ func (this *ArchiveStatus) EqualVT(that *ArchiveStatus) bool {
 		return false
 	}
 	if this.Error != that.Error {
+		return false
+	}
+	if this.RangeCount != that.RangeCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1146,6 +1150,11 @@ func (m *ArchiveStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RangeCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
 		copy(dAtA[i:], m.Error)
@@ -1403,6 +1412,9 @@ func (m *ArchiveStatus) SizeVT() (n int) {
 	l = len(m.Error)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RangeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2913,6 +2925,25 @@ func (m *ArchiveStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeCount", wireType)
+			}
+			m.RangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -456,6 +456,7 @@ type NodeReport struct {
 	// Garbage records that await reclaiming in the ranges that the node leads.
 	ReclaimBacklog uint64           `protobuf:"varint,15,opt,name=reclaim_backlog,json=reclaimBacklog,proto3" json:"reclaim_backlog,omitempty"`
 	Integrity      *IntegrityStatus `protobuf:"bytes,70,opt,name=integrity,proto3" json:"integrity,omitempty"`
+	Archive        *ArchiveStatus   `protobuf:"bytes,200,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Absent unless the node leads a recovered range.
 	RecoveredRanges *RecoveredRanges `protobuf:"bytes,140,opt,name=recovered_ranges,json=recoveredRanges,proto3" json:"recovered_ranges,omitempty"`
 	Disks           []*DiskReport    `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
@@ -610,6 +611,13 @@ func (x *NodeReport) GetReclaimBacklog() uint64 {
 func (x *NodeReport) GetIntegrity() *IntegrityStatus {
 	if x != nil {
 		return x.Integrity
+	}
+	return nil
+}
+
+func (x *NodeReport) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -2298,8 +2306,10 @@ type ClusterStatus struct {
 	RunningChangeCount uint32 `protobuf:"varint,11,opt,name=running_change_count,json=runningChangeCount,proto3" json:"running_change_count,omitempty"`
 	// Absent if the controller runs an earlier release.
 	RangeRedundancy *Redundancy `protobuf:"bytes,170,opt,name=range_redundancy,json=rangeRedundancy,proto3" json:"range_redundancy,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent below cluster version 3.
+	Archive       *ArchiveStatus `protobuf:"bytes,200,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2419,6 +2429,13 @@ func (x *ClusterStatus) GetRunningChangeCount() uint32 {
 func (x *ClusterStatus) GetRangeRedundancy() *Redundancy {
 	if x != nil {
 		return x.RangeRedundancy
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -3871,7 +3888,7 @@ var File_system_proto protoreflect.FileDescriptor
 const file_system_proto_rawDesc = "" +
 	"\n" +
 	"\fsystem.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
+	"rangestore\x1a\rarchive.proto\x1a\fbucket.proto\x1a\vclock.proto\x1a\fcommon.proto\x1a\x0econtacts.proto\x1a\x0eevidence.proto\x1a\x0fintegrity.proto\x1a\vrange.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\fsecret.proto\x1a\x0fslow_node.proto\x1a\rstorage.proto\x1a\x14volume_control.proto\x1a\rwitness.proto\"\x8f\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -3893,7 +3910,7 @@ const file_system_proto_rawDesc = "" +
 	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
 	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
 	"\aKeyUses\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xb7\b\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xed\b\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3913,7 +3930,8 @@ const file_system_proto_rawDesc = "" +
 	"\vstore_bytes\x18\x0e \x01(\x03R\n" +
 	"storeBytes\x12'\n" +
 	"\x0freclaim_backlog\x18\x0f \x01(\x04R\x0ereclaimBacklog\x129\n" +
-	"\tintegrity\x18F \x01(\v2\x1b.rangestore.IntegrityStatusR\tintegrity\x12G\n" +
+	"\tintegrity\x18F \x01(\v2\x1b.rangestore.IntegrityStatusR\tintegrity\x124\n" +
+	"\aarchive\x18\xc8\x01 \x01(\v2\x19.rangestore.ArchiveStatusR\aarchive\x12G\n" +
 	"\x10recovered_ranges\x18\x8c\x01 \x01(\v2\x1b.rangestore.RecoveredRangesR\x0frecoveredRanges\x12,\n" +
 	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\x123\n" +
 	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12.\n" +
@@ -4059,7 +4077,7 @@ const file_system_proto_rawDesc = "" +
 	"\x17remaining_replica_count\x18\x04 \x01(\x04R\x15remainingReplicaCount\x124\n" +
 	"\x16remaining_member_count\x18\x05 \x01(\x04R\x14remainingMemberCount\x12(\n" +
 	"\x10moves_per_minute\x18\x06 \x01(\x01R\x0emovesPerMinute\x12%\n" +
-	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\xdd\x04\n" +
+	"\x0eblocking_cause\x18\a \x01(\tR\rblockingCause\"\x93\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x120\n" +
@@ -4077,7 +4095,8 @@ const file_system_proto_rawDesc = "" +
 	"\x04time\x18\n" +
 	" \x01(\v2\x16.rangestore.TimeSampleR\x04time\x120\n" +
 	"\x14running_change_count\x18\v \x01(\rR\x12runningChangeCount\x12B\n" +
-	"\x10range_redundancy\x18\xaa\x01 \x01(\v2\x16.rangestore.RedundancyR\x0frangeRedundancy\"V\n" +
+	"\x10range_redundancy\x18\xaa\x01 \x01(\v2\x16.rangestore.RedundancyR\x0frangeRedundancy\x124\n" +
+	"\aarchive\x18\xc8\x01 \x01(\v2\x19.rangestore.ArchiveStatusR\aarchive\"V\n" +
 	"\n" +
 	"StopSafety\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12/\n" +
@@ -4270,161 +4289,164 @@ var file_system_proto_goTypes = []any{
 	(*SystemResult)(nil),          // 33: rangestore.SystemResult
 	nil,                           // 34: rangestore.TrafficReport.ErrorCountsEntry
 	(*IntegrityStatus)(nil),       // 35: rangestore.IntegrityStatus
-	(*RecoveredRanges)(nil),       // 36: rangestore.RecoveredRanges
-	(*DiskReport)(nil),            // 37: rangestore.DiskReport
-	(*LatencyReport)(nil),         // 38: rangestore.LatencyReport
-	(BootObstacle)(0),             // 39: rangestore.BootObstacle
-	(*SecretReport)(nil),          // 40: rangestore.SecretReport
-	(*Exclusion)(nil),             // 41: rangestore.Exclusion
-	(*RangeReport)(nil),           // 42: rangestore.RangeReport
-	(*CarriedTime)(nil),           // 43: rangestore.CarriedTime
-	(*Settings)(nil),              // 44: rangestore.Settings
-	(*TimeSample)(nil),            // 45: rangestore.TimeSample
-	(*RangeDescriptor)(nil),       // 46: rangestore.RangeDescriptor
-	(*Contacts)(nil),              // 47: rangestore.Contacts
-	(*ExclusionList)(nil),         // 48: rangestore.ExclusionList
-	(*BucketChange)(nil),          // 49: rangestore.BucketChange
-	(*VolumeControlRequest)(nil),  // 50: rangestore.VolumeControlRequest
-	(*Empty)(nil),                 // 51: rangestore.Empty
-	(*ConfirmClock)(nil),          // 52: rangestore.ConfirmClock
-	(*RollbackRequest)(nil),       // 53: rangestore.RollbackRequest
-	(*RotateSecret)(nil),          // 54: rangestore.RotateSecret
-	(*BucketRequester)(nil),       // 55: rangestore.BucketRequester
-	(*VolumeStatus)(nil),          // 56: rangestore.VolumeStatus
-	(*Redundancy)(nil),            // 57: rangestore.Redundancy
-	(*Error)(nil),                 // 58: rangestore.Error
-	(*RangeLocation)(nil),         // 59: rangestore.RangeLocation
-	(*Bucket)(nil),                // 60: rangestore.Bucket
-	(*VolumeControlResponse)(nil), // 61: rangestore.VolumeControlResponse
-	(*WitnessList)(nil),           // 62: rangestore.WitnessList
-	(*RollbackOutcome)(nil),       // 63: rangestore.RollbackOutcome
-	(*ClockConfirmation)(nil),     // 64: rangestore.ClockConfirmation
-	(*Reconciliation)(nil),        // 65: rangestore.Reconciliation
-	(*ClusterRecovery)(nil),       // 66: rangestore.ClusterRecovery
-	(*CommandTime)(nil),           // 67: rangestore.CommandTime
-	(*Volume)(nil),                // 68: rangestore.Volume
-	(*MarkRecovered)(nil),         // 69: rangestore.MarkRecovered
-	(*AdvanceRecovery)(nil),       // 70: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil),       // 71: rangestore.ReconcileBucket
+	(*ArchiveStatus)(nil),         // 36: rangestore.ArchiveStatus
+	(*RecoveredRanges)(nil),       // 37: rangestore.RecoveredRanges
+	(*DiskReport)(nil),            // 38: rangestore.DiskReport
+	(*LatencyReport)(nil),         // 39: rangestore.LatencyReport
+	(BootObstacle)(0),             // 40: rangestore.BootObstacle
+	(*SecretReport)(nil),          // 41: rangestore.SecretReport
+	(*Exclusion)(nil),             // 42: rangestore.Exclusion
+	(*RangeReport)(nil),           // 43: rangestore.RangeReport
+	(*CarriedTime)(nil),           // 44: rangestore.CarriedTime
+	(*Settings)(nil),              // 45: rangestore.Settings
+	(*TimeSample)(nil),            // 46: rangestore.TimeSample
+	(*RangeDescriptor)(nil),       // 47: rangestore.RangeDescriptor
+	(*Contacts)(nil),              // 48: rangestore.Contacts
+	(*ExclusionList)(nil),         // 49: rangestore.ExclusionList
+	(*BucketChange)(nil),          // 50: rangestore.BucketChange
+	(*VolumeControlRequest)(nil),  // 51: rangestore.VolumeControlRequest
+	(*Empty)(nil),                 // 52: rangestore.Empty
+	(*ConfirmClock)(nil),          // 53: rangestore.ConfirmClock
+	(*RollbackRequest)(nil),       // 54: rangestore.RollbackRequest
+	(*RotateSecret)(nil),          // 55: rangestore.RotateSecret
+	(*BucketRequester)(nil),       // 56: rangestore.BucketRequester
+	(*VolumeStatus)(nil),          // 57: rangestore.VolumeStatus
+	(*Redundancy)(nil),            // 58: rangestore.Redundancy
+	(*Error)(nil),                 // 59: rangestore.Error
+	(*RangeLocation)(nil),         // 60: rangestore.RangeLocation
+	(*Bucket)(nil),                // 61: rangestore.Bucket
+	(*VolumeControlResponse)(nil), // 62: rangestore.VolumeControlResponse
+	(*WitnessList)(nil),           // 63: rangestore.WitnessList
+	(*RollbackOutcome)(nil),       // 64: rangestore.RollbackOutcome
+	(*ClockConfirmation)(nil),     // 65: rangestore.ClockConfirmation
+	(*Reconciliation)(nil),        // 66: rangestore.Reconciliation
+	(*ClusterRecovery)(nil),       // 67: rangestore.ClusterRecovery
+	(*CommandTime)(nil),           // 68: rangestore.CommandTime
+	(*Volume)(nil),                // 69: rangestore.Volume
+	(*MarkRecovered)(nil),         // 70: rangestore.MarkRecovered
+	(*AdvanceRecovery)(nil),       // 71: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),       // 72: rangestore.ReconcileBucket
 }
 var file_system_proto_depIdxs = []int32{
 	3,   // 0: rangestore.AccessKey.grants:type_name -> rangestore.Grant
 	4,   // 1: rangestore.KeyUses.keys:type_name -> rangestore.AccessKey
 	0,   // 2: rangestore.NodeReport.role:type_name -> rangestore.NodeRole
 	35,  // 3: rangestore.NodeReport.integrity:type_name -> rangestore.IntegrityStatus
-	36,  // 4: rangestore.NodeReport.recovered_ranges:type_name -> rangestore.RecoveredRanges
-	37,  // 5: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
-	8,   // 6: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
-	7,   // 7: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
-	38,  // 8: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
-	39,  // 9: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
-	40,  // 10: rangestore.NodeReport.secret:type_name -> rangestore.SecretReport
-	34,  // 11: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
-	6,   // 12: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
-	1,   // 13: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
-	41,  // 14: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
-	6,   // 15: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
-	42,  // 16: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
-	43,  // 17: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
-	44,  // 18: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
-	4,   // 19: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
-	45,  // 20: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
-	11,  // 21: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
-	1,   // 22: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
-	46,  // 23: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
-	47,  // 24: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
-	48,  // 25: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	10,  // 26: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	13,  // 27: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	49,  // 28: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	50,  // 29: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	15,  // 30: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	51,  // 31: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	51,  // 32: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	44,  // 33: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	16,  // 34: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	51,  // 35: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	51,  // 36: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	17,  // 37: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	18,  // 38: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	52,  // 39: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	53,  // 40: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	5,   // 41: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	51,  // 42: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
-	51,  // 43: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	54,  // 44: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	55,  // 45: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	44,  // 46: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,   // 47: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,   // 48: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,   // 49: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,   // 50: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,   // 51: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 52: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 53: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 54: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19,  // 55: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,   // 56: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	56,  // 57: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20,  // 58: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	45,  // 59: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	57,  // 60: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	19,  // 61: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	58,  // 62: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12,  // 63: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	59,  // 64: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	60,  // 65: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	61,  // 66: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	44,  // 67: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,   // 68: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21,  // 69: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	42,  // 70: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22,  // 71: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	62,  // 72: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	63,  // 73: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	64,  // 74: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	65,  // 75: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	45,  // 76: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	44,  // 77: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	66,  // 78: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	6,   // 79: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 80: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	60,  // 81: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	58,  // 82: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	49,  // 83: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	67,  // 84: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	55,  // 85: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 86: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	68,  // 87: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	51,  // 88: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	45,  // 89: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 90: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	44,  // 91: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 92: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 93: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 94: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 95: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 96: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 97: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 98: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	69,  // 99: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	70,  // 100: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	71,  // 101: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	32,  // 102: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	51,  // 103: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	51,  // 104: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	58,  // 105: rangestore.SystemResult.error:type_name -> rangestore.Error
-	60,  // 106: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	68,  // 107: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 108: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 109: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 110: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 111: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	112, // [112:112] is the sub-list for method output_type
-	112, // [112:112] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	36,  // 4: rangestore.NodeReport.archive:type_name -> rangestore.ArchiveStatus
+	37,  // 5: rangestore.NodeReport.recovered_ranges:type_name -> rangestore.RecoveredRanges
+	38,  // 6: rangestore.NodeReport.disks:type_name -> rangestore.DiskReport
+	8,   // 7: rangestore.NodeReport.traffic:type_name -> rangestore.TrafficReport
+	7,   // 8: rangestore.NodeReport.foreign_clusters:type_name -> rangestore.ForeignCluster
+	39,  // 9: rangestore.NodeReport.latency:type_name -> rangestore.LatencyReport
+	40,  // 10: rangestore.NodeReport.boot_obstacle:type_name -> rangestore.BootObstacle
+	41,  // 11: rangestore.NodeReport.secret:type_name -> rangestore.SecretReport
+	34,  // 12: rangestore.TrafficReport.error_counts:type_name -> rangestore.TrafficReport.ErrorCountsEntry
+	6,   // 13: rangestore.NodeStatus.report:type_name -> rangestore.NodeReport
+	1,   // 14: rangestore.NodeStatus.state:type_name -> rangestore.NodeState
+	42,  // 15: rangestore.NodeStatus.exclusions:type_name -> rangestore.Exclusion
+	6,   // 16: rangestore.Heartbeat.node:type_name -> rangestore.NodeReport
+	43,  // 17: rangestore.Heartbeat.changed_ranges:type_name -> rangestore.RangeReport
+	44,  // 18: rangestore.Heartbeat.carried_time:type_name -> rangestore.CarriedTime
+	45,  // 19: rangestore.ClusterConfig.settings:type_name -> rangestore.Settings
+	4,   // 20: rangestore.ClusterConfig.access_keys:type_name -> rangestore.AccessKey
+	46,  // 21: rangestore.HeartbeatResponse.sample:type_name -> rangestore.TimeSample
+	11,  // 22: rangestore.HeartbeatResponse.config:type_name -> rangestore.ClusterConfig
+	1,   // 23: rangestore.HeartbeatResponse.state:type_name -> rangestore.NodeState
+	47,  // 24: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
+	48,  // 25: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
+	49,  // 26: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
+	10,  // 27: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	13,  // 28: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	50,  // 29: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	51,  // 30: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	15,  // 31: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	52,  // 32: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	52,  // 33: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	45,  // 34: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	16,  // 35: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	52,  // 36: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	52,  // 37: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	17,  // 38: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	18,  // 39: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	53,  // 40: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	54,  // 41: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	5,   // 42: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	52,  // 43: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	52,  // 44: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	55,  // 45: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	56,  // 46: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	45,  // 47: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,   // 48: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,   // 49: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,   // 50: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,   // 51: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,   // 52: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 53: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 54: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 55: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19,  // 56: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,   // 57: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	57,  // 58: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20,  // 59: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	46,  // 60: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	58,  // 61: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	36,  // 62: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	19,  // 63: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	59,  // 64: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12,  // 65: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	60,  // 66: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	61,  // 67: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	62,  // 68: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	45,  // 69: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,   // 70: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21,  // 71: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	43,  // 72: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22,  // 73: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	63,  // 74: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	64,  // 75: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	65,  // 76: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	66,  // 77: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	46,  // 78: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	45,  // 79: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	67,  // 80: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	6,   // 81: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 82: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	61,  // 83: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	59,  // 84: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	50,  // 85: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	68,  // 86: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	56,  // 87: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 88: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	69,  // 89: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	52,  // 90: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	46,  // 91: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 92: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	45,  // 93: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 94: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 95: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 96: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 97: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 98: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 99: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 100: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	70,  // 101: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	71,  // 102: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	72,  // 103: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	32,  // 104: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	52,  // 105: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	52,  // 106: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	59,  // 107: rangestore.SystemResult.error:type_name -> rangestore.Error
+	61,  // 108: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	69,  // 109: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 110: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 111: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 112: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 113: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4432,6 +4454,7 @@ func file_system_proto_init() {
 	if File_system_proto != nil {
 		return
 	}
+	file_archive_proto_init()
 	file_bucket_proto_init()
 	file_clock_proto_init()
 	file_common_proto_init()

@@ -127,6 +127,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.StoreBytes = m.StoreBytes
 	r.ReclaimBacklog = m.ReclaimBacklog
 	r.Integrity = m.Integrity.CloneVT()
+	r.Archive = m.Archive.CloneVT()
 	r.RecoveredRanges = m.RecoveredRanges.CloneVT()
 	r.Traffic = m.Traffic.CloneVT()
 	r.SchedulingDelayUs = m.SchedulingDelayUs
@@ -792,6 +793,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.Time = m.Time.CloneVT()
 	r.RunningChangeCount = m.RunningChangeCount
 	r.RangeRedundancy = m.RangeRedundancy.CloneVT()
+	r.Archive = m.Archive.CloneVT()
 	if rhs := m.Checks; rhs != nil {
 		tmpContainer := make([]*HealthCheck, len(rhs))
 		for k, v := range rhs {
@@ -1648,6 +1650,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if !this.RecoveredRanges.EqualVT(that.RecoveredRanges) {
+		return false
+	}
+	if !this.Archive.EqualVT(that.Archive) {
 		return false
 	}
 	if !this.Secret.EqualVT(that.Secret) {
@@ -2945,6 +2950,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if !this.RangeRedundancy.EqualVT(that.RangeRedundancy) {
+		return false
+	}
+	if !this.Archive.EqualVT(that.Archive) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4335,6 +4343,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Archive != nil {
+		size, err := m.Archive.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.RecoveredRanges != nil {
 		size, err := m.RecoveredRanges.MarshalToSizedBufferVT(dAtA[:i])
@@ -6118,6 +6138,18 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Archive != nil {
+		size, err := m.Archive.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.RangeRedundancy != nil {
 		size, err := m.RangeRedundancy.MarshalToSizedBufferVT(dAtA[:i])
@@ -7907,6 +7939,10 @@ func (m *NodeReport) SizeVT() (n int) {
 		l = m.RecoveredRanges.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Archive != nil {
+		l = m.Archive.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Secret != nil {
 		l = m.Secret.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8697,6 +8733,10 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.RangeRedundancy != nil {
 		l = m.RangeRedundancy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Archive != nil {
+		l = m.Archive.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -10597,6 +10637,42 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				m.RecoveredRanges = &RecoveredRanges{}
 			}
 			if err := m.RecoveredRanges.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Archive == nil {
+				m.Archive = &ArchiveStatus{}
+			}
+			if err := m.Archive.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -14725,6 +14801,42 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				m.RangeRedundancy = &Redundancy{}
 			}
 			if err := m.RangeRedundancy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Archive == nil {
+				m.Archive = &ArchiveStatus{}
+			}
+			if err := m.Archive.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const (
@@ -126,9 +127,9 @@ func (r *replica) inheritCheckpoint(right *pb.RangeDescriptor, applied *pb.Appli
 // requestCheckpoint accompanies a snapshot, whose recipient could not continue the archive from an earlier checkpoint.
 func (r *replica) requestCheckpoint() {
 	r.sentSnapshotIndex = r.applied.Index
-	if notify := r.store.options.OnCheckpointRequest; notify != nil && r.isPastCheckpoint() {
+	if r.isPastCheckpoint() {
 		r.publishStatus()
-		notify()
+		wakeup.NotifyWaiter(r.store.options.CheckpointRequests)
 	}
 }
 

@@ -4,7 +4,7 @@
 //
 // A position is a range ID, an epoch, an era ID and a progress; see package witness. It identifies the records and the range
 // state. A step is a log entry that raises the progress by one. Elections, checksums and checkpoints are no steps, so an idle
-// range has nothing to archive, and no Raft index or term is stored.
+// range has nothing to archive, and no Raft index is stored.
 //
 // A step is keys and commands, each with a varint length. To replay it, apply each command whose key is in the span, and call
 // FinishEntry. An empty step, such as a membership change, calls nothing. A split calls Machine.Split, and both sides continue

@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"bytes"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/rangestore/rangestore/internal/packed"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/wakeup"
+)
+
+const (
+	firstBaseWorkerCount = 4
+	// The bytes of records per second and store, for ranges that are not restorable and for the others.
+	firstBaseRate = 128 << 20
+	renewalRate   = 32 << 20
+	// A range renews its base when the logs are as large. Replay is slower than loading, so after idleRenewalDelay without a step
+	// it does so when they are idleRenewalDivisor times smaller.
+	idleRenewalDelay   = time.Minute
+	idleRenewalDivisor = 8
+)
+
+// makeFirstBaseJob serves the ranges that are not restorable, smallest first.
+func (w *Writer) makeFirstBaseJob() *job {
+	return w.makeBaseJob(firstBaseWorkerCount, firstBaseRate, func(r *trackedRange) bool {
+		return !r.checkpoint.IsRestorable && (r.checkpoint.ParentRangeId == 0 || time.Since(r.trackedAt) >= takeoverDelay)
+	}, func(left, right *trackedRange) bool { return left.state.Size < right.state.Size })
+}
+
+// makeRenewalJob keeps the archive proportional to the metadata.
+func (w *Writer) makeRenewalJob() *job {
+	return w.makeBaseJob(1, renewalRate, func(r *trackedRange) bool {
+		threshold := r.checkpoint.BaseSize
+		if time.Since(r.changedAt) >= idleRenewalDelay {
+			threshold /= idleRenewalDivisor
+		}
+		return r.checkpoint.IsRestorable && time.Since(r.renewedAt) >= w.limits.minRenewalInterval &&
+			(r.checkpoint.BaseSize == 0 || r.checkpoint.LogSize >= max(threshold, w.limits.minRenewalSize))
+	}, func(left, right *trackedRange) bool { return left.renewedAt.Before(right.renewedAt) })
+}
+
+func (w *Writer) makeBaseJob(workerCount int, limit rate.Limit, isDue func(*trackedRange) bool, isBefore func(_, _ *trackedRange) bool) *job {
+	limiter := rate.NewLimiter(limit, w.limits.segmentSize)
+	return &job{
+		workerCount: workerCount,
+		selectRange: func() *trackedRange {
+			r := w.selectRange(func(r *trackedRange) bool { return !r.isWritingBase && isDue(r) }, isBefore)
+			if r != nil {
+				r.isWritingBase = true
+			}
+			return r
+		},
+		processRange: func(r *trackedRange) error { return w.renewBase(r, limiter) },
+	}
+}
+
+func (w *Writer) renewBase(r *trackedRange, limiter *rate.Limiter) error {
+	w.mutex.Lock()
+	supersededSize := r.checkpoint.LogSize
+	w.mutex.Unlock()
+	base, size, err := w.writeBase(r, limiter)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if r.isWritingBase = false; err != nil {
+		return err
+	}
+	r.renewedAt = time.Now()
+	w.updateCheckpoint(r, func(checkpoint *pb.ArchiveCheckpoint) {
+		if checkpoint.LogSize -= supersededSize; bytes.Compare(base.Range.EndKey, checkpoint.Cursor.EndKey) <= 0 {
+			checkpoint.BaseSize = size
+		}
+		if !checkpoint.IsRestorable {
+			checkpoint.IsRestorable, checkpoint.FirstProgress, checkpoint.ParentRangeId = true, base.Progress, 0
+			wakeup.NotifyWaiter(w.Requests)
+		}
+	})
+	return nil
+}
+
+// writeBase holds one piece in memory at a time, and returns the stored size.
+func (w *Writer) writeBase(r *trackedRange, limiter *rate.Limiter) (base *pb.ArchiveBase, size int64, err error) {
+	// Of two bases of one position, that with the higher writer ID supersedes the other.
+	now, startTime := w.Cluster.GetTime(), w.getTime()
+	writerID := uint64(now.GetUptimeUs() + now.GetElapsedUs())
+	base, err = w.Store.ExportSnapshot(r.id, func(base *pb.ArchiveBase, records []byte) error {
+		piece, name := w.codec.CompressFields(records), MakeBaseName(base, writerID).MakePieceName(len(base.Pieces))
+		firstKey := (&packed.Decoder{Data: records}).ReadField()
+		base.Pieces = append(base.Pieces, &pb.ArchivePiece{FirstRecordKey: bytes.Clone(firstKey), Size: int64(len(records))})
+		size += int64(len(piece))
+		if err := w.writeBlob(r.ctx, name, piece); err != nil {
+			return err
+		}
+		return limiter.WaitN(r.ctx, min(len(records), limiter.Burst()))
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	base.Time = startTime
+	return base, size + blobOverhead, w.writeMessage(r.ctx, MakeBaseName(base, writerID), base)
+}

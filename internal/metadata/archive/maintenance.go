@@ -1,0 +1,90 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+const (
+	// The leader of the system range lists the archive every collectionInterval, and the other stores every auditInterval. Either
+	// spends at most about 1/listingPauseFactor of its time on listings.
+	collectionInterval = 10 * time.Second
+	auditInterval      = 5 * time.Minute
+	listingPauseFactor = 20
+	maxListingPause    = 10 * time.Minute
+	maintenanceTimeout = 10 * time.Minute
+)
+
+// auditedRange is what the archive must restore of a range: its checkpoint, or a later base.
+type auditedRange struct {
+	tracked      *trackedRange
+	checkpoint   Position
+	currentEraID uint64
+}
+
+func (w *Writer) runMaintenance(ctx context.Context) {
+	var listedAt time.Time
+	var collecting *collector
+	for pause := time.Duration(0); clock.WaitForDuration(ctx, max(pause, collectionInterval)) == nil; {
+		audited, leadsSystemRange := w.listAuditedRanges()
+		if pause = 0; !leadsSystemRange {
+			collecting = nil
+		} else if collecting == nil {
+			collecting = newCollector(w)
+		}
+		if collecting == nil && (len(audited) == 0 || time.Since(listedAt) < auditInterval) {
+			continue
+		}
+		passContext, cancel := context.WithTimeout(ctx, maintenanceTimeout)
+		listedAt = time.Now()
+		listing, err := w.Blobs.ListBlobs(passContext)
+		if err == nil && len(listing.Failures) == 0 {
+			pause = min(listingPauseFactor*time.Since(listedAt), maxListingPause)
+		}
+		blobs := newCatalog(listing)
+		if err == nil && listing.IsComplete {
+			w.auditRanges(audited, blobs)
+		}
+		if err == nil && collecting != nil {
+			err = collecting.collectBlobs(passContext, blobs, listing.IsComplete)
+		}
+		if cancel(); err != nil && ctx.Err() == nil {
+			w.Logger.Warn("maintenance of the metadata archive failed and will be retried", "error", err)
+		}
+	}
+}
+
+func (w *Writer) listAuditedRanges() (audited []auditedRange, leadsSystemRange bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, r := range w.ranges {
+		leadsSystemRange = leadsSystemRange || keys.RangeKey(r.state.Range.StartKey).GetSpace() == keys.SpaceSystem
+		// A range that has just split may depend on a tail, and renews its base anyway.
+		if r.isRestorable() && r.checkpoint.BaseSize != 0 {
+			audited = append(audited, auditedRange{r, ConvertPosition(r.checkpoint.Cursor.Position), r.state.Applied.Position.EraId})
+		}
+	}
+	return audited, leadsSystemRange
+}
+
+// auditRanges starts a new base for each range of which a blob is lost. blobs was listed after audited.
+func (w *Writer) auditRanges(audited []auditedRange, blobs catalog) {
+	restorable := blobs.findRestorableProgress(mayBeReadable)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, a := range audited {
+		isReached := func(eraID uint64) bool {
+			progress, isFound := restorable[Position{a.checkpoint.RangeID, a.checkpoint.Epoch, eraID, 0}]
+			return isFound && progress >= a.checkpoint.Progress
+		}
+		if !isReached(a.checkpoint.EraID) && !isReached(a.currentEraID) && a.tracked.ctx.Err() == nil {
+			w.Logger.Error("the archive of a range has lost a blob and needs a new base", "range", fmt.Sprintf("%016x", a.tracked.id))
+			w.updateCheckpoint(a.tracked, func(checkpoint *pb.ArchiveCheckpoint) { checkpoint.IsRestorable = false })
+		}
+	}
+}

@@ -1,0 +1,245 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/archivestore"
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/wakeup"
+)
+
+const (
+	writeTimeout = 30 * time.Second
+	retryDelay   = 500 * time.Millisecond
+	// takeoverDelay is how long a newly led range stays out of the lag, which its checkpoint overstates until the first tail.
+	takeoverDelay = 3 * time.Second
+)
+
+// RangeStore is the part of *replica.Store that the writer uses.
+type RangeStore interface {
+	ListArchiveStates() []*replica.ArchiveState
+	GetArchiveState(key keys.RangeKey) (*replica.ArchiveState, error)
+	ReadSegment(start *pb.ArchiveCursor, lastIndex uint64, maxSize int, buffer []byte) (*pb.ArchiveSegment, *pb.ArchiveCursor, error)
+	ExportSnapshot(rangeID uint64, write func(base *pb.ArchiveBase, records []byte) error) (*pb.ArchiveBase, error)
+	ProposeCheckpoint(rangeID, term uint64, checkpoint *pb.ArchiveCheckpoint)
+}
+
+// Cluster provides the cluster time, which is nil until the node is ready, and the cluster version, which is 0 until then.
+type Cluster interface {
+	GetTime() *pb.CommandTime
+	GetClusterVersion() clusterversion.Version
+}
+
+// Options are the dependencies of a Writer.
+type Options struct {
+	Store   RangeStore
+	Blobs   archivestore.Store
+	Cluster Cluster
+	// Requests has a capacity of 1, and is also replica.Options.CheckpointRequests.
+	Requests chan struct{}
+	Logger   *slog.Logger
+}
+
+// limits shape the archive. Sizes are in bytes. Tests lower them.
+type limits struct {
+	// segmentSize bounds the uncompressed steps of a segment, and a tail. A range writes a log at half of it.
+	segmentSize int
+	// tailWindowSize is how much a store writes to tails until a range must have copied its steps to a log.
+	tailWindowSize int64
+	// minRenewalSize is the size of the logs below which a range keeps its base.
+	minRenewalSize int64
+	// minRenewalInterval separates two bases of a range.
+	minRenewalInterval time.Duration
+}
+
+// Writer archives the ranges that one store leads. If that includes the system range, it also collects the whole archive.
+type Writer struct {
+	Options
+	limits limits
+	codec  *Codec
+	id     uint64
+	jobs   []*job
+
+	// mutex guards the remaining fields and the trackedRanges.
+	mutex  sync.Mutex
+	ranges map[uint64]*trackedRange
+	// tailCount and tailSize are totals since the start.
+	tailCount uint64
+	tailSize  int64
+	// progressed is closed and replaced whenever more may have been archived.
+	progressed chan struct{}
+	// failure is the error of the last write.
+	failure error
+}
+
+// job is background work on one range at a time.
+type job struct {
+	workerCount int
+	wakeup      chan struct{}
+	// selectRange runs under the writer's mutex. It returns the range that is due first, or nil, and marks it as busy.
+	selectRange  func() *trackedRange
+	processRange func(*trackedRange) error
+}
+
+// NewWriter returns a Writer that does nothing until Run.
+func NewWriter(options Options) *Writer {
+	return newWriter(options, limits{segmentSize: 4 << 20, tailWindowSize: 64 << 20, minRenewalSize: 64 << 10, minRenewalInterval: time.Minute})
+}
+
+func newWriter(options Options, limits limits) *Writer {
+	w := &Writer{Options: options, codec: NewCodec(), id: object.NewRandomID(), ranges: map[uint64]*trackedRange{},
+		limits: limits, progressed: make(chan struct{})}
+	w.jobs = []*job{w.makeLogJob(), w.makeFirstBaseJob(), w.makeRenewalJob()}
+	for _, j := range w.jobs {
+		j.wakeup = make(chan struct{}, 1)
+	}
+	return w
+}
+
+// Run works until ctx ends.
+func (w *Writer) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	for _, j := range w.jobs {
+		for range j.workerCount {
+			workers.Go(func() { w.runJob(ctx, j) })
+		}
+	}
+	workers.Go(func() { w.runMaintenance(ctx) })
+	w.runTailRounds(ctx)
+	workers.Wait()
+}
+
+func (w *Writer) runJob(ctx context.Context, j *job) {
+	for ctx.Err() == nil {
+		w.mutex.Lock()
+		r := j.selectRange()
+		w.mutex.Unlock()
+		if r == nil {
+			select {
+			case <-j.wakeup:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		wakeup.NotifyWaiter(j.wakeup)
+		if err := j.processRange(r); err != nil {
+			w.handleRangeError(r, err)
+			_ = clock.WaitForDuration(r.ctx, retryDelay)
+		}
+	}
+}
+
+// notifyProgress requires the mutex.
+func (w *Writer) notifyProgress() {
+	close(w.progressed)
+	w.progressed = make(chan struct{})
+	for _, j := range w.jobs {
+		wakeup.NotifyWaiter(j.wakeup)
+	}
+}
+
+func (w *Writer) getTime() *pb.ArchiveTime {
+	now := w.Cluster.GetTime()
+	return &pb.ArchiveTime{WallUs: now.GetWallUs(), UptimeUs: now.GetUptimeUs()}
+}
+
+func (w *Writer) writeMessage(ctx context.Context, name Name, message interface{ MarshalVT() ([]byte, error) }) error {
+	data, err := message.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return w.writeBlob(ctx, name, data)
+}
+
+func (w *Writer) writeBlob(ctx context.Context, name Name, data []byte) error {
+	writeContext, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	_, err := w.Blobs.WriteBlob(writeContext, name.String(), data)
+	if ctx.Err() != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err != nil && w.failure == nil {
+		w.Logger.Warn("the metadata archive cannot be written yet", "blob", name.String(), "error", err)
+	}
+	w.failure = err
+	return err
+}
+
+func (w *Writer) handleRangeError(r *trackedRange, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if r.failedAt = time.Now(); errors.Is(err, replica.ErrLogGap) && r.ctx.Err() == nil {
+		w.Logger.Warn("the archive of a range needs a new base", "range", fmt.Sprintf("%016x", r.id), "error", err)
+		r.cancel()
+		r.gapIndex = r.state.Applied.Index
+		wakeup.NotifyWaiter(w.Requests)
+	}
+}
+
+// GetStatus describes the ranges that the store leads. It returns nil below cluster version 3.
+func (w *Writer) GetStatus() *pb.ArchiveStatus {
+	if w.Cluster.GetClusterVersion() < clusterversion.Third {
+		return nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	status, now := &pb.ArchiveStatus{RangeCount: uint64(len(w.ranges))}, time.Now()
+	for _, r := range w.ranges {
+		isNew := now.Sub(r.trackedAt) < takeoverDelay
+		if !isNew || w.failure != nil {
+			status.LagUs = max(status.LagUs, now.Sub(r.archivedAt).Microseconds())
+		}
+		if !r.isRestorable() && (!isNew || r.checkpoint.GetParentRangeId() == 0) {
+			status.IncompleteRangeCount++
+		}
+	}
+	if w.failure != nil {
+		status.Error = w.failure.Error()
+	}
+	return status
+}
+
+// WaitUntilArchived returns once the archive restores everything that the range has applied so far, for all keys of descriptor.
+func (w *Writer) WaitUntilArchived(ctx context.Context, descriptor *pb.RangeDescriptor) error {
+	version := w.Cluster.GetClusterVersion()
+	state, err := w.Store.GetArchiveState(descriptor.StartKey)
+	switch {
+	case err != nil:
+		return err
+	case !bytes.Equal(state.Range.EndKey, descriptor.EndKey):
+		return &replica.RedirectError{}
+	case state.Checkpoint == nil && version != 0 && version < clusterversion.Third:
+		return nil // The first base will be of a later state.
+	}
+	for isRequested := false; ; isRequested = true {
+		w.mutex.Lock()
+		r, progressed := w.ranges[state.Range.RangeId], w.progressed
+		isArchived := r != nil && r.state.Term == state.Term && r.hasArchived(state.Applied)
+		w.mutex.Unlock()
+		if isArchived {
+			return nil
+		}
+		if !isRequested {
+			wakeup.NotifyWaiter(w.Requests)
+		}
+		select {
+		case <-progressed:
+		case <-ctx.Done():
+			return object.NewError(object.ServiceUnavailable, "range %x has not archived progress %d yet",
+				state.Range.RangeId, state.Applied.Position.Progress)
+		}
+	}
+}
