@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/base64"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -19,7 +20,9 @@ import (
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
@@ -239,5 +242,44 @@ func TestSecretRotationAfterUpgradeFromFormat2(t *testing.T) {
 		rotation.renameNewFile()
 		rotation.requireCompletion()
 		rotation.cluster.RunCommand(t, "verify", bucket)
+	})
+}
+
+// Each node has its own secret file here, and the cluster began with a guessable secret.
+func TestSecretRotationWaitsForEveryHost(t *testing.T) {
+	const weakSecret = "correct horse battery staple"
+	address, newSecret := fmt.Sprintf("127.0.0.1:%d", reservePorts(t)), rand.Text()
+	metadataSecretPath, gatewaySecretPath := writeSecret(t, weakSecret), writeSecret(t, weakSecret)
+	joinFlags := []string{"--join", address, "--secret-file", metadataSecretPath}
+	startProcess(t, append([]string{"metadata", "--name", "first", "--data-dir", t.TempDir(), "--listen", address}, joinFlags...)...)
+	client, err := admin.NewClient([]byte(weakSecret), []string{address}, nil)
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, metadata.BootstrapStores(t.Context(), client.Transport, []string{address}))
+	startProcess(t, append([]string{"init"}, joinFlags...)...).requireSuccess(t)
+	startProcess(t, "gateway", "--name", "edge", "--s3-listen", "127.0.0.1:0", "--join", address, "--secret-file", gatewaySecretPath)
+	waitForStatus := func(description string, condition func(admin.Status) bool) {
+		waitUntil(t, description, func() bool {
+			status, err := admin.GetStatus(t.Context(), client.Metadata)
+			return err == nil && len(status.Nodes) == 2 && status.Nodes[0].Live && status.Nodes[1].Live && condition(*status)
+		})
+	}
+	waitForStatus("the secret is weak", func(status admin.Status) bool { return findCheck(status, "secret_weak") != nil })
+
+	rotateArguments := append([]string{"secret", "rotate"}, joinFlags...)
+	require.NoError(t, os.WriteFile(metadataSecretPath+".new", []byte(newSecret), 0o600))
+	requireFailure(t, "edge: the `.new` secret file is missing", rotateArguments...)
+	require.NoError(t, os.WriteFile(gatewaySecretPath+".new", []byte(rand.Text()), 0o600))
+	requireFailure(t, "edge: the `.new` secret file holds another secret", rotateArguments...)
+	require.NoError(t, os.WriteFile(gatewaySecretPath+".new", []byte("\ufeff"+newSecret+"\r\n"), 0o600))
+	startProcess(t, rotateArguments...).requireSuccess(t)
+
+	_, err = keyring.AddNewSecret(client.Credentials, metadataSecretPath)
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(metadataSecretPath+".new", metadataSecretPath))
+	waitForStatus("only the gateway has a step left", func(status admin.Status) bool {
+		check := findCheck(status, "secret_rotating")
+		return findCheck(status, "secret_weak") == nil && check != nil &&
+			slices.Equal(check.Details, []string{"edge: a secret file still holds the old secret"})
 	})
 }
