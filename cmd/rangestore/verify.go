@@ -59,6 +59,12 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 			fmt.Printf("%q version %s: %s\n", failure.Key, failure.VersionID, failure.Error)
 		}
 		fmt.Printf("%d of %d versions are intact.\n", result.VersionCount-result.FailureCount, result.VersionCount)
+		if result.UnencryptedCount > 0 {
+			fmt.Printf("%d are unencrypted, because the first release wrote them. A copy is encrypted.\n", result.UnencryptedCount)
+		}
+		if result.CustomerKeyCount > 0 {
+			fmt.Printf("%d have a customer-provided key, so only the checksums of their ciphertext were compared.\n", result.CustomerKeyCount)
+		}
 	})
 	if err == nil && result.FailureCount > 0 {
 		err = fmt.Errorf("bucket %q: %d of %d versions are damaged or unreadable", c.Bucket, result.FailureCount, result.VersionCount)

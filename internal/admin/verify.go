@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,10 @@ type Verification struct {
 	CheckedBytes int64  `json:"checked_bytes"`
 	VersionCount uint64 `json:"version_count"`
 	FailureCount uint64 `json:"failure_count"`
+	// UnencryptedCount is the number of versions with bytes of format 1, which the disks hold in plain text.
+	UnencryptedCount uint64 `json:"unencrypted_count"`
+	// CustomerKeyCount is the number of versions with SSE-C, of which only the checksums of the ciphertext are verified.
+	CustomerKeyCount uint64 `json:"customer_key_count"`
 	// Failures holds the first 1,000.
 	Failures []VerificationFailure `json:"failures"`
 }
@@ -76,9 +81,10 @@ type versionCheck struct {
 	name gateway.VersionName
 	done chan struct{}
 	// version is nil if its record is unreadable, or without err if it has been deleted.
-	version      *pb.Version
-	checkedBytes int64
-	err          error
+	version       *pb.Version
+	checkedBytes  int64
+	hasPlainBytes bool
+	err           error
 }
 
 // VerifyBucket reads every selected version and compares each part with its recorded size and MD5. It changes nothing in the cluster.
@@ -197,6 +203,12 @@ func (v *verifier) recordVersion(check *versionCheck) error {
 	state := &v.state
 	state.KeyMarker, state.IDMarker = check.name.Key, check.name.VersionID
 	state.VersionCount++
+	switch check.describeEncryption() {
+	case encryptionNone:
+		state.UnencryptedCount++
+	case encryptionCustomerKey:
+		state.CustomerKeyCount++
+	}
 	if state.CheckedBytes += check.checkedBytes; check.err != nil {
 		if state.FailureCount++; state.FailureCount <= maxListedFailures {
 			state.Failures = append(state.Failures, VerificationFailure{check.name.Key, check.name.VersionID, check.err.Error()})
@@ -212,7 +224,7 @@ func (v *verifier) recordVersion(check *versionCheck) error {
 func (v *verifier) verifyVersion(ctx context.Context, check *versionCheck) error {
 	var failure error
 	for {
-		head, err := v.objects.HeadObject(ctx, &gateway.GetObjectRequest{VersionName: check.name})
+		head, err := v.objects.HeadObject(ctx, &gateway.GetObjectRequest{VersionName: check.name, IgnoresEncryption: true})
 		switch {
 		case errors.Is(err, object.NoSuchVersion), errors.Is(err, object.MethodNotAllowed):
 			check.version = nil
@@ -222,7 +234,7 @@ func (v *verifier) verifyVersion(ctx context.Context, check *versionCheck) error
 		case check.version != nil && bytes.Equal(check.version.ContentId, head.Version.ContentId):
 			return failure
 		}
-		check.version = head.Version
+		check.version, check.hasPlainBytes = head.Version, false
 		if failure = v.verifyParts(ctx, check, &head); failure == nil {
 			return nil
 		}
@@ -237,6 +249,7 @@ func (v *verifier) verifyParts(ctx context.Context, check *versionCheck, head *g
 		if err != nil {
 			return err
 		}
+		check.hasPlainBytes = check.hasPlainBytes || slices.ContainsFunc(page.Parts, gateway.HasPlainBytes)
 		for _, part := range page.Parts {
 			if err := v.verifyPart(ctx, check, head, part); err != nil {
 				return fmt.Errorf("part %d: %w", part.Number, err)
@@ -261,6 +274,10 @@ func (v *verifier) verifyPart(ctx context.Context, check *versionCheck, head *ga
 		}
 		check.checkedBytes += size
 		v.updateProgress(func(progress *Verification) { progress.CheckedBytes += size })
+	}
+	if part.Encryption == pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY {
+		_, err := io.Copy(io.Discard, content) // The ciphertext is longer than the part.
+		return err
 	}
 	if actual := digest.Sum(nil); !bytes.Equal(actual, part.Md5) {
 		return fmt.Errorf("MD5 is %x, expected %x", actual, part.Md5)

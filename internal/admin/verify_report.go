@@ -18,7 +18,7 @@ import (
 )
 
 // csvHeader has a byte-order mark, without which spreadsheets misread UTF-8.
-const csvHeader = "\ufeffkey,version_id,result,size,last_modified,etag,checksum_algorithm,checksum,retention_mode,retain_until,legal_hold,error\n"
+const csvHeader = "\ufeffkey,version_id,result,size,last_modified,etag,checksum_algorithm,checksum,retention_mode,retain_until,legal_hold,encryption,error\n"
 
 // ReportEntry describes one version in the report of VerifyBucket.
 type ReportEntry struct {
@@ -34,18 +34,35 @@ type ReportEntry struct {
 	RetentionMode     string `json:"retention_mode"`
 	RetainUntil       string `json:"retain_until"`
 	HasLegalHold      bool   `json:"legal_hold"`
-	Error             string `json:"error"`
+	// Encryption is SSE-S3, SSE-C or none; it is empty for a deleted version.
+	Encryption string `json:"encryption"`
+	Error      string `json:"error"`
+}
+
+const encryptionNone, encryptionClusterKey, encryptionCustomerKey = "none", "SSE-S3", "SSE-C"
+
+func (c *versionCheck) describeEncryption() string {
+	switch {
+	case c.version == nil:
+		return ""
+	case c.hasPlainBytes:
+		return encryptionNone
+	case len(c.version.Attributes.GetCustomerKeyVerifier()) > 0:
+		return encryptionCustomerKey
+	default:
+		return encryptionClusterKey
+	}
 }
 
 func makeReportEntry(check *versionCheck) ReportEntry {
 	formatTime := func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano) }
 	entry, version := ReportEntry{Key: check.name.Key, VersionID: check.name.VersionID, Result: "deleted"}, check.version
-	if version != nil {
+	if entry.Encryption = check.describeEncryption(); version != nil {
 		entry.Result, entry.Size, entry.LastModified = "intact", version.Size, formatTime(version.LastModifiedUs)
 		entry.ETag = string(object.AppendETag(nil, version.Etag.GetDigest(), version.Etag.GetPartCount()))
 		entry.HasLegalHold = version.Attributes.GetLegalHold() == pb.LegalHold_LEGAL_HOLD_ON
 	}
-	if checksum := version.GetChecksum(); len(checksum.GetValue()) > 0 {
+	if checksum := version.GetChecksum(); len(checksum.GetValue()) > 0 && entry.Encryption != encryptionCustomerKey {
 		entry.ChecksumAlgorithm = strings.TrimPrefix(checksum.Algorithm.String(), "CHECKSUM_ALGORITHM_")
 		if entry.Checksum = base64.StdEncoding.EncodeToString(checksum.Value); checksum.IsComposite {
 			entry.Checksum += fmt.Sprint("-", version.PartCount)
@@ -120,7 +137,7 @@ func (r *verifyReport) addEntry(check *versionCheck, isFirst bool) error {
 	if r.table != nil {
 		return r.table.Write([]string{markAsText(entry.Key), markAsText(entry.VersionID), entry.Result, strconv.FormatInt(entry.Size, 10),
 			entry.LastModified, markAsText(entry.ETag), entry.ChecksumAlgorithm, markAsText(entry.Checksum), entry.RetentionMode,
-			entry.RetainUntil, strconv.FormatBool(entry.HasLegalHold), markAsText(entry.Error)})
+			entry.RetainUntil, strconv.FormatBool(entry.HasLegalHold), entry.Encryption, markAsText(entry.Error)})
 	}
 	if !isFirst {
 		_ = r.buffer.WriteByte(',')

@@ -117,6 +117,7 @@ func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
 	return &Key{
 		blobKeySource: deriveKey(key, "rangestore archive blobs", keySize),
 		accessSecrets: newSealer(key, "rangestore access secrets"),
+		customerKeys:  deriveKey(key, "rangestore customer keys", keySize),
 		partKeyHalves: [2]cipher.Block{newBlock(partKeys[:keySize]), newBlock(partKeys[keySize:])},
 	}, nil
 }
@@ -125,6 +126,7 @@ func (s Secret) UnwrapKey(wrapped []byte) (*Key, error) {
 type Key struct {
 	blobKeySource []byte
 	accessSecrets sealer
+	customerKeys  []byte
 	partKeyHalves [2]cipher.Block
 }
 

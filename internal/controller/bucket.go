@@ -131,6 +131,8 @@ func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRe
 		command.RequiredVersion, begin.Requester = clusterversion.Third, cmp.Or(requester, &pb.BucketRequester{})
 	case isTenantChange(change):
 		err = t.requireThirdVersion(command, "a tenant")
+	case change.GetSetEncryption() != nil:
+		err = t.requireThirdVersion(command, "an encryption configuration")
 	case isQuotaChange(change):
 		err = t.requireThirdVersion(command, "a quota")
 	case change.GetCreate() != nil:
@@ -191,7 +193,7 @@ func (t *term) configureSpan(ctx context.Context, bucket *pb.Bucket, span keys.S
 			Time:      t.getTime(t.confirmed.Load().sample),
 			Operation: &pb.Command_ConfigureBucket{ConfigureBucket: bucket.Config},
 		}
-		if bucket.Config.Quota != nil {
+		if bucket.Config.Quota != nil || bucket.Config.Encryption != nil {
 			command.RequiredVersion = clusterversion.Third
 		}
 		outcome, err := t.proposeObject(ctx, key, command)

@@ -167,6 +167,11 @@ func (g *Gateway) PutBucketTags(ctx context.Context, caller Caller, name string,
 	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetTags{SetTags: list}})
 }
 
+// PutBucketEncryption replaces the bucket's encryption configuration. It requires cluster version 3.
+func (g *Gateway) PutBucketEncryption(ctx context.Context, caller Caller, name string, encryption *pb.BucketEncryption) error {
+	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetEncryption{SetEncryption: encryption}})
+}
+
 // changeBucket returns once every range of the bucket applies the change.
 func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.BucketChange) error {
 	// The system range would store the name, of any length, in the outcome.

@@ -76,6 +76,12 @@ func TestEqualContentIsNeverStoredAlike(t *testing.T) {
 }
 
 func TestChangedCiphertextIsNeverServed(t *testing.T) {
+	t.Run("SSE-S3", func(t *testing.T) { checkChangedCiphertext(t, nil) })
+	t.Run("SSE-C", func(t *testing.T) { checkChangedCiphertext(t, testCustomerKey) })
+}
+
+func checkChangedCiphertext(t *testing.T, key *CustomerKey) {
+	request := &GetObjectRequest{VersionName: VersionName{ObjectName: testName}, CustomerKey: key}
 	for name, change := range map[string]func(second, first, ofOtherWrite []byte){
 		"bit of a block":     func(second, _, _ []byte) { second[storedBlockSize+5] ^= 1 },
 		"bit of a tag":       func(second, _, _ []byte) { second[len(second)-1] ^= 1 },
@@ -93,14 +99,15 @@ func TestChangedCiphertextIsNeverServed(t *testing.T) {
 			})]].data
 		}
 		getVersion := func() VersionResult {
-			putBytes(t, g, testName.Key, content)
-			head, err := g.HeadObject(t.Context(), &GetObjectRequest{VersionName: VersionName{ObjectName: testName}})
+			_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: Caller{CustomerKey: key}, ObjectName: testName, Body: makeBody(content)})
+			require.NoError(t, err)
+			head, err := g.HeadObject(t.Context(), request)
 			require.NoError(t, err)
 			return head.VersionResult
 		}
 		other, current := getVersion(), getVersion()
 		change(getChunk(current, 1), getChunk(current, 0), getChunk(other, 1))
-		result, err := g.GetObject(t.Context(), &GetObjectRequest{VersionName: VersionName{ObjectName: testName}})
+		result, err := g.GetObject(t.Context(), request)
 		require.NoError(t, err)
 		received, err := io.ReadAll(result.Body)
 		result.Body.Close()

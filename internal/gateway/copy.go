@@ -14,12 +14,13 @@ import (
 // CopyObject stores the bytes of the source as a new version, which inherits no lock.
 func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (CopyObjectResult, error) {
 	source := &request.Source
-	changesAttributes := request.ReplaceHeaders || request.NamesStorageClass || request.ChecksumAlgorithm != checksum.None
+	changesAttributes := request.ReplaceHeaders || request.NamesStorageClass || request.ChecksumAlgorithm != checksum.None ||
+		request.NamesEncryption || request.CustomerKey != nil || source.CustomerKey != nil
 	if source.ObjectName == request.ObjectName && source.VersionID == "" && !changesAttributes {
 		return CopyObjectResult{}, object.NewError(object.InvalidRequest,
-			"a copy of key %q onto itself must replace its metadata, checksum or storage class", request.Key)
+			"a copy of key %q onto itself must replace its metadata, checksum, encryption or storage class", request.Key)
 	}
-	description := fmt.Sprintf("%s %t %t %d", source.describeRequest(),
+	description := fmt.Sprintf("%s %t %t %d", source.describeRequest(&request.Caller),
 		request.ReplaceHeaders, request.ReplaceTags, request.ChecksumAlgorithm)
 	token, err := g.newToken(&request.Caller, 0, makePutCommand(request.Attributes, request.Precondition), description)
 	if err != nil {
@@ -34,13 +35,14 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 	}
 	// An outcome of format 1 names no source version.
 	sourceVersionID := cmp.Or(outcome.SourceVersionId, source.VersionID)
-	return CopyObjectResult{VersionResult: describeNewVersion(outcome), SourceVersionID: sourceVersionID}, nil
+	return CopyObjectResult{VersionResult: request.CustomerKey.unmaskVersion(describeNewVersion(outcome)), SourceVersionID: sourceVersionID}, nil
 }
 
 // describeRequest returns text that is part of stored fingerprints, and so must never change.
-func (s *CopySource) describeRequest() string {
+func (s *CopySource) describeRequest(caller *Caller) string {
 	return fmt.Sprintf("%q %q %q %q %q %d %d", s.Bucket, s.Key, s.VersionID,
-		s.Conditions.IfMatch, s.Conditions.IfNoneMatch, s.Conditions.IfModifiedSince, s.Conditions.IfUnmodifiedSince)
+		s.Conditions.IfMatch, s.Conditions.IfNoneMatch, s.Conditions.IfModifiedSince, s.Conditions.IfUnmodifiedSince) +
+		s.CustomerKey.getFingerprintText(caller)
 }
 
 // copyOnce returns the recorded outcome of the token, and calls execute only if it has none yet.
@@ -94,7 +96,7 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 
 // CopyPart stores bytes of the source as a part of an upload. The part number scopes its request token.
 func (g *Gateway) CopyPart(ctx context.Context, request *CopyPartRequest) (CopyPartResult, error) {
-	description := fmt.Sprintf("%s %q %t %d %d", request.Source.describeRequest(), request.UploadID,
+	description := fmt.Sprintf("%s %q %t %d %d", request.Source.describeRequest(&request.Caller), request.UploadID,
 		request.Range != nil, request.Range.GetFirst(), request.Range.GetLast())
 	command := &pb.Command{Operation: &pb.Command_CommitPart{CommitPart: &pb.CommitPart{}}}
 	token, err := g.newToken(&request.Caller, int(request.PartNumber), command, description)
@@ -105,7 +107,11 @@ func (g *Gateway) CopyPart(ctx context.Context, request *CopyPartRequest) (CopyP
 	outcome, err := g.copyOnce(ctx, &request.Caller, attempt, func() (*pb.Outcome, error) {
 		return g.copyPart(ctx, request, attempt)
 	})
-	return CopyPartResult{Part: outcome.GetPart(), SourceVersionID: outcome.GetSourceVersionId()}, err
+	part := outcome.GetPart()
+	if part != nil && request.CustomerKey != nil {
+		part = request.CustomerKey.unmaskParts(part)[0]
+	}
+	return CopyPartResult{Part: part, SourceVersionID: outcome.GetSourceVersionId()}, err
 }
 
 func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, attempt *copyAttempt) (*pb.Outcome, error) {
@@ -139,7 +145,9 @@ func (g *Gateway) copyPart(ctx context.Context, request *CopyPartRequest, attemp
 
 // openCopySource is openObject with the errors that S3 gives for the source of a copy.
 func (g *Gateway) openCopySource(ctx context.Context, source *CopySource, byteRange *pb.ByteRange) (ObjectResult, error) {
-	result, err := g.openObject(ctx, &GetObjectRequest{VersionName: source.VersionName, Conditions: source.Conditions, Range: byteRange})
+	result, err := g.openObject(ctx, &GetObjectRequest{
+		VersionName: source.VersionName, Conditions: source.Conditions, Range: byteRange, CustomerKey: source.CustomerKey,
+	})
 	switch {
 	case errors.Is(err, object.MethodNotAllowed):
 		err = object.NewError(object.InvalidRequest, "source version %s of key %q is a delete marker", source.VersionID, source.Key)

@@ -24,5 +24,10 @@
 // index, the chunk's size and the block's index, 4 big-endian bytes each. The key is the write ID, encrypted under each of two
 // AES-256 keys that HKDF-SHA-256 derives from the cluster key. A block that fails authentication fails its read. Repair and
 // scrubbing need no key. This ciphertext travels outside TLS: in writes over 8 KiB, with a GMAC that travels inside, and in
-// reads of large chunks, which decryption authenticates.
+// reads of large chunks, which decryption authenticates. From cluster version 3 the same key also encrypts the object key in
+// shard headers; see clusterkey.SealOwner.
+//
+// With SSE-C, the key of the blocks is an HMAC-SHA-256 of the write ID, under a root that needs both the client's key and the
+// cluster key. Commands hold only other MACs under that root: a salted verifier, an ETag in place of the MD5, and a mask over each
+// checksum. The range therefore cannot combine part checksums, and the gateway does.
 package gateway

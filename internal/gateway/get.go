@@ -24,7 +24,11 @@ const (
 // The result's VersionResult also accompanies the errors that concern an existing version: NoSuchKey
 // and MethodNotAllowed for a delete marker, PreconditionFailed, InvalidRange and InvalidPartNumber.
 func (g *Gateway) HeadObject(ctx context.Context, request *GetObjectRequest) (ObjectResult, error) {
-	result, _, err := g.lookUpVersion(ctx, request, min(request.PartNumber, 1))
+	maxParts := uint32(1)
+	if request.IgnoresEncryption {
+		maxParts = min(request.PartNumber, 1)
+	}
+	result, _, err := g.lookUpVersion(ctx, request, maxParts)
 	return result, err
 }
 
@@ -46,14 +50,21 @@ func (g *Gateway) GetObject(ctx context.Context, request *GetObjectRequest) (Obj
 func (g *Gateway) openObject(ctx context.Context, request *GetObjectRequest) (ObjectResult, error) {
 	result, layout, err := g.lookUpVersion(ctx, request, initialPartCount)
 	if err == nil && !result.IsNotModified {
-		result.Body = g.newReader(ctx, request.ObjectName, result.key, layout)
+		result.Body = g.newReader(ctx, request.ObjectName, &result, layout)
 	}
 	return result, err
 }
 
 // OpenPart returns the bytes of a part that ListVersionParts returned for head, the version of name. The caller closes the result.
+// If head lacks the customer key of the part, the bytes are its ciphertext, which the storage nodes have compared with their checksums.
 func (g *Gateway) OpenPart(ctx context.Context, name ObjectName, head *ObjectResult, part *pb.Part) *ObjectReader {
-	return g.newReader(ctx, name, head.key, &pb.QueryResult{Version: head.Version, Parts: []*pb.Part{part}, Length: part.Size})
+	readsCiphertext := part.Encryption == pb.PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY && head.customerKey == nil
+	if readsCiphertext {
+		part = describeCiphertext(part)
+	}
+	reader := g.newReader(ctx, name, head, &pb.QueryResult{Parts: []*pb.Part{part}, Length: part.Size})
+	reader.readsCiphertext = readsCiphertext
+	return reader
 }
 
 func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, maxParts uint32) (ObjectResult, *pb.QueryResult, error) {
@@ -85,6 +96,12 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 		}
 		return result, nil, object.NewError(object.MethodNotAllowed, "version %s of key %q is a delete marker", request.VersionID, request.Key)
 	}
+	if !request.IgnoresEncryption {
+		if err := request.CustomerKey.checkVerifier(version.Attributes.GetCustomerKeyVerifier()); err != nil {
+			return ObjectResult{}, nil, err
+		}
+		result.VersionResult, result.customerKey = request.CustomerKey.unmaskVersion(result.VersionResult), request.CustomerKey
+	}
 	// Admin commands read without date conditions, and without a Cluster.
 	var sample *pb.TimeSample
 	if request.Conditions.IfModifiedSince != 0 || request.Conditions.IfUnmodifiedSince != 0 {
@@ -96,9 +113,13 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 	}
 	result.Offset, result.Length = layout.Offset, layout.Length
 	if request.PartNumber != 0 && len(layout.Parts) > 0 {
-		result.PartChecksum = layout.Parts[0].Checksum
+		result.PartChecksum = result.customerKey.applyMask(layout.Parts[0].Checksum, layout.Parts[0].Md5)
 	}
-	return result, layout, selectionErr
+	if selectionErr != nil || request.IgnoresEncryption {
+		return result, layout, selectionErr
+	}
+	result.IsEncrypted, err = g.isContentEncrypted(ctx, key, uploadID(version.ContentId), version.PartCount, layout.Parts)
+	return result, layout, err
 }
 
 // evaluateVersion follows RFC 9110: an ETag condition overrides the date condition of the same sense.

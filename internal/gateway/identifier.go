@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -69,16 +70,32 @@ func parseVersionMarker(text string) (*pb.VersionID, error) {
 	return parseVersionID(text)
 }
 
-// uploadID is a big-endian sequence followed by a nonce. The nonce's last byte is the upload's
-// checksum algorithm, so UploadPart knows which checksum to compute without reading the upload.
+// uploadID is a big-endian sequence followed by a nonce. The nonce's last byte holds the upload's
+// checksum algorithm and flags, so UploadPart knows them without reading the upload.
 type uploadID [object.IDSize]byte
 
-func newUploadNonce(algorithm pb.ChecksumAlgorithm) uint64 {
-	return rand.Uint64()<<8 | uint64(algorithm)
+// The flags of an upload ID, from cluster version 3.
+const (
+	// uploadIsEncrypted means that the upload has no part of format 1.
+	uploadIsEncrypted    = 0x40
+	uploadHasCustomerKey = 0x80
+)
+
+func (g *Gateway) newUploadNonce(request *CreateUploadRequest) uint64 {
+	nonce := rand.Uint64()<<8 | uint64(request.Checksum.GetAlgorithm())
+	if g.cluster.GetClusterVersion() >= clusterversion.Third {
+		nonce |= uploadIsEncrypted
+	}
+	if request.CustomerKey != nil {
+		nonce |= uploadHasCustomerKey
+	}
+	return nonce
 }
 
+func (id *uploadID) hasFlag(flag byte) bool { return id[len(id)-1]&flag != 0 }
+
 func (id *uploadID) getChecksumAlgorithm() pb.ChecksumAlgorithm {
-	return pb.ChecksumAlgorithm(id[len(id)-1])
+	return pb.ChecksumAlgorithm(id[len(id)-1] &^ (uploadIsEncrypted | uploadHasCustomerKey))
 }
 
 // AppendUploadID appends the text of an upload ID. The texts sort like the IDs.

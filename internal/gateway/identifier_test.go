@@ -62,20 +62,20 @@ func FuzzUploadID(f *testing.F) {
 
 func TestSummarizePartsBuildsRunsAndNamesBadInput(t *testing.T) {
 	etag := strings.Repeat("ab", 16)
-	complete, err := summarizeParts([]CompletedPart{{Number: 1, ETag: etag}, {Number: 2, ETag: `"` + etag + `"`, Checksum: []byte{1}}, {Number: 10_000, ETag: strings.ToUpper(etag)}})
+	complete, err := summarizeParts([]CompletedPart{{Number: 1, ETag: etag}, {Number: 2, ETag: `"` + etag + `"`, Checksum: []byte{1}}, {Number: 10_000, ETag: strings.ToUpper(etag)}}, nil)
 	require.NoError(t, err)
 	require.Equal(t, []*pb.PartRun{{First: 1, Count: 2}, {First: 10_000, Count: 1}}, complete.Parts)
 	require.Equal(t, []*pb.PartRun{{First: 2, Count: 1}}, complete.ChecksumParts)
 
-	resent, err := summarizeParts([]CompletedPart{{Number: 1, ETag: strings.Repeat("00", 16)}, {Number: 1, ETag: etag}, {Number: 2, ETag: etag}, {Number: 10_000, ETag: etag}})
+	resent, err := summarizeParts([]CompletedPart{{Number: 1, ETag: strings.Repeat("00", 16)}, {Number: 1, ETag: etag}, {Number: 2, ETag: etag}, {Number: 10_000, ETag: etag}}, nil)
 	require.NoError(t, err)
 	require.Equal(t, complete.Parts, resent.Parts)
 	require.Equal(t, complete.EtagDigest, resent.EtagDigest)
 
-	_, err = summarizeParts([]CompletedPart{{Number: 2, ETag: etag}, {Number: 1, ETag: etag}})
+	_, err = summarizeParts([]CompletedPart{{Number: 2, ETag: etag}, {Number: 1, ETag: etag}}, nil)
 	require.ErrorIs(t, err, object.InvalidPartOrder)
-	_, err = summarizeParts([]CompletedPart{{Number: 10_001, ETag: etag}})
+	_, err = summarizeParts([]CompletedPart{{Number: 10_001, ETag: etag}}, nil)
 	require.ErrorIs(t, err, object.InvalidPart)
-	_, err = summarizeParts([]CompletedPart{{Number: 1, ETag: etag + "-1"}})
+	_, err = summarizeParts([]CompletedPart{{Number: 1, ETag: etag + "-1"}}, nil)
 	require.ErrorIs(t, err, object.InvalidPart)
 }

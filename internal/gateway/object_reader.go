@@ -37,8 +37,11 @@ type ObjectReader struct {
 	cancel context.CancelFunc
 	name   ObjectName
 	// key has the ID of the bucket in which the version was found. The name may since be free, or that of another bucket.
-	key       keys.RangeKey
-	contentID []byte
+	key         keys.RangeKey
+	contentID   []byte
+	customerKey *CustomerKey
+	// readsCiphertext means that the reader delivers the stored form of its only part.
+	readsCiphertext bool
 
 	// Offsets count from the start of the object. offset is the next byte to deliver, fetches hold those up to
 	// fetchOffset, and offset <= fetchOffset <= min(fetchLimit, end).
@@ -73,10 +76,10 @@ type Client interface {
 	WaitUntilWritable() (int, error)
 }
 
-func (g *Gateway) newReader(ctx context.Context, name ObjectName, key keys.RangeKey, layout *pb.QueryResult) *ObjectReader {
+func (g *Gateway) newReader(ctx context.Context, name ObjectName, head *ObjectResult, layout *pb.QueryResult) *ObjectReader {
 	end := layout.Offset + layout.Length
 	r := &ObjectReader{
-		gateway: g, ctx: ctx, name: name, key: key, contentID: layout.Version.GetContentId(),
+		gateway: g, ctx: ctx, name: name, key: head.key, contentID: head.Version.GetContentId(), customerKey: head.customerKey,
 		offset: layout.Offset, fetchOffset: layout.Offset, fetchLimit: end, end: end,
 	}
 	if layout.Length > 0 {
@@ -93,6 +96,9 @@ func (r *ObjectReader) setParts(parts []*pb.Part, partsOffset int64) error {
 		if err := validateChunks(part); err != nil {
 			return err
 		}
+	}
+	if r.readsCiphertext {
+		parts = []*pb.Part{describeCiphertext(parts[0])}
 	}
 	r.parts, r.partsOffset, r.partOffset, r.partIndex = parts, partsOffset, partsOffset, 0
 	return nil
@@ -287,7 +293,7 @@ func (r *ObjectReader) prepareFetch(maxLength int64) (*fetch, error) {
 		return nil, err
 	}
 	codec := chunkCodec{index: uint32(index), size: size}
-	if codec.aead, err = r.gateway.newPartCipher(part); err != nil {
+	if codec.aead, err = r.gateway.newPartCipher(part, r.customerKey); err != nil {
 		memory.releaseMemory()
 		return nil, err
 	}

@@ -17,7 +17,7 @@ func (g *Gateway) PutObject(ctx context.Context, request *PutObjectRequest) (Ver
 	if err != nil {
 		return VersionResult{}, err
 	}
-	return describeNewVersion(outcome), nil
+	return request.CustomerKey.unmaskVersion(describeNewVersion(outcome)), nil
 }
 
 // makePutCommand returns the fields of a PutObject that its fingerprint covers.
@@ -40,7 +40,8 @@ func (g *Gateway) putObject(
 	write := g.takePartWrite(&request.Caller, request.ObjectName, &request.Body)
 	write.part.Number = 1
 	write.command.Token, write.command.Precondition = token, request.Precondition
-	write.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: request.Attributes, Part: &write.part}}
+	attributes := request.CustomerKey.addVerifier(request.Attributes)
+	write.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: attributes, Part: &write.part}}
 	write.command.IsRetentionBounded, write.command.SourceVersionId = !request.MayConfigureLock, sourceVersionID
 	outcome, err := write.storeAndCommitPart(ctx)
 	write.releaseWrite()

@@ -23,6 +23,8 @@ type Caller struct {
 	ClientToken, InvocationID string
 	// MayConfigureLock exempts the request from the bucket's default and maximum retention.
 	MayConfigureLock bool
+	// CustomerKey, unless nil, encrypts what the request writes.
+	CustomerKey *CustomerKey
 }
 
 // ObjectName names an object key in a bucket.
@@ -71,6 +73,8 @@ type VersionResult struct {
 	Version *pb.Version
 	// VersionID is the value of x-amz-version-id; empty if the header must be omitted.
 	VersionID string
+	// IsEncrypted is set by reads and CompleteUpload: the request's CustomerKey, or without one the cluster key, encrypts every byte.
+	IsEncrypted bool
 }
 
 // PutObjectRequest is the input of PutObject.
@@ -87,8 +91,11 @@ type GetObjectRequest struct {
 	VersionName
 	Conditions ReadConditions
 	// At most one of Range and PartNumber is set.
-	Range      *pb.ByteRange
-	PartNumber uint32
+	Range       *pb.ByteRange
+	PartNumber  uint32
+	CustomerKey *CustomerKey
+	// IgnoresEncryption lets HeadObject succeed without CustomerKey. The checksums may then be masked, and IsEncrypted is not set.
+	IgnoresEncryption bool
 }
 
 // ObjectResult is the result of GetObject and HeadObject.
@@ -105,7 +112,8 @@ type ObjectResult struct {
 	// Body is set by GetObject only, and must be closed.
 	Body *ObjectReader
 	// key locates the part records of the version.
-	key keys.RangeKey
+	key         keys.RangeKey
+	customerKey *CustomerKey
 }
 
 // DeleteObjectRequest is the input of DeleteObject.
@@ -158,7 +166,7 @@ type UploadPartRequest struct {
 	Body       Body
 }
 
-// StoredPart is the result of UploadPart. Its ETag is its MD5.
+// StoredPart is the result of UploadPart. MD5 is its ETag, which with SSE-C is a MAC.
 type StoredPart struct {
 	Size, LastModifiedUs int64
 	MD5                  [md5.Size]byte
@@ -190,7 +198,8 @@ type CompleteUploadRequest struct {
 // CopySource is the version that a copy reads.
 type CopySource struct {
 	VersionName
-	Conditions ReadConditions
+	Conditions  ReadConditions
+	CustomerKey *CustomerKey
 	// Refusal, unless nil, is the result of a copy that has no recorded outcome: the caller may not read the source.
 	Refusal error
 	// OnStart, unless nil, is called once a copy of several chunks has passed its checks and got its first buffer, or waits
@@ -206,8 +215,8 @@ type CopyObjectRequest struct {
 	// Attributes supplies retention and legal hold, headers if ReplaceHeaders, and tags if ReplaceTags.
 	Attributes                  *pb.ObjectAttributes
 	ReplaceHeaders, ReplaceTags bool
-	// NamesStorageClass permits a copy onto the source that changes nothing else.
-	NamesStorageClass bool
+	// Each of these permits a copy onto the source that changes nothing else.
+	NamesStorageClass, NamesEncryption bool
 	// ChecksumAlgorithm defaults to that of the source.
 	ChecksumAlgorithm pb.ChecksumAlgorithm
 	Precondition      *pb.Precondition

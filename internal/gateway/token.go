@@ -48,7 +48,7 @@ func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, c
 	}
 	return &pb.RequestToken{
 		Id:              digestFields(token, window.String(), caller.AccessKeyID, getOperationName(command), strconv.Itoa(itemIndex))[:tokenIDSize],
-		Fingerprint:     digestFields(encodeStableFields(command), copySource)[:fingerprintSize],
+		Fingerprint:     digestFields(encodeStableFields(command), copySource+caller.CustomerKey.getFingerprintText(caller))[:fingerprintSize],
 		WindowUs:        window.Microseconds(),
 		StartedUptimeUs: getLatestUptime(now),
 	}, nil

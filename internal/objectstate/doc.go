@@ -74,7 +74,7 @@
 //     the current one.
 //   - Version: Summary, creation uptime. Unless a marker: part count (0 for a PutObject), content ID. Then VersionDetails:
 //     headers, tags, checksum, retention, legal hold.
-//   - Part: 128 + checksum algorithm (1 byte), flags (1: has a sequence, 2: encrypted, 4: has chunk sizes; version 1 has
+//   - Part: 128 + checksum algorithm (1 byte), flags (1: has a sequence, 2: encrypted, 4: has chunk sizes, 8: SSE-C; version 1 has
 //     neither the 128 nor flags), size, write ID, MD5, checksum, chunk sizes, one volume ID per chunk. Chunks have 8 MiB unless
 //     the sizes list all but the last: their count, and for each one byte with its number of 32 KiB blocks less 1. For a
 //     PutObject also the sequence of its version.

@@ -69,6 +69,9 @@ func validateRetention(retention *pb.Retention, now commandTime) error {
 
 // makeDetails checks the lock attributes of a new object or upload and starts its retention.
 func makeDetails(bucket *pb.BucketConfig, attributes *pb.ObjectAttributes, checksum *pb.Checksum, now commandTime) (*pb.VersionDetails, error) {
+	if hasCustomerKey(attributes) && bucket.Encryption.GetBlocksCustomerKeys() {
+		return nil, object.NewError(object.AccessDenied, "the encryption configuration of the bucket blocks customer-provided keys (SSE-C)")
+	}
 	details := &pb.VersionDetails{Attributes: attributes}
 	if checksum.GetAlgorithm() != pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE {
 		details.Checksum = checksum

@@ -148,7 +148,8 @@ func (r *reader) getParts(result *pb.QueryResult, key keys.RangeKey, request *pb
 		if upload = r.getUpload(key, request.ContentId); upload == nil {
 			return makeNoSuchUpload()
 		}
-		result.Upload = &pb.Upload{UploadId: request.ContentId, InitiatedAtUs: upload.InitiatedAtUs, Checksum: upload.Details.Checksum}
+		result.Upload = &pb.Upload{UploadId: request.ContentId, InitiatedAtUs: upload.InitiatedAtUs, Checksum: upload.Details.Checksum,
+			CustomerKeyVerifier: upload.Details.Attributes.GetCustomerKeyVerifier()}
 	}
 	if len(request.ContentId) != object.IDSize {
 		return object.NewError(object.InvalidArgument, "content ID has %d bytes, expected %d", len(request.ContentId), object.IDSize)

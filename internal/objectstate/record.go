@@ -205,8 +205,13 @@ func (v *version) describeOutcome() *pb.Version {
 	}
 	described.Size, described.PartCount, described.Checksum = v.size, v.partCount, v.details.GetChecksum()
 	described.Etag = &pb.ETag{Digest: v.etag.digest[:], PartCount: v.etag.partCount}
-	if attributes := v.details.GetAttributes(); hasLockAttributes(attributes) {
-		described.Attributes = &pb.ObjectAttributes{Retention: attributes.Retention, LegalHold: attributes.LegalHold}
+	if attributes := v.details.GetAttributes(); hasLockAttributes(attributes) || hasCustomerKey(attributes) {
+		described.Attributes = &pb.ObjectAttributes{Retention: attributes.Retention, LegalHold: attributes.LegalHold,
+			CustomerKeyVerifier: attributes.CustomerKeyVerifier}
 	}
 	return described
+}
+
+func hasCustomerKey(attributes *pb.ObjectAttributes) bool {
+	return len(attributes.GetCustomerKeyVerifier()) > 0
 }

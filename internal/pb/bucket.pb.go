@@ -601,8 +601,10 @@ type BucketConfig struct {
 	Quota *Quota `protobuf:"bytes,20,opt,name=quota,proto3" json:"quota,omitempty"`
 	// Only in the copy of a range, which sets it: when versioning began there. From cluster version 3.
 	VersionedSinceUs int64 `protobuf:"varint,21,opt,name=versioned_since_us,json=versionedSinceUs,proto3" json:"versioned_since_us,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From cluster version 3.
+	Encryption    *BucketEncryption `protobuf:"bytes,240,opt,name=encryption,proto3" json:"encryption,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketConfig) Reset() {
@@ -698,6 +700,68 @@ func (x *BucketConfig) GetVersionedSinceUs() int64 {
 	return 0
 }
 
+func (x *BucketConfig) GetEncryption() *BucketEncryption {
+	if x != nil {
+		return x.Encryption
+	}
+	return nil
+}
+
+// BucketEncryption is what PutBucketEncryption can change. Every bucket has SSE-S3 as its default.
+type BucketEncryption struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It concerns only SSE-KMS, and is only reported back.
+	IsBucketKeyEnabled bool `protobuf:"varint,1,opt,name=is_bucket_key_enabled,json=isBucketKeyEnabled,proto3" json:"is_bucket_key_enabled,omitempty"`
+	// New versions and uploads with SSE-C are refused.
+	BlocksCustomerKeys *bool `protobuf:"varint,2,opt,name=blocks_customer_keys,json=blocksCustomerKeys,proto3,oneof" json:"blocks_customer_keys,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *BucketEncryption) Reset() {
+	*x = BucketEncryption{}
+	mi := &file_bucket_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketEncryption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketEncryption) ProtoMessage() {}
+
+func (x *BucketEncryption) ProtoReflect() protoreflect.Message {
+	mi := &file_bucket_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketEncryption.ProtoReflect.Descriptor instead.
+func (*BucketEncryption) Descriptor() ([]byte, []int) {
+	return file_bucket_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BucketEncryption) GetIsBucketKeyEnabled() bool {
+	if x != nil {
+		return x.IsBucketKeyEnabled
+	}
+	return false
+}
+
+func (x *BucketEncryption) GetBlocksCustomerKeys() bool {
+	if x != nil && x.BlocksCustomerKeys != nil {
+		return *x.BlocksCustomerKeys
+	}
+	return false
+}
+
 // Quota limits the size of a bucket's versions and open uploads.
 type Quota struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -710,7 +774,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_bucket_proto_msgTypes[7]
+	mi := &file_bucket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +786,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[7]
+	mi := &file_bucket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +799,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{7}
+	return file_bucket_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Quota) GetMaxBytes() int64 {
@@ -763,7 +827,7 @@ type QuotaState struct {
 
 func (x *QuotaState) Reset() {
 	*x = QuotaState{}
-	mi := &file_bucket_proto_msgTypes[8]
+	mi := &file_bucket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +839,7 @@ func (x *QuotaState) String() string {
 func (*QuotaState) ProtoMessage() {}
 
 func (x *QuotaState) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[8]
+	mi := &file_bucket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +852,7 @@ func (x *QuotaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaState.ProtoReflect.Descriptor instead.
 func (*QuotaState) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{8}
+	return file_bucket_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QuotaState) GetBucketId() uint64 {
@@ -825,7 +889,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +901,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[9]
+	mi := &file_bucket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +914,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{9}
+	return file_bucket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Bucket) GetName() string {
@@ -927,6 +991,7 @@ type BucketChange struct {
 	//	*BucketChange_SetTenant
 	//	*BucketChange_SetQuotaBytes
 	//	*BucketChange_SetQuotaState
+	//	*BucketChange_SetEncryption
 	Change     isBucketChange_Change `protobuf_oneof:"change"`
 	SignedAtUs int64                 `protobuf:"varint,9,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
 	// Digest of the client's request token, if any, and its scope. A token ID admits one request_id.
@@ -939,7 +1004,7 @@ type BucketChange struct {
 
 func (x *BucketChange) Reset() {
 	*x = BucketChange{}
-	mi := &file_bucket_proto_msgTypes[10]
+	mi := &file_bucket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1016,7 @@ func (x *BucketChange) String() string {
 func (*BucketChange) ProtoMessage() {}
 
 func (x *BucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[10]
+	mi := &file_bucket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1029,7 @@ func (x *BucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketChange.ProtoReflect.Descriptor instead.
 func (*BucketChange) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{10}
+	return file_bucket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BucketChange) GetName() string {
@@ -1078,6 +1143,15 @@ func (x *BucketChange) GetSetQuotaState() *QuotaState {
 	return nil
 }
 
+func (x *BucketChange) GetSetEncryption() *BucketEncryption {
+	if x != nil {
+		if x, ok := x.Change.(*BucketChange_SetEncryption); ok {
+			return x.SetEncryption
+		}
+	}
+	return nil
+}
+
 func (x *BucketChange) GetSignedAtUs() int64 {
 	if x != nil {
 		return x.SignedAtUs
@@ -1147,6 +1221,11 @@ type BucketChange_SetQuotaState struct {
 	SetQuotaState *QuotaState `protobuf:"bytes,31,opt,name=set_quota_state,json=setQuotaState,proto3,oneof"`
 }
 
+type BucketChange_SetEncryption struct {
+	// Cluster version 3.
+	SetEncryption *BucketEncryption `protobuf:"bytes,240,opt,name=set_encryption,json=setEncryption,proto3,oneof"`
+}
+
 func (*BucketChange_Create) isBucketChange_Change() {}
 
 func (*BucketChange_Delete) isBucketChange_Change() {}
@@ -1167,6 +1246,8 @@ func (*BucketChange_SetQuotaBytes) isBucketChange_Change() {}
 
 func (*BucketChange_SetQuotaState) isBucketChange_Change() {}
 
+func (*BucketChange_SetEncryption) isBucketChange_Change() {}
+
 // BucketRequester identifies the access key that requests a BucketChange. It is empty for an operator.
 type BucketRequester struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1179,7 +1260,7 @@ type BucketRequester struct {
 
 func (x *BucketRequester) Reset() {
 	*x = BucketRequester{}
-	mi := &file_bucket_proto_msgTypes[11]
+	mi := &file_bucket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1272,7 @@ func (x *BucketRequester) String() string {
 func (*BucketRequester) ProtoMessage() {}
 
 func (x *BucketRequester) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[11]
+	mi := &file_bucket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1285,7 @@ func (x *BucketRequester) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketRequester.ProtoReflect.Descriptor instead.
 func (*BucketRequester) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{11}
+	return file_bucket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BucketRequester) GetAccessKeyId() string {
@@ -1232,7 +1313,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_bucket_proto_msgTypes[12]
+	mi := &file_bucket_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1325,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[12]
+	mi := &file_bucket_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1338,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{12}
+	return file_bucket_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateBucket) GetIsLockEnabled() bool {
@@ -1283,7 +1364,7 @@ type SetObjectLock struct {
 
 func (x *SetObjectLock) Reset() {
 	*x = SetObjectLock{}
-	mi := &file_bucket_proto_msgTypes[13]
+	mi := &file_bucket_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1376,7 @@ func (x *SetObjectLock) String() string {
 func (*SetObjectLock) ProtoMessage() {}
 
 func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
-	mi := &file_bucket_proto_msgTypes[13]
+	mi := &file_bucket_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1389,7 @@ func (x *SetObjectLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetObjectLock.ProtoReflect.Descriptor instead.
 func (*SetObjectLock) Descriptor() ([]byte, []int) {
-	return file_bucket_proto_rawDescGZIP(), []int{13}
+	return file_bucket_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetObjectLock) GetDefaultRetention() *DefaultRetention {
@@ -1361,7 +1442,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x1d_expired_object_delete_marker\"|\n" +
 	"\tLifecycle\x12/\n" +
 	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\x12>\n" +
-	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xd6\x03\n" +
+	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\x95\x04\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1375,7 +1456,14 @@ const file_bucket_proto_rawDesc = "" +
 	"\tlifecycle\x18\x06 \x01(\v2\x15.rangestore.LifecycleR\tlifecycle\x12@\n" +
 	"\rmax_retention\x18\a \x01(\v2\x1b.rangestore.RetentionPeriodR\fmaxRetention\x12'\n" +
 	"\x05quota\x18\x14 \x01(\v2\x11.rangestore.QuotaR\x05quota\x12,\n" +
-	"\x12versioned_since_us\x18\x15 \x01(\x03R\x10versionedSinceUs\"E\n" +
+	"\x12versioned_since_us\x18\x15 \x01(\x03R\x10versionedSinceUs\x12=\n" +
+	"\n" +
+	"encryption\x18\xf0\x01 \x01(\v2\x1c.rangestore.BucketEncryptionR\n" +
+	"encryption\"\x95\x01\n" +
+	"\x10BucketEncryption\x121\n" +
+	"\x15is_bucket_key_enabled\x18\x01 \x01(\bR\x12isBucketKeyEnabled\x125\n" +
+	"\x14blocks_customer_keys\x18\x02 \x01(\bH\x00R\x12blocksCustomerKeys\x88\x01\x01B\x17\n" +
+	"\x15_blocks_customer_keys\"E\n" +
 	"\x05Quota\x12\x1b\n" +
 	"\tmax_bytes\x18\x01 \x01(\x03R\bmaxBytes\x12\x1f\n" +
 	"\vis_exceeded\x18\x02 \x01(\bR\n" +
@@ -1392,7 +1480,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x04tags\x18\x05 \x03(\v2\x15.rangestore.AttributeR\x04tags\x12,\n" +
 	"\x12min_config_version\x18\x06 \x01(\x04R\x10minConfigVersion\x12$\n" +
 	"\x0ecreator_key_id\x18\a \x01(\tR\fcreatorKeyId\x12\x16\n" +
-	"\x06tenant\x18\b \x01(\tR\x06tenant\"\xd1\x05\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenant\"\x99\x06\n" +
 	"\fBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1408,7 +1496,8 @@ const file_bucket_proto_rawDesc = "" +
 	"\n" +
 	"set_tenant\x18\r \x01(\tH\x00R\tsetTenant\x12(\n" +
 	"\x0fset_quota_bytes\x18\x1e \x01(\x03H\x00R\rsetQuotaBytes\x12@\n" +
-	"\x0fset_quota_state\x18\x1f \x01(\v2\x16.rangestore.QuotaStateH\x00R\rsetQuotaState\x12 \n" +
+	"\x0fset_quota_state\x18\x1f \x01(\v2\x16.rangestore.QuotaStateH\x00R\rsetQuotaState\x12F\n" +
+	"\x0eset_encryption\x18\xf0\x01 \x01(\v2\x1c.rangestore.BucketEncryptionH\x00R\rsetEncryption\x12 \n" +
 	"\fsigned_at_us\x18\t \x01(\x03R\n" +
 	"signedAtUs\x12\x19\n" +
 	"\btoken_id\x18\v \x01(\fR\atokenId\x12%\n" +
@@ -1450,7 +1539,7 @@ func file_bucket_proto_rawDescGZIP() []byte {
 }
 
 var file_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_bucket_proto_goTypes = []any{
 	(Versioning)(0),          // 0: rangestore.Versioning
 	(RetentionMode)(0),       // 1: rangestore.RetentionMode
@@ -1462,13 +1551,14 @@ var file_bucket_proto_goTypes = []any{
 	(*LifecycleRule)(nil),    // 7: rangestore.LifecycleRule
 	(*Lifecycle)(nil),        // 8: rangestore.Lifecycle
 	(*BucketConfig)(nil),     // 9: rangestore.BucketConfig
-	(*Quota)(nil),            // 10: rangestore.Quota
-	(*QuotaState)(nil),       // 11: rangestore.QuotaState
-	(*Bucket)(nil),           // 12: rangestore.Bucket
-	(*BucketChange)(nil),     // 13: rangestore.BucketChange
-	(*BucketRequester)(nil),  // 14: rangestore.BucketRequester
-	(*CreateBucket)(nil),     // 15: rangestore.CreateBucket
-	(*SetObjectLock)(nil),    // 16: rangestore.SetObjectLock
+	(*BucketEncryption)(nil), // 10: rangestore.BucketEncryption
+	(*Quota)(nil),            // 11: rangestore.Quota
+	(*QuotaState)(nil),       // 12: rangestore.QuotaState
+	(*Bucket)(nil),           // 13: rangestore.Bucket
+	(*BucketChange)(nil),     // 14: rangestore.BucketChange
+	(*BucketRequester)(nil),  // 15: rangestore.BucketRequester
+	(*CreateBucket)(nil),     // 16: rangestore.CreateBucket
+	(*SetObjectLock)(nil),    // 17: rangestore.SetObjectLock
 }
 var file_bucket_proto_depIdxs = []int32{
 	1,  // 0: rangestore.DefaultRetention.mode:type_name -> rangestore.RetentionMode
@@ -1480,24 +1570,26 @@ var file_bucket_proto_depIdxs = []int32{
 	3,  // 6: rangestore.BucketConfig.default_retention:type_name -> rangestore.DefaultRetention
 	8,  // 7: rangestore.BucketConfig.lifecycle:type_name -> rangestore.Lifecycle
 	4,  // 8: rangestore.BucketConfig.max_retention:type_name -> rangestore.RetentionPeriod
-	10, // 9: rangestore.BucketConfig.quota:type_name -> rangestore.Quota
-	10, // 10: rangestore.QuotaState.quota:type_name -> rangestore.Quota
-	9,  // 11: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
-	5,  // 12: rangestore.Bucket.tags:type_name -> rangestore.Attribute
-	15, // 13: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
-	0,  // 14: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
-	16, // 15: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
-	8,  // 16: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
-	6,  // 17: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
-	4,  // 18: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
-	11, // 19: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
-	5,  // 20: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
-	3,  // 21: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	11, // 9: rangestore.BucketConfig.quota:type_name -> rangestore.Quota
+	10, // 10: rangestore.BucketConfig.encryption:type_name -> rangestore.BucketEncryption
+	11, // 11: rangestore.QuotaState.quota:type_name -> rangestore.Quota
+	9,  // 12: rangestore.Bucket.config:type_name -> rangestore.BucketConfig
+	5,  // 13: rangestore.Bucket.tags:type_name -> rangestore.Attribute
+	16, // 14: rangestore.BucketChange.create:type_name -> rangestore.CreateBucket
+	0,  // 15: rangestore.BucketChange.set_versioning:type_name -> rangestore.Versioning
+	17, // 16: rangestore.BucketChange.set_object_lock:type_name -> rangestore.SetObjectLock
+	8,  // 17: rangestore.BucketChange.set_lifecycle:type_name -> rangestore.Lifecycle
+	6,  // 18: rangestore.BucketChange.set_tags:type_name -> rangestore.AttributeList
+	4,  // 19: rangestore.BucketChange.set_max_retention:type_name -> rangestore.RetentionPeriod
+	12, // 20: rangestore.BucketChange.set_quota_state:type_name -> rangestore.QuotaState
+	10, // 21: rangestore.BucketChange.set_encryption:type_name -> rangestore.BucketEncryption
+	5,  // 22: rangestore.CreateBucket.tags:type_name -> rangestore.Attribute
+	3,  // 23: rangestore.SetObjectLock.default_retention:type_name -> rangestore.DefaultRetention
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_bucket_proto_init() }
@@ -1506,7 +1598,8 @@ func file_bucket_proto_init() {
 		return
 	}
 	file_bucket_proto_msgTypes[4].OneofWrappers = []any{}
-	file_bucket_proto_msgTypes[10].OneofWrappers = []any{
+	file_bucket_proto_msgTypes[7].OneofWrappers = []any{}
+	file_bucket_proto_msgTypes[11].OneofWrappers = []any{
 		(*BucketChange_Create)(nil),
 		(*BucketChange_Delete)(nil),
 		(*BucketChange_SetVersioning)(nil),
@@ -1517,15 +1610,16 @@ func file_bucket_proto_init() {
 		(*BucketChange_SetTenant)(nil),
 		(*BucketChange_SetQuotaBytes)(nil),
 		(*BucketChange_SetQuotaState)(nil),
+		(*BucketChange_SetEncryption)(nil),
 	}
-	file_bucket_proto_msgTypes[11].OneofWrappers = []any{}
+	file_bucket_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bucket_proto_rawDesc), len(file_bucket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -188,6 +188,7 @@ func (m *BucketConfig) CloneVT() *BucketConfig {
 	r.MaxRetention = m.MaxRetention.CloneVT()
 	r.Quota = m.Quota.CloneVT()
 	r.VersionedSinceUs = m.VersionedSinceUs
+	r.Encryption = m.Encryption.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -196,6 +197,27 @@ func (m *BucketConfig) CloneVT() *BucketConfig {
 }
 
 func (m *BucketConfig) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *BucketEncryption) CloneVT() *BucketEncryption {
+	if m == nil {
+		return (*BucketEncryption)(nil)
+	}
+	r := new(BucketEncryption)
+	r.IsBucketKeyEnabled = m.IsBucketKeyEnabled
+	if rhs := m.BlocksCustomerKeys; rhs != nil {
+		tmpVal := *rhs
+		r.BlocksCustomerKeys = &tmpVal
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *BucketEncryption) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -384,6 +406,15 @@ func (m *BucketChange_SetQuotaState) CloneVT() isBucketChange_Change {
 	}
 	r := new(BucketChange_SetQuotaState)
 	r.SetQuotaState = m.SetQuotaState.CloneVT()
+	return r
+}
+
+func (m *BucketChange_SetEncryption) CloneVT() isBucketChange_Change {
+	if m == nil {
+		return (*BucketChange_SetEncryption)(nil)
+	}
+	r := new(BucketChange_SetEncryption)
+	r.SetEncryption = m.SetEncryption.CloneVT()
 	return r
 }
 
@@ -692,11 +723,36 @@ func (this *BucketConfig) EqualVT(that *BucketConfig) bool {
 	if this.VersionedSinceUs != that.VersionedSinceUs {
 		return false
 	}
+	if !this.Encryption.EqualVT(that.Encryption) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *BucketConfig) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*BucketConfig)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *BucketEncryption) EqualVT(that *BucketEncryption) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.IsBucketKeyEnabled != that.IsBucketKeyEnabled {
+		return false
+	}
+	if p, q := this.BlocksCustomerKeys, that.BlocksCustomerKeys; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *BucketEncryption) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BucketEncryption)
 	if !ok {
 		return false
 	}
@@ -1053,6 +1109,31 @@ func (this *BucketChange_SetQuotaState) EqualVT(thatIface isBucketChange_Change)
 		}
 		if q == nil {
 			q = &QuotaState{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *BucketChange_SetEncryption) EqualVT(thatIface isBucketChange_Change) bool {
+	that, ok := thatIface.(*BucketChange_SetEncryption)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetEncryption, that.SetEncryption; p != q {
+		if p == nil {
+			p = &BucketEncryption{}
+		}
+		if q == nil {
+			q = &BucketEncryption{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1535,6 +1616,18 @@ func (m *BucketConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Encryption != nil {
+		size, err := m.Encryption.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.VersionedSinceUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionedSinceUs))
 		i--
@@ -1606,6 +1699,59 @@ func (m *BucketConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *BucketEncryption) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *BucketEncryption) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BucketEncryption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BlocksCustomerKeys != nil {
+		i--
+		if *m.BlocksCustomerKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.IsBucketKeyEnabled {
+		i--
+		if m.IsBucketKeyEnabled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2045,6 +2191,27 @@ func (m *BucketChange_SetQuotaState) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	}
 	return len(dAtA) - i, nil
 }
+func (m *BucketChange_SetEncryption) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BucketChange_SetEncryption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetEncryption != nil {
+		size, err := m.SetEncryption.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *BucketRequester) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2371,6 +2538,26 @@ func (m *BucketConfig) SizeVT() (n int) {
 	if m.VersionedSinceUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VersionedSinceUs))
 	}
+	if m.Encryption != nil {
+		l = m.Encryption.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *BucketEncryption) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.IsBucketKeyEnabled {
+		n += 2
+	}
+	if m.BlocksCustomerKeys != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2585,6 +2772,18 @@ func (m *BucketChange_SetQuotaState) SizeVT() (n int) {
 	_ = l
 	if m.SetQuotaState != nil {
 		l = m.SetQuotaState.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *BucketChange_SetEncryption) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetEncryption != nil {
+		l = m.SetEncryption.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3777,6 +3976,134 @@ func (m *BucketConfig) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Encryption", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Encryption == nil {
+				m.Encryption = &BucketEncryption{}
+			}
+			if err := m.Encryption.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *BucketEncryption) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: BucketEncryption: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: BucketEncryption: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBucketKeyEnabled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBucketKeyEnabled = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlocksCustomerKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.BlocksCustomerKeys = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4773,6 +5100,47 @@ func (m *BucketChange) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Change = &BucketChange_SetQuotaState{SetQuotaState: v}
+			}
+			iNdEx = postIndex
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetEncryption", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Change.(*BucketChange_SetEncryption); ok {
+				if err := oneof.SetEncryption.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &BucketEncryption{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Change = &BucketChange_SetEncryption{SetEncryption: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -137,6 +137,8 @@ const (
 	// The part was written in format 1.
 	PartEncryption_PART_ENCRYPTION_NONE        PartEncryption = 0
 	PartEncryption_PART_ENCRYPTION_CLUSTER_KEY PartEncryption = 1
+	// From cluster version 3.
+	PartEncryption_PART_ENCRYPTION_CUSTOMER_KEY PartEncryption = 2
 )
 
 // Enum value maps for PartEncryption.
@@ -144,10 +146,12 @@ var (
 	PartEncryption_name = map[int32]string{
 		0: "PART_ENCRYPTION_NONE",
 		1: "PART_ENCRYPTION_CLUSTER_KEY",
+		2: "PART_ENCRYPTION_CUSTOMER_KEY",
 	}
 	PartEncryption_value = map[string]int32{
-		"PART_ENCRYPTION_NONE":        0,
-		"PART_ENCRYPTION_CLUSTER_KEY": 1,
+		"PART_ENCRYPTION_NONE":         0,
+		"PART_ENCRYPTION_CLUSTER_KEY":  1,
+		"PART_ENCRYPTION_CUSTOMER_KEY": 2,
 	}
 )
 
@@ -287,8 +291,10 @@ type Checksum struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Algorithm ChecksumAlgorithm      `protobuf:"varint,1,opt,name=algorithm,proto3,enum=rangestore.ChecksumAlgorithm" json:"algorithm,omitempty"`
 	// Big-endian digest; empty in an open upload.
-	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	IsComposite   bool   `protobuf:"varint,3,opt,name=is_composite,json=isComposite,proto3" json:"is_composite,omitempty"`
+	Value       []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	IsComposite bool   `protobuf:"varint,3,opt,name=is_composite,json=isComposite,proto3" json:"is_composite,omitempty"`
+	// With SSE-C, value is XORed with a MAC of this salt. A part record stores none, because that of a part is its md5.
+	MaskSalt      []byte `protobuf:"bytes,240,opt,name=mask_salt,json=maskSalt,proto3" json:"mask_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +348,13 @@ func (x *Checksum) GetIsComposite() bool {
 		return x.IsComposite
 	}
 	return false
+}
+
+func (x *Checksum) GetMaskSalt() []byte {
+	if x != nil {
+		return x.MaskSalt
+	}
+	return nil
 }
 
 // ETag is written as hex(digest), followed by "-part_count" unless part_count is 0.
@@ -453,12 +466,14 @@ func (x *Retention) GetRetainUntilUs() int64 {
 type ObjectAttributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Content-Type and the like, and x-amz-meta-*; names are in lower case.
-	Headers       []*Attribute `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
-	Tags          []*Attribute `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
-	Retention     *Retention   `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
-	LegalHold     LegalHold    `protobuf:"varint,4,opt,name=legal_hold,json=legalHold,proto3,enum=rangestore.LegalHold" json:"legal_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Headers   []*Attribute `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	Tags      []*Attribute `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
+	Retention *Retention   `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
+	LegalHold LegalHold    `protobuf:"varint,4,opt,name=legal_hold,json=legalHold,proto3,enum=rangestore.LegalHold" json:"legal_hold,omitempty"`
+	// With SSE-C, from cluster version 3; see clusterkey.CustomerKey.
+	CustomerKeyVerifier []byte `protobuf:"bytes,240,opt,name=customer_key_verifier,json=customerKeyVerifier,proto3" json:"customer_key_verifier,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ObjectAttributes) Reset() {
@@ -519,14 +534,22 @@ func (x *ObjectAttributes) GetLegalHold() LegalHold {
 	return LegalHold_LEGAL_HOLD_UNSET
 }
 
+func (x *ObjectAttributes) GetCustomerKeyVerifier() []byte {
+	if x != nil {
+		return x.CustomerKeyVerifier
+	}
+	return nil
+}
+
 // Part locates the bytes of one write. Chunk i holds the bytes from i * object.ChunkSize.
 type Part struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Number   uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	WriteId  []byte                 `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	Size     int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Md5      []byte                 `protobuf:"bytes,4,opt,name=md5,proto3" json:"md5,omitempty"`
-	Checksum *Checksum              `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Number  uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	WriteId []byte                 `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	Size    int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// With SSE-C, a MAC of the MD5.
+	Md5      []byte    `protobuf:"bytes,4,opt,name=md5,proto3" json:"md5,omitempty"`
+	Checksum *Checksum `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// One per chunk; none for an empty part.
 	VolumeIds []uint64 `protobuf:"varint,6,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
 	// When the write began. Set only by GetParts with require_upload, and in an Outcome.
@@ -1695,8 +1718,10 @@ type CompleteUpload struct {
 	ExpectedChecksum *Checksum `protobuf:"bytes,6,opt,name=expected_checksum,json=expectedChecksum,proto3" json:"expected_checksum,omitempty"`
 	ExpectedSize     *int64    `protobuf:"varint,7,opt,name=expected_size,json=expectedSize,proto3,oneof" json:"expected_size,omitempty"`
 	MinPartSize      int64     `protobuf:"varint,8,opt,name=min_part_size,json=minPartSize,proto3" json:"min_part_size,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With SSE-C: the checksum of the parts that etag_digest covers. expected_checksum has the same mask.
+	MaskedChecksum *Checksum `protobuf:"bytes,240,opt,name=masked_checksum,json=maskedChecksum,proto3" json:"masked_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CompleteUpload) Reset() {
@@ -1783,6 +1808,13 @@ func (x *CompleteUpload) GetMinPartSize() int64 {
 		return x.MinPartSize
 	}
 	return 0
+}
+
+func (x *CompleteUpload) GetMaskedChecksum() *Checksum {
+	if x != nil {
+		return x.MaskedChecksum
+	}
+	return nil
 }
 
 type AbortUpload struct {
@@ -3306,12 +3338,13 @@ func (x *GetParts) GetRequireUpload() bool {
 }
 
 type Upload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UploadId      []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	InitiatedAtUs int64                  `protobuf:"varint,2,opt,name=initiated_at_us,json=initiatedAtUs,proto3" json:"initiated_at_us,omitempty"`
-	Checksum      *Checksum              `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	UploadId            []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	InitiatedAtUs       int64                  `protobuf:"varint,2,opt,name=initiated_at_us,json=initiatedAtUs,proto3" json:"initiated_at_us,omitempty"`
+	Checksum            *Checksum              `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	CustomerKeyVerifier []byte                 `protobuf:"bytes,240,opt,name=customer_key_verifier,json=customerKeyVerifier,proto3" json:"customer_key_verifier,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
@@ -3361,6 +3394,13 @@ func (x *Upload) GetInitiatedAtUs() int64 {
 func (x *Upload) GetChecksum() *Checksum {
 	if x != nil {
 		return x.Checksum
+	}
+	return nil
+}
+
+func (x *Upload) GetCustomerKeyVerifier() []byte {
+	if x != nil {
+		return x.CustomerKeyVerifier
 	}
 	return nil
 }
@@ -4081,24 +4121,26 @@ var File_object_proto protoreflect.FileDescriptor
 const file_object_proto_rawDesc = "" +
 	"\n" +
 	"\fobject.proto\x12\n" +
-	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x80\x01\n" +
+	"rangestore\x1a\fbucket.proto\x1a\fcommon.proto\x1a\x14reconciliation.proto\x1a\x0erollback.proto\x1a\vusage.proto\x1a\rwitness.proto\"\x9e\x01\n" +
 	"\bChecksum\x12;\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1d.rangestore.ChecksumAlgorithmR\talgorithm\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12!\n" +
-	"\fis_composite\x18\x03 \x01(\bR\visComposite\"=\n" +
+	"\fis_composite\x18\x03 \x01(\bR\visComposite\x12\x1c\n" +
+	"\tmask_salt\x18\xf0\x01 \x01(\fR\bmaskSalt\"=\n" +
 	"\x04ETag\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x02 \x01(\rR\tpartCount\"b\n" +
 	"\tRetention\x12-\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x19.rangestore.RetentionModeR\x04mode\x12&\n" +
-	"\x0fretain_until_us\x18\x02 \x01(\x03R\rretainUntilUs\"\xd9\x01\n" +
+	"\x0fretain_until_us\x18\x02 \x01(\x03R\rretainUntilUs\"\x8e\x02\n" +
 	"\x10ObjectAttributes\x12/\n" +
 	"\aheaders\x18\x01 \x03(\v2\x15.rangestore.AttributeR\aheaders\x12)\n" +
 	"\x04tags\x18\x02 \x03(\v2\x15.rangestore.AttributeR\x04tags\x123\n" +
 	"\tretention\x18\x03 \x01(\v2\x15.rangestore.RetentionR\tretention\x124\n" +
 	"\n" +
-	"legal_hold\x18\x04 \x01(\x0e2\x15.rangestore.LegalHoldR\tlegalHold\"\xb7\x02\n" +
+	"legal_hold\x18\x04 \x01(\x0e2\x15.rangestore.LegalHoldR\tlegalHold\x123\n" +
+	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\xb7\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x19\n" +
 	"\bwrite_id\x18\x02 \x01(\fR\awriteId\x12\x12\n" +
@@ -4196,7 +4238,7 @@ const file_object_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\x10.rangestore.PartR\x04part\"5\n" +
 	"\aPartRun\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\x81\x03\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xc1\x03\n" +
 	"\x0eCompleteUpload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12)\n" +
 	"\x05parts\x18\x02 \x03(\v2\x13.rangestore.PartRunR\x05parts\x12\x1f\n" +
@@ -4206,7 +4248,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0fchecksum_digest\x18\x05 \x01(\fR\x0echecksumDigest\x12A\n" +
 	"\x11expected_checksum\x18\x06 \x01(\v2\x14.rangestore.ChecksumR\x10expectedChecksum\x12(\n" +
 	"\rexpected_size\x18\a \x01(\x03H\x00R\fexpectedSize\x88\x01\x01\x12\"\n" +
-	"\rmin_part_size\x18\b \x01(\x03R\vminPartSizeB\x10\n" +
+	"\rmin_part_size\x18\b \x01(\x03R\vminPartSize\x12>\n" +
+	"\x0fmasked_checksum\x18\xf0\x01 \x01(\v2\x14.rangestore.ChecksumR\x0emaskedChecksumB\x10\n" +
 	"\x0e_expected_size\"*\n" +
 	"\vAbortUpload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\"l\n" +
@@ -4322,11 +4365,12 @@ const file_object_proto_rawDesc = "" +
 	"content_id\x18\x01 \x01(\fR\tcontentId\x12!\n" +
 	"\fafter_number\x18\x02 \x01(\rR\vafterNumber\x12\x1b\n" +
 	"\tmax_parts\x18\x03 \x01(\rR\bmaxParts\x12%\n" +
-	"\x0erequire_upload\x18\x04 \x01(\bR\rrequireUpload\"\x7f\n" +
+	"\x0erequire_upload\x18\x04 \x01(\bR\rrequireUpload\"\xb4\x01\n" +
 	"\x06Upload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12&\n" +
 	"\x0finitiated_at_us\x18\x02 \x01(\x03R\rinitiatedAtUs\x120\n" +
-	"\bchecksum\x18\x03 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\"\xe0\x01\n" +
+	"\bchecksum\x18\x03 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\x123\n" +
+	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\xe0\x01\n" +
 	"\x04List\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.rangestore.ListKindR\x04kind\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1c\n" +
@@ -4410,10 +4454,11 @@ const file_object_proto_rawDesc = "" +
 	"\tLegalHold\x12\x14\n" +
 	"\x10LEGAL_HOLD_UNSET\x10\x00\x12\x12\n" +
 	"\x0eLEGAL_HOLD_OFF\x10\x01\x12\x11\n" +
-	"\rLEGAL_HOLD_ON\x10\x02*K\n" +
+	"\rLEGAL_HOLD_ON\x10\x02*m\n" +
 	"\x0ePartEncryption\x12\x18\n" +
 	"\x14PART_ENCRYPTION_NONE\x10\x00\x12\x1f\n" +
-	"\x1bPART_ENCRYPTION_CLUSTER_KEY\x10\x01*P\n" +
+	"\x1bPART_ENCRYPTION_CLUSTER_KEY\x10\x01\x12 \n" +
+	"\x1cPART_ENCRYPTION_CUSTOMER_KEY\x10\x02*P\n" +
 	"\bListKind\x12\x15\n" +
 	"\x11LIST_KIND_OBJECTS\x10\x00\x12\x16\n" +
 	"\x12LIST_KIND_VERSIONS\x10\x01\x12\x15\n" +
@@ -4558,62 +4603,63 @@ var file_object_proto_depIdxs = []int32{
 	18, // 43: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
 	18, // 44: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
 	5,  // 45: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	10, // 46: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	10, // 47: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	7,  // 48: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	10, // 49: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,  // 50: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	10, // 51: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	53, // 52: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	26, // 53: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	48, // 54: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	57, // 55: rangestore.Outcome.error:type_name -> rangestore.Error
-	11, // 56: rangestore.Outcome.version:type_name -> rangestore.Version
-	62, // 57: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	9,  // 58: rangestore.Outcome.part:type_name -> rangestore.Part
-	63, // 59: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	32, // 60: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	11, // 61: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	33, // 62: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	33, // 63: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	41, // 64: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	42, // 65: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	44, // 66: rangestore.Query.list:type_name -> rangestore.List
-	49, // 67: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	35, // 68: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	64, // 69: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	65, // 70: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	66, // 71: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	50, // 72: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	12, // 73: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	57, // 74: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	10, // 75: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	40, // 76: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	5,  // 77: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	3,  // 78: rangestore.List.kind:type_name -> rangestore.ListKind
-	10, // 79: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,  // 80: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	45, // 81: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	47, // 82: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	48, // 83: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	26, // 84: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	57, // 85: rangestore.QueryResult.error:type_name -> rangestore.Error
-	11, // 86: rangestore.QueryResult.version:type_name -> rangestore.Version
-	62, // 87: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	9,  // 88: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	43, // 89: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	46, // 90: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,  // 91: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	36, // 92: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	67, // 93: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	68, // 94: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	69, // 95: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	31, // 96: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	5,  // 46: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
+	10, // 47: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	10, // 48: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	7,  // 49: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	10, // 50: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,  // 51: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	10, // 52: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	53, // 53: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	26, // 54: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	48, // 55: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	57, // 56: rangestore.Outcome.error:type_name -> rangestore.Error
+	11, // 57: rangestore.Outcome.version:type_name -> rangestore.Version
+	62, // 58: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	9,  // 59: rangestore.Outcome.part:type_name -> rangestore.Part
+	63, // 60: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	32, // 61: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	11, // 62: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	33, // 63: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	33, // 64: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	41, // 65: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	42, // 66: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	44, // 67: rangestore.Query.list:type_name -> rangestore.List
+	49, // 68: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	35, // 69: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	64, // 70: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	65, // 71: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	66, // 72: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	50, // 73: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	12, // 74: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	57, // 75: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	10, // 76: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	40, // 77: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	5,  // 78: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	3,  // 79: rangestore.List.kind:type_name -> rangestore.ListKind
+	10, // 80: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,  // 81: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	45, // 82: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	47, // 83: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	48, // 84: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	26, // 85: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	57, // 86: rangestore.QueryResult.error:type_name -> rangestore.Error
+	11, // 87: rangestore.QueryResult.version:type_name -> rangestore.Version
+	62, // 88: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	9,  // 89: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	43, // 90: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	46, // 91: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,  // 92: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	36, // 93: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	67, // 94: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	68, // 95: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	69, // 96: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	31, // 97: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }

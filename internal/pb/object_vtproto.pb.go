@@ -32,6 +32,11 @@ func (m *Checksum) CloneVT() *Checksum {
 		copy(tmpBytes, rhs)
 		r.Value = tmpBytes
 	}
+	if rhs := m.MaskSalt; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.MaskSalt = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -103,6 +108,11 @@ func (m *ObjectAttributes) CloneVT() *ObjectAttributes {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Tags = tmpContainer
+	}
+	if rhs := m.CustomerKeyVerifier; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CustomerKeyVerifier = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -594,6 +604,7 @@ func (m *CompleteUpload) CloneVT() *CompleteUpload {
 	r := new(CompleteUpload)
 	r.ExpectedChecksum = m.ExpectedChecksum.CloneVT()
 	r.MinPartSize = m.MinPartSize
+	r.MaskedChecksum = m.MaskedChecksum.CloneVT()
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1275,6 +1286,11 @@ func (m *Upload) CloneVT() *Upload {
 		copy(tmpBytes, rhs)
 		r.UploadId = tmpBytes
 	}
+	if rhs := m.CustomerKeyVerifier; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CustomerKeyVerifier = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1560,6 +1576,9 @@ func (this *Checksum) EqualVT(that *Checksum) bool {
 	if this.IsComposite != that.IsComposite {
 		return false
 	}
+	if string(this.MaskSalt) != string(that.MaskSalt) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1658,6 +1677,9 @@ func (this *ObjectAttributes) EqualVT(that *ObjectAttributes) bool {
 		return false
 	}
 	if this.LegalHold != that.LegalHold {
+		return false
+	}
+	if string(this.CustomerKeyVerifier) != string(that.CustomerKeyVerifier) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2665,6 +2687,9 @@ func (this *CompleteUpload) EqualVT(that *CompleteUpload) bool {
 	if this.MinPartSize != that.MinPartSize {
 		return false
 	}
+	if !this.MaskedChecksum.EqualVT(that.MaskedChecksum) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3568,6 +3593,9 @@ func (this *Upload) EqualVT(that *Upload) bool {
 	if !this.Checksum.EqualVT(that.Checksum) {
 		return false
 	}
+	if string(this.CustomerKeyVerifier) != string(that.CustomerKeyVerifier) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3957,6 +3985,15 @@ func (m *Checksum) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MaskSalt) > 0 {
+		i -= len(m.MaskSalt)
+		copy(dAtA[i:], m.MaskSalt)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MaskSalt)))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.IsComposite {
 		i--
 		if m.IsComposite {
@@ -4099,6 +4136,15 @@ func (m *ObjectAttributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CustomerKeyVerifier) > 0 {
+		i -= len(m.CustomerKeyVerifier)
+		copy(dAtA[i:], m.CustomerKeyVerifier)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CustomerKeyVerifier)))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.LegalHold != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LegalHold))
@@ -5373,6 +5419,18 @@ func (m *CompleteUpload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaskedChecksum != nil {
+		size, err := m.MaskedChecksum.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.MinPartSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPartSize))
@@ -6919,6 +6977,15 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CustomerKeyVerifier) > 0 {
+		i -= len(m.CustomerKeyVerifier)
+		copy(dAtA[i:], m.CustomerKeyVerifier)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CustomerKeyVerifier)))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Checksum != nil {
 		size, err := m.Checksum.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7651,6 +7718,10 @@ func (m *Checksum) SizeVT() (n int) {
 	if m.IsComposite {
 		n += 2
 	}
+	l = len(m.MaskSalt)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7712,6 +7783,10 @@ func (m *ObjectAttributes) SizeVT() (n int) {
 	}
 	if m.LegalHold != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LegalHold))
+	}
+	l = len(m.CustomerKeyVerifier)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8320,6 +8395,10 @@ func (m *CompleteUpload) SizeVT() (n int) {
 	if m.MinPartSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPartSize))
 	}
+	if m.MaskedChecksum != nil {
+		l = m.MaskedChecksum.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8922,6 +9001,10 @@ func (m *Upload) SizeVT() (n int) {
 		l = m.Checksum.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.CustomerKeyVerifier)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9302,6 +9385,40 @@ func (m *Checksum) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComposite = bool(v != 0)
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaskSalt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MaskSalt = append(m.MaskSalt[:0], dAtA[iNdEx:postIndex]...)
+			if m.MaskSalt == nil {
+				m.MaskSalt = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9669,6 +9786,40 @@ func (m *ObjectAttributes) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CustomerKeyVerifier", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CustomerKeyVerifier = append(m.CustomerKeyVerifier[:0], dAtA[iNdEx:postIndex]...)
+			if m.CustomerKeyVerifier == nil {
+				m.CustomerKeyVerifier = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12755,6 +12906,42 @@ func (m *CompleteUpload) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaskedChecksum", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.MaskedChecksum == nil {
+				m.MaskedChecksum = &Checksum{}
+			}
+			if err := m.MaskedChecksum.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16210,6 +16397,40 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Checksum.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CustomerKeyVerifier", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CustomerKeyVerifier = append(m.CustomerKeyVerifier[:0], dAtA[iNdEx:postIndex]...)
+			if m.CustomerKeyVerifier == nil {
+				m.CustomerKeyVerifier = []byte{}
 			}
 			iNdEx = postIndex
 		default:

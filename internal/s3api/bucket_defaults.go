@@ -20,8 +20,6 @@ var fixedFeatures = [...]fixedFeature{
 	{"GetBucketAccelerateConfiguration", "accelerate", "AccelerateConfiguration", "", ""},
 	{"GetBucketAnalyticsConfiguration", "analytics", "ListBucketAnalyticsConfigurationResult", emptyListing, noSuchConfiguration},
 	{"GetBucketCors", "cors", "", "", "NoSuchCORSConfiguration"},
-	{"GetBucketEncryption", "encryption", "ServerSideEncryptionConfiguration", "<Rule><ApplyServerSideEncryptionByDefault>" +
-		"<SSEAlgorithm>AES256</SSEAlgorithm></ApplyServerSideEncryptionByDefault><BucketKeyEnabled>false</BucketKeyEnabled></Rule>", ""},
 	{"GetBucketIntelligentTieringConfiguration", "intelligent-tiering", "ListBucketIntelligentTieringConfigurationsOutput", emptyListing,
 		noSuchConfiguration},
 	{"GetBucketInventoryConfiguration", "inventory", "ListInventoryConfigurationsResult", emptyListing, noSuchConfiguration},

@@ -32,6 +32,9 @@ type call struct {
 	sentHeaderCount int
 	// mayConfigureLock is set only for an operation that sets a retention.
 	mayConfigureLock bool
+	// namesEncryption means that a header begins with encryptionHeader. customerKey is nil without SSE-C.
+	namesEncryption bool
+	customerKey     *gateway.CustomerKey
 	// Context hides that of the request, which its connection reuses. Authorization adds values to it.
 	Context context.Context
 	// result is the version that the request has written or removed.
@@ -115,7 +118,7 @@ func (c *call) getCaller() gateway.Caller {
 	return gateway.Caller{
 		AccessKeyID: c.identity.AccessKey.Id, SignedAt: c.identity.SignedAt.UnixMicro(),
 		ClientToken: c.Header.Get("x-amz-client-token"), InvocationID: c.Header.Get("amz-sdk-invocation-id"),
-		MayConfigureLock: c.mayConfigureLock,
+		MayConfigureLock: c.mayConfigureLock, CustomerKey: c.customerKey,
 	}
 }
 

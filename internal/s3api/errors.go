@@ -13,23 +13,24 @@ import (
 
 // Codes that only this package produces.
 const (
-	badRequest                object.Code = "BadRequest"
-	headerTooLarge            object.Code = "RequestHeaderSectionTooLarge"
-	invalidDigest             object.Code = "InvalidDigest"
-	invalidLocationConstraint object.Code = "InvalidLocationConstraint"
-	invalidRetentionPeriod    object.Code = "InvalidRetentionPeriod"
-	invalidStorageClass       object.Code = "InvalidStorageClass"
-	invalidTag                object.Code = "InvalidTag"
-	invalidURI                object.Code = "InvalidURI"
-	keyTooLong                object.Code = "KeyTooLongError"
-	lockConfigurationNotFound object.Code = "ObjectLockConfigurationNotFoundError"
-	malformedXML              object.Code = "MalformedXML"
-	maxMessageLengthExceeded  object.Code = "MaxMessageLengthExceeded"
-	metadataTooLarge          object.Code = "MetadataTooLarge"
-	noSuchConfiguration       object.Code = "NoSuchConfiguration"
-	noSuchLifecycle           object.Code = "NoSuchLifecycleConfiguration"
-	noSuchObjectLock          object.Code = "NoSuchObjectLockConfiguration"
-	noSuchTagSet              object.Code = "NoSuchTagSet"
+	badRequest                 object.Code = "BadRequest"
+	headerTooLarge             object.Code = "RequestHeaderSectionTooLarge"
+	invalidDigest              object.Code = "InvalidDigest"
+	invalidEncryptionAlgorithm object.Code = "InvalidEncryptionAlgorithmError"
+	invalidLocationConstraint  object.Code = "InvalidLocationConstraint"
+	invalidRetentionPeriod     object.Code = "InvalidRetentionPeriod"
+	invalidStorageClass        object.Code = "InvalidStorageClass"
+	invalidTag                 object.Code = "InvalidTag"
+	invalidURI                 object.Code = "InvalidURI"
+	keyTooLong                 object.Code = "KeyTooLongError"
+	lockConfigurationNotFound  object.Code = "ObjectLockConfigurationNotFoundError"
+	malformedXML               object.Code = "MalformedXML"
+	maxMessageLengthExceeded   object.Code = "MaxMessageLengthExceeded"
+	metadataTooLarge           object.Code = "MetadataTooLarge"
+	noSuchConfiguration        object.Code = "NoSuchConfiguration"
+	noSuchLifecycle            object.Code = "NoSuchLifecycleConfiguration"
+	noSuchObjectLock           object.Code = "NoSuchObjectLockConfiguration"
+	noSuchTagSet               object.Code = "NoSuchTagSet"
 )
 
 // getStatus returns the HTTP status of code; 500 for a code that is not part of S3.
@@ -39,7 +40,7 @@ func getStatus(code object.Code) int {
 		object.IncompleteBody, object.InvalidArgument, object.InvalidPart, object.InvalidPartOrder, object.InvalidRequest,
 		auth.AuthorizationHeaderMalformed, auth.AuthorizationQueryParametersError, auth.ContentSHA256Mismatch,
 		auth.MalformedTrailer, auth.RequestTimeout, badRequest, headerTooLarge, object.InvalidBucketName,
-		invalidDigest, invalidLocationConstraint, invalidStorageClass,
+		invalidDigest, invalidEncryptionAlgorithm, invalidLocationConstraint, invalidStorageClass,
 		invalidRetentionPeriod, invalidTag, invalidURI, keyTooLong, malformedXML, maxMessageLengthExceeded, metadataTooLarge:
 		return http.StatusBadRequest
 	case object.AccessDenied, object.QuotaExceeded, auth.InvalidAccessKeyID, auth.RequestTimeTooSkewed, auth.SignatureDoesNotMatch:

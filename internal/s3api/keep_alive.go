@@ -41,6 +41,7 @@ func (k *keepAlive) startSending(sourceVersionID string) {
 			}
 			if !c.hasStartedDocument {
 				c.addOptionalHeader("x-amz-copy-source-version-id", sourceVersionID)
+				c.addEncryptionHeaders()
 				c.response.AddHeader("Content-Type", "application/xml")
 				c.writeHeader(http.StatusOK, httpserver.UnknownLength)
 				c.hasStartedDocument = true

@@ -27,6 +27,7 @@ func (c *call) createUpload() error {
 		c.response.AddHeader("x-amz-checksum-algorithm", getChecksumKind(request.Checksum.Algorithm).name)
 		c.response.AddHeader("x-amz-checksum-type", getChecksumType(request.Checksum))
 	}
+	c.addEncryptionHeaders()
 	c.document.startDocument("InitiateMultipartUploadResult")
 	c.document.writeText("Bucket", c.bucket)
 	c.document.writeText("Key", replaceControlCharacters(c.key))
@@ -50,6 +51,7 @@ func (c *call) uploadPart() error {
 	c.countUnmeteredBytes(c.server.metrics.receivedBytes, part.Size)
 	c.addETagHeader(part.MD5[:], 0)
 	c.addChecksumHeader(part.Checksum, 0)
+	c.addEncryptionHeaders()
 	return c.sendStatus(http.StatusOK, nil)
 }
 
@@ -75,6 +77,7 @@ func (c *call) copyPart() error {
 		return err
 	}
 	c.addOptionalHeader("x-amz-copy-source-version-id", result.SourceVersionID)
+	c.addEncryptionHeaders()
 	c.document.startDocument("CopyPartResult")
 	c.document.writeTime("LastModified", result.Part.LastModifiedUs)
 	c.document.writeETag(result.Part.Md5, 0)
@@ -117,7 +120,9 @@ func (c *call) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	c.setResult(result)
+	if c.setResult(result); result.IsEncrypted {
+		c.addEncryptionHeaders()
+	}
 	w := &c.document
 	w.startDocument("CompleteMultipartUploadResult")
 	w.writeText("Location", c.server.scheme+"://"+c.Header.Get("host")+c.Path)
@@ -140,7 +145,7 @@ func (c *call) listParts() error {
 		return err
 	}
 	name := c.getUploadName()
-	page, err := c.server.gateway.ListParts(c.Context, name, uint32(marker), maxParts)
+	page, err := c.server.gateway.ListParts(c.Context, name, c.customerKey, uint32(marker), maxParts)
 	if err != nil {
 		return err
 	}

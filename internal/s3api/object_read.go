@@ -18,6 +18,7 @@ import (
 func (c *call) getObject() error {
 	// As HTTP allows, a Range header that is invalid or has several ranges selects the whole object.
 	request := gateway.GetObjectRequest{VersionName: c.getVersionName(), Conditions: c.parseReadConditions(""), Range: parseRange(c.Header.Get("range"))}
+	request.CustomerKey = c.customerKey
 	var err error
 	if c.Query.Has("partNumber") {
 		if request.PartNumber, err = c.parsePartNumber(); err != nil {
@@ -43,7 +44,9 @@ func (c *call) getObject() error {
 	if result.IsNotModified {
 		return c.sendStatus(http.StatusNotModified, nil)
 	}
-	c.addLockHeaders(result.Version.Attributes)
+	if c.addLockHeaders(result.Version.Attributes); result.IsEncrypted {
+		c.addEncryptionHeaders()
+	}
 	if tagCount := len(result.Version.GetAttributes().GetTags()); tagCount > 0 {
 		c.response.AddHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
 	}
@@ -67,9 +70,9 @@ func (c *call) readObject(request *gateway.GetObjectRequest) (gateway.ObjectResu
 	return c.server.gateway.GetObject(c.Context, request)
 }
 
-// headVersion reads the metadata of the version that the request names.
+// headVersion reads the metadata of the version that the request names, which needs no customer key.
 func (c *call) headVersion() (gateway.ObjectResult, error) {
-	result, err := c.server.gateway.HeadObject(c.Context, &gateway.GetObjectRequest{VersionName: c.getVersionName()})
+	result, err := c.server.gateway.HeadObject(c.Context, &gateway.GetObjectRequest{VersionName: c.getVersionName(), IgnoresEncryption: true})
 	if err != nil {
 		return result, c.describeReadError(result, err)
 	}
@@ -131,9 +134,9 @@ func (c *call) getObjectAttributes() error {
 	if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(supported, name) }) {
 		return object.NewError(object.InvalidArgument, "x-amz-object-attributes must list some of %s.", strings.Join(supported, ", "))
 	}
-	result, err := c.headVersion()
+	result, err := c.server.gateway.HeadObject(c.Context, &gateway.GetObjectRequest{VersionName: c.getVersionName(), CustomerKey: c.customerKey})
 	if err != nil {
-		return err
+		return c.describeReadError(result, err)
 	}
 	version, w := result.Version, &c.document
 	w.startDocument("GetObjectAttributesResponse")

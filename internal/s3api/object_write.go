@@ -30,12 +30,13 @@ func (c *call) putObject() error {
 	c.countUnmeteredBytes(c.server.metrics.receivedBytes, result.Version.Size)
 	c.addVersionETagHeader(result.Version)
 	c.addVersionChecksumHeaders(result.Version)
+	c.addEncryptionHeaders()
 	return c.sendVersionStatus(http.StatusOK, result, nil)
 }
 
 func (c *call) copyObject() error {
 	request := gateway.CopyObjectRequest{Caller: c.getCaller(), ObjectName: c.getObjectName()}
-	request.NamesStorageClass = c.Header.Get("x-amz-storage-class") != ""
+	request.NamesStorageClass, request.NamesEncryption = c.Header.Get("x-amz-storage-class") != "", c.namesEncryption
 	var err error
 	if request.Source, err = c.parseCopySource(); err != nil {
 		return err
@@ -68,6 +69,7 @@ func (c *call) copyObject() error {
 func (c *call) sendCopyResult(result gateway.CopyObjectResult) error {
 	c.setResult(result.VersionResult)
 	c.addOptionalHeader("x-amz-copy-source-version-id", result.SourceVersionID)
+	c.addEncryptionHeaders()
 	c.document.startDocument("CopyObjectResult")
 	c.document.writeTime("LastModified", result.Version.LastModifiedUs)
 	c.document.writeText("ETag", formatVersionETag(result.Version))
@@ -96,7 +98,8 @@ func (c *call) parseCopySource() (gateway.CopySource, error) {
 	}
 	// A retry gets its outcome even if the grant has since ended with the source's bucket.
 	refusal := c.authorizeAction(auth.Read, name.Bucket, name.Key)
-	return gateway.CopySource{VersionName: name, Conditions: c.parseReadConditions("x-amz-copy-source-"), Refusal: refusal}, nil
+	key, err := c.parseCustomerKey(sourceKeyPrefix)
+	return gateway.CopySource{VersionName: name, Conditions: c.parseReadConditions("x-amz-copy-source-"), CustomerKey: key, Refusal: refusal}, err
 }
 
 func parseSourceName(text string) (gateway.VersionName, error) {

@@ -64,6 +64,7 @@ func (r *router) selectOperation(c *call) error {
 			if err := checkHeader(field.Name, field.Value, c.operation); err != nil {
 				return err
 			}
+			c.namesEncryption = c.namesEncryption || strings.HasPrefix(field.Name, encryptionHeader)
 		}
 	}
 	return nil
@@ -105,8 +106,10 @@ func checkHeader(name, value string, selected *operation) error {
 		return cannedACLs.checkValue(name, value)
 	case "x-amz-storage-class":
 		return storageClasses.checkValue(name, value)
-	case "x-amz-server-side-encryption":
-		return encryptionModes.checkValue(name, value)
+	case encryptionHeader:
+		if !slices.Contains(selected.headers, name) {
+			return object.NewError(object.InvalidArgument, "The header %s does not apply to %s.", name, selected.name)
+		}
 	case "x-amz-security-token":
 		if value == "" {
 			return nil

@@ -174,6 +174,11 @@ func (c *call) executeOperation() error {
 	if err := c.authorizeOperation(); err != nil {
 		return err
 	}
+	if c.namesEncryption {
+		if err := c.parseEncryption(); err != nil {
+			return err
+		}
+	}
 	if err := c.admitRequest(); err != nil {
 		return err
 	}

@@ -167,6 +167,8 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 		return target, setQuota(target, change.SetQuotaBytes)
 	case *pb.BucketChange_SetQuotaState:
 		setQuotaState(target, change.SetQuotaState)
+	case *pb.BucketChange_SetEncryption:
+		target.Config.Encryption = change.SetEncryption
 	case *pb.BucketChange_SetTenant:
 		return target, t.setTenant(target, change.SetTenant)
 	default:

@@ -47,6 +47,7 @@ func TestUpgradeFromFormat2(t *testing.T) {
 					func(listed struct{ Leader string }) bool { return listed.Leader != "metadata-2" })
 			})
 			checkKilledFixture(t, cluster, expected)
+			requireFixtureEncryption(t, cluster, "AES256")
 
 			require.NoError(t, createNamedBucket(t, client, unusedBucketName))
 			agent := newClientWithKey(cluster, expected.AgentKey, expected.AgentSecret)

@@ -137,6 +137,7 @@ func TestMigrationFromFormat1(t *testing.T) {
 			prepare(t, directory)
 			cluster := devtest.Start(t, devtest.Options{Directory: directory})
 			checkKilledFixture(t, cluster, expected)
+			requireFixtureEncryption(t, cluster, "")
 			waitUntil(t, "no disk holds a secret", func() bool {
 				return len(findFilesWithText(t, cluster.Nodes, cluster.SecretKey, expected.DeletedSecret, expected.AgentSecret)) == 0
 			})

@@ -75,11 +75,11 @@ func TestVerifyResumesAndReportsEachVersionOnce(t *testing.T) {
 	require.Len(t, entries, versionCount)
 	first := admin.ReportEntry{Key: "=1+0,\"é\"\n", VersionID: *last.VersionId, Result: "intact", Size: 7, LastModified: entries[0].LastModified,
 		ETag: strings.Trim(*last.ETag, `"`), ChecksumAlgorithm: "CRC32", Checksum: *last.ChecksumCRC32, RetentionMode: "COMPLIANCE",
-		RetainUntil: retainUntil.Format(time.RFC3339)}
+		RetainUntil: retainUntil.Format(time.RFC3339), Encryption: "SSE-S3"}
 	require.Equal(t, first, entries[0])
 	rows, err := csv.NewReader(bytes.NewReader(reports["report.csv"])).ReadAll()
 	require.NoError(t, err)
 	require.Len(t, rows, 1+versionCount)
 	require.Equal(t, []string{"'" + first.Key, "'" + first.VersionID, "intact", "7", first.LastModified, "'" + first.ETag, "CRC32",
-		"'" + first.Checksum, "COMPLIANCE", first.RetainUntil, "false", ""}, rows[1])
+		"'" + first.Checksum, "COMPLIANCE", first.RetainUntil, "false", "SSE-S3", ""}, rows[1])
 }

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"errors"
+	"slices"
+
+	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// selectListedParts checks whether a Complete may lack its key. As in S3, it needs one only for a checksum of the object.
+// Without it, the listed part checksums cannot be compared, but the ETags cover them.
+func selectListedParts(request *CompleteUploadRequest, id *uploadID) ([]CompletedPart, error) {
+	hasKey := id.hasFlag(uploadHasCustomerKey)
+	if !hasKey || request.CustomerKey != nil || request.ExpectedChecksum != nil || id.getChecksumAlgorithm() != checksum.None {
+		return request.Parts, request.CustomerKey.checkPresence(hasKey)
+	}
+	parts := slices.Clone(request.Parts)
+	for index := range parts {
+		parts[index].Checksum = nil
+	}
+	return parts, nil
+}
+
+// maskCompletion checks the key of a Complete, and computes the checksum of the object, which the range cannot.
+func (g *Gateway) maskCompletion(ctx context.Context, request *CompleteUploadRequest, complete *pb.CompleteUpload) error {
+	key, salt := request.CustomerKey, newRandomToken()
+	complete.ExpectedChecksum = key.applyMask(complete.ExpectedChecksum, salt)
+	page, err := g.ListParts(ctx, request.UploadName, key, object.MaxPartCount, 0)
+	if errors.Is(err, object.NoSuchUpload) {
+		return nil // The range may have the outcome of an earlier attempt.
+	}
+	checksumType := cmp.Or(page.Upload.GetChecksum(), request.ExpectedChecksum)
+	if err != nil || checksumType == nil {
+		return err
+	}
+	return g.runInBucket(ctx, request.Bucket, func(bucketID uint64) error {
+		combiner, etagDigest, listed := checksum.NewCombiner(checksumType), md5.New(), object.PartSelector{Runs: complete.Parts}
+		err := g.visitParts(ctx, keys.MakeObjectKey(bucketID, request.Key), complete.UploadId, func(part *pb.Part) {
+			if listed.SelectsPart(part.Number) {
+				etagDigest.Write(part.Md5)
+				combiner.AddPart(part.Checksum.GetAlgorithm(), key.applyMask(part.Checksum, part.Md5).GetValue(), part.Size)
+			}
+		})
+		// The range compares the same digest, so a part that is replaced meanwhile fails the command.
+		if bytes.Equal(etagDigest.Sum(nil), complete.EtagDigest) {
+			complete.MaskedChecksum = key.applyMask(combiner.GetChecksum(), salt)
+		}
+		return err
+	})
+}
