@@ -36,6 +36,7 @@ func TestRepairKeepsBlobsAndIsNotBlockedByPartialOnes(t *testing.T) {
 func TestStaleMemberWithTheLastCopyRestoresIt(t *testing.T) {
 	runInSimulatedTime(t, 3, func(t *testing.T, c *testCluster) {
 		blob := c.writeBlob("blob", smallSize)
+		c.writeBlob("keeps the volume from being removed", smallSize)
 		// The record moves slot 2 to a new, empty node, and the other members are as if restored from old images.
 		added := c.startNode("", volumefile.NewMemoryFS())
 		record, err := c.GetVolume(t.Context(), blob.Address.VolumeId)
