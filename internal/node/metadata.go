@@ -18,6 +18,7 @@ import (
 	"github.com/rangestore/rangestore/internal/metadata/archive"
 	"github.com/rangestore/rangestore/internal/metadata/continuity"
 	"github.com/rangestore/rangestore/internal/metadata/maintenance"
+	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
@@ -136,6 +137,10 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		AuditLogger: auditlog.DeriveLogger(logger), HandleControl: handleControl, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: store, GetBootObstacle: store.GetBoot().GetObstacle})
+	rebuilder := rebuild.NewService(rebuild.Options{Store: store, Server: n.server, Client: n.client, Credentials: n.credentials,
+		Controller: n.metadata, FailureDomain: n.options.FailureDomain, OpenArchive: n.openArchive, Logger: logger,
+		AuditLogger: auditlog.DeriveLogger(logger)})
+	n.startWorker(rebuilder.Run)
 	n.startWorker(witnessed.Run)
 	n.startWorker(control.Run)
 	n.startWorker(n.member.Run)

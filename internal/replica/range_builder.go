@@ -157,10 +157,26 @@ func (b *RangeBuilder) ingestBase() error {
 	return tables.ingestTables()
 }
 
-// ApplyCommands applies the commands of one log entry: keys and commands, each with a varint length.
-func (b *RangeBuilder) ApplyCommands(commands []byte) error {
-	if err := b.ingestBase(); err != nil || len(commands) == 0 {
+// ApplySteps applies steps and then, unless splitKey is empty, a split. A step is the keys and commands of one log entry,
+// each with a varint length.
+func (b *RangeBuilder) ApplySteps(steps [][]byte, splitKey keys.RangeKey) error {
+	if err := b.ingestBase(); err != nil {
 		return err
+	}
+	for _, commands := range steps {
+		if err := b.applyCommands(commands); err != nil {
+			return err
+		}
+	}
+	if len(splitKey) == 0 {
+		return nil
+	}
+	return b.applySplit(splitKey)
+}
+
+func (b *RangeBuilder) applyCommands(commands []byte) error {
+	if len(commands) == 0 {
+		return nil
 	}
 	for input := (packed.Decoder{Data: commands}); len(input.Data) > 0; {
 		key, command := input.ReadField(), input.ReadField()
@@ -185,11 +201,8 @@ func (b *RangeBuilder) commitBatch() error {
 	return errors.Join(err, b.machine.OptimizeRecords(b.engine.db))
 }
 
-// ApplySplit continues with the side of a split that has the rebuilt range.
-func (b *RangeBuilder) ApplySplit(splitKey keys.RangeKey) error {
-	if err := b.ingestBase(); err != nil {
-		return err
-	}
+// applySplit continues with the side of a split that has the rebuilt range.
+func (b *RangeBuilder) applySplit(splitKey keys.RangeKey) error {
 	if err := b.machine.Split(b.batch, splitKey); err != nil {
 		return err
 	}
@@ -210,7 +223,7 @@ func (b *RangeBuilder) narrowToTarget() error {
 	}
 	for _, bound := range [...]keys.RangeKey{b.target.Start, b.target.End} {
 		if isValidSplitKey(b.span, bound) {
-			if err := b.ApplySplit(bound); err != nil {
+			if err := b.applySplit(bound); err != nil {
 				return err
 			}
 		}
@@ -238,13 +251,15 @@ func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID uint64) error {
 		err = scanBounds(view, bounds, func(key, value []byte) error { return b.PutRecord(key[prefixSize:], value) })
 	}
 	if err == nil {
-		err = visitUnappliedEntries(view, fenced, func(effect entryEffect) error {
+		err = visitUnappliedSegments(view, fenced, func(segment *pb.ArchiveSegment) error {
 			if !b.span.Contains(fenced.Range.StartKey) {
 				return nil // The rebuilt range is on the right side of an earlier split.
-			} else if effect.splitKey != nil {
-				return b.ApplySplit(effect.splitKey)
 			}
-			return b.ApplyCommands(effect.commands)
+			steps := [][]byte{segment.EraCommands}
+			for input := (packed.Decoder{Data: segment.Steps}); len(input.Data) > 0; {
+				steps = append(steps, input.ReadField())
+			}
+			return b.ApplySteps(steps, segment.SplitKey)
 		})
 	}
 	if isCorruption(err) {

@@ -1,11 +1,11 @@
 package replica
 
 import (
+	"fmt"
+
 	"github.com/cockroachdb/pebble/v2"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -26,9 +26,9 @@ func (s *Store) SurveyStore() (*pb.StoreSurvey, error) {
 	for _, fenced := range s.fenced.listReplicas() {
 		survivor := describeAppliedState(fenced)
 		survivor.IsFenced, survivor.LastTerm, survivor.LastIndex = true, fenced.LastTerm, fenced.LastIndex
-		err := visitUnappliedEntries(s.db, fenced, func(effect entryEffect) error {
-			if survivor.LastProgress = effect.progress; effect.splitKey != nil {
-				survivor.Splits = append(survivor.Splits, &pb.UnappliedSplit{Key: effect.splitKey, Progress: effect.progress})
+		err := visitUnappliedSegments(s.db, fenced, func(segment *pb.ArchiveSegment) error {
+			if survivor.LastProgress = segment.End.Progress; segment.SplitKey != nil {
+				survivor.Splits = append(survivor.Splits, &pb.UnappliedSplit{Key: segment.SplitKey, Progress: segment.End.Progress})
 			}
 			return nil
 		})
@@ -54,62 +54,22 @@ func describeAppliedState(fenced *pb.FencedReplicaRecord) *pb.SurvivingReplica {
 		IsDamaged: applied.IsDamaged, IsUnconfirmed: applied.IsUnconfirmed}
 }
 
-// entryEffect is what a log entry does to the records and the progress of its range.
-type entryEffect struct {
-	// commands holds keys and commands, each with a varint length.
-	commands []byte
-	splitKey keys.RangeKey
-	// progress is that after the entry.
-	progress uint64
-}
-
-// visitUnappliedEntries visits the rest of a fenced replica's log, committed or not: the lost members may have formed the
-// majority that acknowledged an entry.
-func visitUnappliedEntries(reader pebble.Reader, fenced *pb.FencedReplicaRecord, visit func(entryEffect) error) error {
-	decoder := effectDecoder{generation: fenced.Range.Generation, progress: fenced.Applied.Progress}
-	for index := fenced.Applied.Index + 1; index <= fenced.LastIndex; {
-		entries, err := readEntries(reader, fenced.Range.RangeId, index, fenced.LastIndex+1, maxAppendSize)
-		if err != nil {
+// visitUnappliedSegments visits the rest of a fenced replica's log, committed or not: the lost members may have formed the
+// majority that acknowledged an entry. The steps are not compressed.
+func visitUnappliedSegments(reader pebble.Reader, fenced *pb.FencedReplicaRecord, visit func(*pb.ArchiveSegment) error) error {
+	applied, rangeID := fenced.Applied, fenced.Range.RangeId
+	for cursor := makeCursor(fenced.Range, applied.History, applied.Progress, applied.Index); cursor.Index < fenced.LastIndex; {
+		builder := segmentBuilder{cursor: cursor, maxSize: maxAppendSize,
+			segment: &pb.ArchiveSegment{End: cursor.Position, PreviousEraId: cursor.Position.EraId}}
+		if err := scanEntries(reader, rangeID, cursor.Index+1, fenced.LastIndex+1, builder.addEntry); err != nil {
 			return err
 		}
-		for _, entry := range entries {
-			effect, err := decoder.decodeEntry(entry)
-			if effect.progress = decoder.progress; err == nil {
-				err = visit(effect)
-			}
-			if err != nil {
-				return err
-			}
+		if !builder.isFinished && cursor.Index < fenced.LastIndex {
+			return fmt.Errorf("%w: range %x lacks log entry %d", errCorrupt, rangeID, cursor.Index+1)
 		}
-		index += uint64(len(entries))
+		if err := visit(builder.segment); err != nil {
+			return err
+		}
 	}
 	return nil
-}
-
-// effectDecoder follows the generation and the progress of a range through its entries, as applyEntries does.
-type effectDecoder struct{ generation, progress uint64 }
-
-func (d *effectDecoder) decodeEntry(entry *raftpb.Entry) (effect entryEffect, err error) {
-	switch {
-	case len(entry.Data) == 0:
-	case !isControlEntry(entry):
-		input := packed.Decoder{Data: entry.Data[1:]}
-		input.ReadVarint()
-		effect.commands = input.Data
-		d.progress++
-	case isHistoryEntry(entry):
-		change := &pb.HistoryChange{}
-		if err = historySchema.DecodeCommand(entry.Data[1:], change); len(change.Command) > 0 {
-			effect.commands = packed.AppendField(packed.AppendField(nil, change.CommandKey), change.Command)
-		}
-	case !isChecksumEntry(entry):
-		control, err := decodeControl(entry)
-		if err != nil || control.Generation != d.generation || control.Record == nil {
-			return effect, err
-		}
-		if d.generation, d.progress = control.Record.Range.Generation, d.progress+1; entry.GetType() == raftpb.EntryNormal {
-			effect.splitKey = control.Record.Range.StartKey
-		}
-	}
-	return effect, err
 }

@@ -34,17 +34,19 @@ type blobSummary struct {
 	wasSuperseded bool
 	// isUnmergeable is set for a small log whose merge has exceeded the size of a segment.
 	isUnmergeable bool
-	// The remaining fields are set once isRead: claim for a base, segments for a log or a tail, and the others for a tail.
-	isRead        bool
-	claim         *pb.Claim
-	segments      []segmentSummary
-	idlePositions []Position
-	uptimeUs      int64
+	// The remaining fields are set once isRead: claim and baseSize for a base, segments for a log or a tail, and the others for a tail.
+	isRead           bool
+	claim            *pb.Claim
+	baseSize         int64
+	segments         []segmentSummary
+	idlePositions    []Position
+	uptimeUs, wallUs int64
 }
 
 type segmentSummary struct {
-	name Name
-	span keys.Span
+	name     Name
+	span     keys.Span
+	splitKey keys.RangeKey
 }
 
 // collection is one pass over a listing.
@@ -99,32 +101,50 @@ func (c *collector) readSummaries(ctx context.Context, blobs catalog, isNeeded f
 	reads.SetLimit(collectorConcurrency)
 	for name, summary := range c.summaries {
 		if blob, isFound := blobs.findBlob(name, isReadable); isFound && !summary.isRead && isNeeded(name) {
-			reads.Go(func() error { return c.readSummary(ctx, name.Kind, blob, summary) })
+			reads.Go(func() error { return c.readSummary(ctx, name, blob, summary) })
 		}
 	}
 	return reads.Wait()
 }
 
-func (c *collector) readSummary(ctx context.Context, kind Kind, blob archivestore.Blob, summary *blobSummary) (err error) {
-	var base pb.ArchiveBase
-	var tail pb.ArchiveTail
-	switch kind {
-	case KindBase:
-		err = ReadMessage(ctx, c.Blobs, blob, &base)
-	case KindLog:
-		tail.Segments = []*pb.ArchiveSegment{{}}
-		err = ReadMessage(ctx, c.Blobs, blob, tail.Segments[0])
-	default:
-		err = ReadMessage(ctx, c.Blobs, blob, &tail)
-	}
+func (c *collector) readSummary(ctx context.Context, name Name, blob archivestore.Blob, summary *blobSummary) error {
+	data, err := c.Blobs.ReadBlob(ctx, blob)
 	if err != nil {
 		return err
 	}
-	if summary.isRead, summary.uptimeUs = true, tail.Time.GetUptimeUs(); kind == KindBase {
-		summary.claim = makeClaim(&base)
+	return summary.decodeBlob(name, data)
+}
+
+// decodeMessage returns a manifest, or the segments of a log or a tail. The other result is empty.
+func decodeMessage(name Name, data []byte) (base *pb.ArchiveBase, tail *pb.ArchiveTail, err error) {
+	switch base, tail = new(pb.ArchiveBase), new(pb.ArchiveTail); name.Kind {
+	case KindBase:
+		err = base.UnmarshalVT(data)
+	case KindLog:
+		tail.Segments = []*pb.ArchiveSegment{{}}
+		err = tail.Segments[0].UnmarshalVT(data)
+	default:
+		err = tail.UnmarshalVT(data)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("decode archive blob %v: %w", name, err)
+	}
+	return base, tail, nil
+}
+
+func (summary *blobSummary) decodeBlob(name Name, data []byte) error {
+	base, tail, err := decodeMessage(name, data)
+	if err != nil {
+		return err
+	}
+	if summary.isRead, summary.uptimeUs, summary.wallUs = true, tail.Time.GetUptimeUs(), tail.Time.GetWallUs(); name.Kind == KindBase {
+		summary.claim, summary.wallUs = makeClaim(base), base.Time.GetWallUs()
+	}
+	for _, piece := range base.Pieces {
+		summary.baseSize += piece.Size
 	}
 	for _, segment := range tail.Segments {
-		summary.segments = append(summary.segments, segmentSummary{MakeLogName(segment), witness.GetSpan(segment)})
+		summary.segments = append(summary.segments, segmentSummary{MakeLogName(segment), witness.GetSpan(segment), segment.SplitKey})
 	}
 	for _, position := range tail.IdlePositions {
 		summary.idlePositions = append(summary.idlePositions, ConvertPosition(position))

@@ -1,0 +1,223 @@
+package rebuild
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata/archive"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+// maxArchiveLag is the promised lag. Within it, the tail of a right side may precede the tail that has its split.
+const maxArchiveLag = 10 * time.Second
+
+// trust orders the candidates of one epoch before their progress does.
+type trust int
+
+const (
+	// trustDiverged: the witnesses know another continuation of the history.
+	trustDiverged trust = iota
+	// trustUnconfirmed: the replica may lack records.
+	trustUnconfirmed
+	trustFull
+)
+
+// candidate is one state from which the keys of span can be rebuilt.
+type candidate struct {
+	source *pb.RebuildSource
+	span   keys.Span
+	// rangeStart identifies the range. Of two ranges that have had a key, the later one has the greater first key.
+	rangeStart keys.RangeKey
+	history    *pb.History
+	// lastProgress exceeds committedProgress if a replica has not applied its whole log.
+	committedProgress, lastProgress uint64
+	// lastTerm is 0 for the archive, and wallUs for a replica.
+	lastTerm      uint64
+	wallUs, size  int64
+	isUnconfirmed bool
+}
+
+type planner struct {
+	cover *archive.Cover
+	marks witness.MarkMap
+}
+
+// planRanges returns plans that cover request.Spans. Adjacent keys with one source become one range.
+func planRanges(request *pb.PlanRequest, cover *archive.Cover, marks []*pb.Mark) (plans []*pb.RangePlan) {
+	p := &planner{cover: cover}
+	for _, mark := range marks {
+		p.marks.MergeMark(mark)
+	}
+	var requested witness.MarkMap
+	boundaries := []keys.RangeKey{keys.SpaceVolume.GetSpan().Start, keys.SpaceObject.GetSpan().Start}
+	for _, span := range request.Spans {
+		requested.MergeMark(span)
+		boundaries = append(boundaries, span.StartKey, span.EndKey)
+	}
+	remaining := listCandidates(request, cover)
+	for _, c := range remaining {
+		boundaries = append(boundaries, c.span.Start, c.span.End)
+	}
+	slices.SortFunc(boundaries, slices.Compare)
+	boundaries = slices.CompactFunc(boundaries, slices.Equal)
+
+	var active []*candidate
+	var previous *candidate
+	for index, end := range boundaries[1:] {
+		span := keys.Span{Start: boundaries[index], End: end}
+		for ; len(remaining) > 0 && remaining[0].span.Contains(span.Start); remaining = remaining[1:] {
+			active = append(active, remaining[0])
+		}
+		active = slices.DeleteFunc(active, func(c *candidate) bool { return !c.span.Contains(span.Start) })
+		if len(requested.ListOverlapping(span)) == 0 {
+			continue
+		}
+		chosen := p.chooseCandidate(span, active)
+		if len(plans) == 0 || chosen != previous || !canExtend(plans[len(plans)-1], span) {
+			plans = append(plans, &pb.RangePlan{StartKey: span.Start})
+		}
+		p.extendPlan(plans[len(plans)-1], span, chosen, active)
+		previous = chosen
+	}
+	return plans
+}
+
+func canExtend(plan *pb.RangePlan, span keys.Span) bool {
+	return bytes.Equal(plan.EndKey, span.Start) && keys.RangeKey(plan.StartKey).GetSpace() == span.Start.GetSpace()
+}
+
+// listCandidates returns the candidates in the order of their first keys.
+func listCandidates(request *pb.PlanRequest, cover *archive.Cover) (candidates []*candidate) {
+	for _, state := range cover.States {
+		position := &pb.ArchivePosition{RangeId: state.RangeID, Epoch: state.Epoch, EraId: state.EraID, Progress: state.Progress}
+		candidates = append(candidates, &candidate{source: &pb.RebuildSource{Position: position}, span: state.Span, rangeStart: state.Span.Start,
+			history: state.History, committedProgress: state.Progress, lastProgress: state.Progress, wallUs: state.WallUs, size: state.Size})
+	}
+	for _, store := range request.Stores {
+		for _, survivor := range store.Replicas {
+			source := &pb.RebuildSource{Address: store.Identity.Address, StoreId: store.Identity.StoreId, RangeId: survivor.Range.RangeId}
+			if survivor.IsDamaged || slices.ContainsFunc(request.FailedSources, source.EqualVT) {
+				continue
+			}
+			left := &candidate{source: source, span: witness.GetSpan(survivor.Range), rangeStart: survivor.Range.StartKey,
+				history: survivor.History, committedProgress: survivor.Progress, lastProgress: survivor.LastProgress,
+				lastTerm: survivor.LastTerm, size: survivor.Size, isUnconfirmed: survivor.IsUnconfirmed}
+			for _, split := range survivor.Splits {
+				right := *left
+				right.span.Start, right.lastProgress, left.span.End = split.Key, split.Progress, split.Key
+				candidates = append(candidates, &right)
+			}
+			candidates = append(candidates, left)
+		}
+	}
+	slices.SortStableFunc(candidates, func(left, right *candidate) int { return bytes.Compare(left.span.Start, right.span.Start) })
+	return candidates
+}
+
+// chooseCandidate returns the newest of the candidates, which all contain span, or nil if there is none.
+func (p *planner) chooseCandidate(span keys.Span, candidates []*candidate) *candidate {
+	if len(candidates) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(candidates, func(left, right *candidate) int {
+		return cmp.Or(cmp.Compare(left.history.GetEpoch(), right.history.GetEpoch()),
+			cmp.Compare(p.getTrust(left, span), p.getTrust(right, span)),
+			bytes.Compare(left.rangeStart, right.rangeStart),
+			cmp.Compare(p.getComparableProgress(left, candidates), p.getComparableProgress(right, candidates)),
+			cmp.Compare(left.lastTerm, right.lastTerm), cmp.Compare(left.lastProgress, right.lastProgress), cmp.Compare(left.wallUs, right.wallUs))
+	})
+}
+
+func (p *planner) getTrust(c *candidate, span keys.Span) trust {
+	switch {
+	case slices.ContainsFunc(p.marks.ListOverlapping(span), c.hasDivergedFrom):
+		return trustDiverged
+	case c.isUnconfirmed:
+		return trustUnconfirmed
+	default:
+		return trustFull
+	}
+}
+
+func (c *candidate) hasDivergedFrom(mark *pb.Mark) bool {
+	return mark.Epoch == c.history.GetEpoch() && witness.HasDiverged(c.history, c.committedProgress, mark)
+}
+
+func (c *candidate) makeMark() *pb.Mark {
+	return &pb.Mark{Epoch: c.history.GetEpoch(), Eras: c.history.GetEras(), Progress: c.committedProgress}
+}
+
+// getComparableProgress counts the unapplied entries of a replica only if they provably continue every other candidate of its
+// range: they may be those of a deposed leader. The archive has no terms, so a mark that is not behind it stands in for it.
+func (p *planner) getComparableProgress(c *candidate, candidates []*candidate) uint64 {
+	for _, other := range candidates {
+		if other.history.GetEpoch() != c.history.GetEpoch() || !bytes.Equal(other.rangeStart, c.rangeStart) {
+			continue
+		}
+		isContinued := other.lastTerm <= c.lastTerm
+		if other.source.Position != nil && other.committedProgress > c.committedProgress {
+			isContinued = slices.ContainsFunc(p.marks.ListOverlapping(other.span), func(mark *pb.Mark) bool {
+				return mark.RangeId == c.source.RangeId && mark.Progress >= other.committedProgress && mark.Term <= c.lastTerm
+			})
+		}
+		if !isContinued {
+			return c.committedProgress
+		}
+	}
+	return c.lastProgress
+}
+
+// extendPlan adds span to plan, with what is known to be newer there than chosen.
+func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candidate, candidates []*candidate) {
+	addDefect := func(format string, arguments ...any) {
+		if defect := fmt.Sprintf(format, arguments...); !slices.Contains(plan.Defects, defect) {
+			plan.Defects = append(plan.Defects, defect)
+		}
+	}
+	if chosen == nil {
+		chosen = &candidate{}
+		addDefect("neither the archive nor an intact replica has these keys")
+	} else if chosen.isUnconfirmed {
+		addDefect("the only source is the replica on %s, which may lack records", chosen.source.Address)
+	}
+	plan.EndKey, plan.Source, plan.Size, plan.Progress = span.End, chosen.source, chosen.size, chosen.lastProgress
+	epoch, marks := chosen.history.GetEpoch(), p.marks.ListOverlapping(span)
+	isWitnessed, archivedAtUs := len(marks) > 0, int64(0)
+	for _, c := range candidates {
+		if mark := c.makeMark(); !chosen.hasDivergedFrom(mark) {
+			archivedAtUs, marks = max(archivedAtUs, c.wallUs), append(marks, mark)
+		} else if c.source.Position == nil || !isWitnessed {
+			// An archived history that the witnesses contradict was lost in an earlier restart.
+			marks = append(marks, mark)
+		}
+	}
+	if bytes.Equal(plan.StartKey, span.Start) || archivedAtUs < plan.ArchivedAtUs {
+		plan.ArchivedAtUs = archivedAtUs
+	}
+	for _, mark := range marks {
+		if chosen.hasDivergedFrom(mark) {
+			addDefect("two copies of the range have accepted different writes, and those of one are lost")
+		} else if mark.Epoch >= epoch && mark.Progress > plan.Progress {
+			if plan.LostEntryCount = max(plan.LostEntryCount, mark.Progress-plan.Progress); mark.Epoch > epoch {
+				addDefect("no source has the writes since an earlier recovery")
+			}
+		}
+	}
+	for _, gap := range p.cover.Gaps {
+		isNewer := gap.Span.Overlaps(span) &&
+			cmp.Or(cmp.Compare(gap.Epoch, epoch), bytes.Compare(gap.Span.Start, chosen.span.Start), cmp.Compare(gap.Progress, plan.Progress)) > 0
+		if isNewer && (gap.WallUs == 0 || gap.WallUs-archivedAtUs > maxArchiveLag.Microseconds()) {
+			addDefect("the archive has later writes of range %016x, but a blob that they need is missing or unreadable", gap.RangeID)
+		}
+	}
+	if plan.LostEntryCount > 0 || !isWitnessed {
+		for _, defect := range p.cover.Defects {
+			addDefect("%s", defect)
+		}
+	}
+}
