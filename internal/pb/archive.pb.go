@@ -546,7 +546,8 @@ func (x *ArchiveCursor) GetEndKey() []byte {
 // blob, so it stays true when blobs are merged or superseded, and when a disk is restored.
 type ArchiveCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The end of the range's logs in the archive. An entry without it begins a new sequence of logs at its own index.
+	// The end of the range's logs in the archive. An entry whose cursor has no position begins a new sequence of logs at its own
+	// index, unless the checkpoint is already past the cursor's index. So it can be repeated.
 	Cursor *ArchiveCursor `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The archive restores the cursor, or a later position.
 	IsRestorable bool `protobuf:"varint,2,opt,name=is_restorable,json=isRestorable,proto3" json:"is_restorable,omitempty"`

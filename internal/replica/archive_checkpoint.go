@@ -52,7 +52,11 @@ func (r *replica) applyCheckpoint(entry *raftpb.Entry) error {
 		return err
 	}
 	r.applied.Index, r.applied.Term, checkpoint.RequiredVersion = entry.GetIndex(), entry.GetTerm(), 0
-	if checkpoint.Cursor == nil {
+	switch current := r.getCheckpoint(); {
+	case checkpoint.Cursor.GetPosition() != nil:
+	case current.GetCursor().GetIndex() > checkpoint.Cursor.GetIndex():
+		checkpoint = current
+	default:
 		checkpoint.Cursor = makeCursor(r.record.Range, r.applied.History, r.applied.Progress, r.applied.Index)
 	}
 	if !checkpoint.Cursor.Position.EqualVT(r.applied.Checkpoint.GetCursor().GetPosition()) {

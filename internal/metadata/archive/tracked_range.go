@@ -67,7 +67,8 @@ func (w *Writer) trackRanges(ctx context.Context, states []*replica.ArchiveState
 		}
 		r.state, w.ranges[r.id] = state, r
 		if !r.isActive() {
-			w.Store.ProposeCheckpoint(r.id, state.Term, &pb.ArchiveCheckpoint{UptimeUs: w.convertToUptime(r.archivedAt)})
+			w.Store.ProposeCheckpoint(r.id, state.Term,
+				&pb.ArchiveCheckpoint{Cursor: &pb.ArchiveCursor{Index: r.gapIndex}, UptimeUs: w.convertToUptime(r.archivedAt)})
 			wakeup.NotifyWaiter(w.Requests)
 			continue
 		}
