@@ -200,7 +200,8 @@ func (t *term) configureSpan(ctx context.Context, bucket *pb.Bucket, span keys.S
 		switch {
 		case err == nil && bytes.Compare(outcome.RangeEndKey, key) > 0:
 			key = outcome.RangeEndKey
-		case errors.Is(err, object.BucketNotEmpty) && bucket.Config.State == pb.BucketState_BUCKET_STATE_FROZEN:
+		case errors.Is(err, object.BucketNotEmpty) && bucket.Config.State != pb.BucketState_BUCKET_STATE_ACTIVE:
+			// After the freeze, only a recovery brings versions back. Reconciliation then gives them a bucket.
 			return err
 		default:
 			t.waitForBucketRetry(ctx, bucket, key, err)

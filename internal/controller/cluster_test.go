@@ -59,7 +59,8 @@ type testCluster struct {
 	term        uint64
 	readCount   int
 	// interceptObject runs before each object command, without the mutex. Its error fails the command.
-	interceptObject atomic.Pointer[func(keys.RangeKey, *pb.Command) error]
+	interceptObject    atomic.Pointer[func(keys.RangeKey, *pb.Command) error]
+	failsObjectQueries atomic.Bool
 }
 
 type testRange struct {

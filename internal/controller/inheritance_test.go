@@ -20,6 +20,9 @@ import (
 )
 
 func (c *testCluster) queryObject(_ context.Context, key keys.RangeKey, query *pb.Query) (*pb.QueryResult, error) {
+	if c.failsObjectQueries.Load() {
+		return nil, object.ServiceUnavailable
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	view, viewErr := c.openView(key)

@@ -61,8 +61,10 @@ func (t *term) reconcileCluster(ctx context.Context) (*pb.Reconciliation, error)
 	})
 }
 
+type inspectedPass func(*clusterInspection) (*pb.Reconciliation, error)
+
 // runInspectedPass calls pass with a new inspection of all ranges. Passes do not overlap.
-func (t *term) runInspectedPass(ctx context.Context, pass func(*clusterInspection) (*pb.Reconciliation, error)) (*pb.Reconciliation, error) {
+func (t *term) runInspectedPass(ctx context.Context, pass inspectedPass) (*pb.Reconciliation, error) {
 	if version := t.GetClusterVersion(); version < clusterversion.Third {
 		return nil, object.NewError(object.InvalidRequest, "no range can be recovered at cluster version %d", version)
 	}

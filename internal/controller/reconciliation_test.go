@@ -104,7 +104,8 @@ func (c *testCluster) listBuckets() []*pb.Bucket {
 
 func (c *testCluster) setDefaultRetention(dayCount uint32) error {
 	retention := &pb.DefaultRetention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, Days: dayCount}
-	_, err := c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{DefaultRetention: retention}}})
+	change := &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{DefaultRetention: retention}}
+	_, err := c.changeBucket(&pb.BucketChange{Change: change})
 	return err
 }
 
@@ -120,7 +121,8 @@ func (c *testCluster) getVersion(key keys.RangeKey) (*pb.Version, error) {
 }
 
 func (c *testCluster) getCopy(key keys.RangeKey) *pb.BucketConfig {
-	result, err := c.queryObject(c.ctx, key, &pb.Query{Operation: &pb.Query_InspectRange{InspectRange: &pb.InspectRange{IncludesLifecycle: true}}})
+	query := &pb.Query{Operation: &pb.Query_InspectRange{InspectRange: &pb.InspectRange{IncludesLifecycle: true}}}
+	result, err := c.queryObject(c.ctx, key, query)
 	require.NoError(c, err)
 	return result.Inspection.Copies[0].Config
 }
@@ -307,7 +309,8 @@ func TestRunningGatewayFollowsTheRecoveredAccessKeys(t *testing.T) {
 		c := newTestCluster(t)
 		createKey := func() string {
 			change := &pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: systemstate.NewAccessKey("agent")}}
-			return c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_ChangeAccessKey{ChangeAccessKey: change}}).AccessKeys[0].Id
+			request := &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeAccessKey{ChangeAccessKey: change}}
+			return c.requireControlResponse(request).AccessKeys[0].Id
 		}
 		gateway, system := c.startGateway("gateway", ""), c.archiveRange(keys.MakeSystemKey())
 		lostID := createKey()
@@ -379,5 +382,47 @@ func TestUsageIsRecountedAcrossASplitInTheLag(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, sums.IncompleteSpans)
 		require.EqualValues(t, 3, sums.Buckets[bucket.Id].GetObjectCount())
+	})
+}
+
+func TestPendingDeletionEndsWhenARecoveredRangeHasVersionsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		key := makeTestKey(c.createBucket(2), 1)
+		_, err := c.putEmptyObject(key)
+		require.NoError(t, err)
+		archived := c.archiveRange(key)
+		c.deleteObject(key, nil)
+		c.setInterceptor(func(target keys.RangeKey, config *pb.BucketConfig) error {
+			if bytes.Equal(target, key) && config.State == pb.BucketState_BUCKET_STATE_DELETED {
+				c.interceptObject.Store(nil)
+				c.recoverRanges(archived)
+			}
+			return nil
+		})
+		c.tasks.Go(func() { _ = c.deleteBucket() })
+		time.Sleep(time.Second)
+		require.Len(t, c.waitForReconciliation().Findings, 1)
+		require.Len(t, c.listBuckets(), 1)
+	})
+}
+
+func TestGatewayWaitsOnlyALimitedTimeForTheUptimeOfARange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.failsObjectQueries.Store(true)
+		c.recoverRanges(c.archiveRange(keys.MakeSystemKey()))
+		gateway := c.startGateway("gateway", "")
+		time.Sleep(uptimeInspectionTimeout - time.Second)
+		require.Nil(t, gateway.GetTime())
+		require.True(t, c.nodes[0].IsReady(), "a restarted range needs the time to resume")
+		time.Sleep(10 * time.Second)
+		require.True(t, gateway.IsReady())
+		require.False(t, c.getStatus().IsHealthy)
+		require.ErrorIs(t, c.deleteBucket(), object.SlowDown)
+
+		c.failsObjectQueries.Store(false)
+		time.Sleep(3 * time.Second)
+		require.True(t, c.getStatus().IsHealthy, "reconciliation needs no request")
 	})
 }

@@ -161,7 +161,8 @@ func (r *resumer) makeResumeCommand(history *replica.RangeHistory, highestVolume
 	span := witness.GetSpan(history.Range)
 	switch volumeKey := keys.MakeVolumeKey(highestVolumeID); {
 	case history.IsRebuilt():
-		command, err = encodeRecoveryMark(span.Start.GetSpace(), &pb.MarkRecovered{Epoch: history.History.Epoch, HighestVolumeId: highestVolumeID})
+		mark := &pb.MarkRecovered{Epoch: history.History.Epoch, HighestVolumeId: highestVolumeID}
+		command, err = encodeRecoveryMark(span.Start.GetSpace(), mark)
 		return span.Start, command, err
 	case history.History == nil || history.IsIntact:
 		// The range is new, has served only with a release that had no witnesses, or has lost nothing.
