@@ -296,6 +296,7 @@ func (c *testCluster) listBlobs() catalog {
 func (c *testCluster) verifyArchive() *restoredArchive {
 	synctest.Wait()
 	restored := restoreArchive(context.WithValue(c.Context(), inspectorKey{}, true), c.T, c.codec, &c.blobs)
+	c.verifyReader(restored)
 	for position, r := range restored.ranges {
 		require.Equal(c, c.history.getRecords(r.span, r.entryCount), r.records, "records at %+v", position)
 		for _, key := range listTestKeys() {

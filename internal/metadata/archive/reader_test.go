@@ -1,0 +1,121 @@
+package archive
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/archivestore"
+	"github.com/rangestore/rangestore/internal/archivestore/archivetest"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+)
+
+// modelBuilder is a RangeBuilder that follows the side of a split that has firstKey.
+type modelBuilder struct {
+	restoredRange
+	firstKey keys.RangeKey
+}
+
+func (b *modelBuilder) BeginBase(span keys.Span, machineState []byte) error {
+	b.span, b.records = span, map[string]string{}
+	b.entryCount, _ = binary.Uvarint(machineState)
+	return nil
+}
+
+func (b *modelBuilder) PutRecord(recordKey, value []byte) error {
+	key, _, err := keys.ParseRecordKey(nil, recordKey)
+	b.records[string(key)] = string(value)
+	return err
+}
+
+func (b *modelBuilder) ApplySteps(steps [][]byte, splitKey keys.RangeKey) error {
+	for _, step := range steps {
+		b.replayStep(step)
+	}
+	if len(splitKey) > 0 {
+		side := keys.Span{Start: b.span.Start, End: splitKey}
+		if b.entryCount++; !side.Contains(b.firstKey) {
+			side = keys.Span{Start: splitKey, End: b.span.End}
+		}
+		b.restoredRange = b.clipToSpan(side)
+	}
+	return nil
+}
+
+// verifyReader compares Reader with the model.
+func (c *testCluster) verifyReader(expected *restoredArchive) {
+	ctx := context.WithValue(c.Context(), inspectorKey{}, true)
+	cover, err := NewReader(&c.blobs).ReadCover(ctx)
+	require.NoError(c, err)
+	require.ElementsMatch(c, slices.Collect(maps.Keys(expected.ranges)), slices.Collect(maps.Keys(cover.states)))
+	for _, state := range cover.States {
+		builder := &modelBuilder{firstKey: state.Span.Start}
+		require.NoError(c, cover.RestoreState(ctx, state.Position, builder))
+		require.Equal(c, expected.ranges[state.Position], builder.restoredRange)
+	}
+}
+
+// archiveCommand returns the state after one more command of the object range, which is then in a tail alone.
+func (c *testCluster) archiveCommand() (*Cover, *State) {
+	c.refuseWrites(KindLog)
+	c.writeCommand(makeTestKey(1), []byte("last"))
+	writtenAt := time.Now()
+	time.Sleep(2 * tailInterval)
+	cover, state := c.readObjectState(NewReader(&c.blobs))
+	require.Equal(c, KindTail, state.blob.Kind)
+	require.GreaterOrEqual(c, state.WallUs, writtenAt.UnixMicro())
+	require.Empty(c, cover.Gaps)
+	require.Empty(c, cover.Defects)
+	return cover, state
+}
+
+// readObjectState returns a nil state if the object range has none.
+func (c *testCluster) readObjectState(reader *Reader) (*Cover, *State) {
+	cover, err := reader.ReadCover(c.Context())
+	require.NoError(c, err)
+	for _, state := range cover.States {
+		if state.Span.Contains(makeTestKey(1)) {
+			return cover, state
+		}
+	}
+	return cover, nil
+}
+
+func TestReaderReportsLostTailButNoPartialOne(t *testing.T) {
+	runCluster(t, clusterversion.Latest, func(c *testCluster) {
+		_, last := c.archiveCommand()
+		for blobState, defectCount := range map[archivestore.State]int{archivestore.Lost: 1, archivestore.Unavailable: 1, archivestore.Partial: 0} {
+			c.blobs.SetState(last.blob.String(), blobState)
+			cover, state := c.readObjectState(NewReader(&c.blobs))
+			require.Equal(c, last.Progress-1, state.Progress)
+			require.Len(c, cover.Defects, defectCount)
+		}
+	})
+}
+
+func TestReaderReportsGapAfterReadingADamagedPiece(t *testing.T) {
+	runCluster(t, clusterversion.Latest, func(c *testCluster) {
+		_, last := c.archiveCommand()
+		c.setFault(func(_ context.Context, operation archivetest.Operation, name string) error {
+			if operation == archivetest.BeforeRead && strings.HasPrefix(name, string(KindPiece)) {
+				return archivestore.ErrUnreadable
+			}
+			return nil
+		})
+		reader := NewReader(&c.blobs)
+		cover, _ := c.readObjectState(reader)
+		require.ErrorIs(c, cover.RestoreState(c.Context(), last.Position, &modelBuilder{}), archivestore.ErrUnreadable)
+		cover, state := c.readObjectState(reader)
+		require.Nil(c, state)
+		require.Len(c, cover.Gaps, 1)
+		require.Equal(c, last.Position, cover.Gaps[0].Position)
+		require.Equal(c, last.Span, cover.Gaps[0].Span)
+	})
+}
