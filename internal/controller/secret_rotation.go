@@ -21,8 +21,10 @@ import (
 const (
 	remedyRotateSecret = "Put the same new secret in a file beside the secret file of every host, with `.new` appended to its name, " +
 		"and run `rangestore secret rotate`. To cancel, remove those files."
-	remedyRenameSecretFile = "On the named hosts, rename the `.new` file to the secret file."
-	remedyWaitForPurge     = "This ends by itself once the cluster is healthy. Otherwise read the logs of the named nodes."
+	remedyRenameSecretFile  = "On the named hosts, rename the `.new` file to the secret file."
+	remedyRestoreSecretFile = "Restart none of these nodes. Put the secret in use back into their secret file: " +
+		"the old one until `rangestore secret rotate` has run, and the new one afterwards."
+	remedyWaitForPurge = "This ends by itself once the cluster is healthy. Otherwise read the logs of the named nodes."
 )
 
 // loadClusterKey also accepts a system range from before a rotation, if a node has the rewrapped key.
@@ -145,7 +147,8 @@ func (l *checkList) checkSecretRotation(nodes []*pb.NodeStatus, wrapped []byte) 
 		addNodes(CheckSecretPurging, remedyWaitForPurge, "is removing the cluster key as the old secret wrapped it",
 			func(report *pb.SecretReport) bool { return report.KeyDigest != digest || report.HasSupersededKey })
 	}
-	if addNodes(checkSecretRotating, remedyRenameSecretFile, "a secret file still holds the old secret", (*pb.SecretReport).GetHasRetiredSecret) {
+	if addNodes(checkSecretRotating, remedyRestoreSecretFile, "no file holds the secret in use", (*pb.SecretReport).GetLacksCurrentSecret) ||
+		addNodes(checkSecretRotating, remedyRenameSecretFile, "a secret file still holds the old secret", (*pb.SecretReport).GetHasRetiredSecret) {
 		return
 	}
 	hasError := func(report *pb.SecretReport) bool { return report.FileError != "" }

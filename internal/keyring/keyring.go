@@ -62,7 +62,8 @@ func New(options Options) *Keyring {
 
 // publishState derives the report and the secrets of the credentials.
 func (k *Keyring) publishState(next state) {
-	next.report = &pb.SecretReport{}
+	isCurrent := func(file secretFile) bool { return file.secret == next.secret }
+	next.report = &pb.SecretReport{LacksCurrentSecret: len(next.files) > 0 && !slices.ContainsFunc(next.files, isCurrent)}
 	secrets := []clusterkey.Secret{next.secret}
 	for _, file := range next.files {
 		switch {

@@ -188,8 +188,10 @@ type SecretReport struct {
 	HasRetiredSecret bool `protobuf:"varint,4,opt,name=has_retired_secret,json=hasRetiredSecret,proto3" json:"has_retired_secret,omitempty"`
 	// A working disk may still hold a predecessor of that key.
 	HasSupersededKey bool `protobuf:"varint,5,opt,name=has_superseded_key,json=hasSupersededKey,proto3" json:"has_superseded_key,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// No secret file holds the secret in use, so the node could not restart.
+	LacksCurrentSecret bool `protobuf:"varint,6,opt,name=lacks_current_secret,json=lacksCurrentSecret,proto3" json:"lacks_current_secret,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SecretReport) Reset() {
@@ -253,6 +255,13 @@ func (x *SecretReport) GetHasRetiredSecret() bool {
 func (x *SecretReport) GetHasSupersededKey() bool {
 	if x != nil {
 		return x.HasSupersededKey
+	}
+	return false
+}
+
+func (x *SecretReport) GetLacksCurrentSecret() bool {
+	if x != nil {
+		return x.LacksCurrentSecret
 	}
 	return false
 }
@@ -324,7 +333,7 @@ const file_secret_proto_rawDesc = "" +
 	"\n" +
 	"WrappedKey\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x120\n" +
-	"\x14purged_controller_id\x18\x02 \x01(\x06R\x12purgedControllerId\"\xcc\x01\n" +
+	"\x14purged_controller_id\x18\x02 \x01(\x06R\x12purgedControllerId\"\xfe\x01\n" +
 	"\fSecretReport\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x01 \x01(\x06R\tkeyDigest\x12\"\n" +
@@ -332,7 +341,8 @@ const file_secret_proto_rawDesc = "" +
 	"\n" +
 	"file_error\x18\x03 \x01(\tR\tfileError\x12,\n" +
 	"\x12has_retired_secret\x18\x04 \x01(\bR\x10hasRetiredSecret\x12,\n" +
-	"\x12has_superseded_key\x18\x05 \x01(\bR\x10hasSupersededKey\"Y\n" +
+	"\x12has_superseded_key\x18\x05 \x01(\bR\x10hasSupersededKey\x120\n" +
+	"\x14lacks_current_secret\x18\x06 \x01(\bR\x12lacksCurrentSecret\"Y\n" +
 	"\fRotateSecret\x12\x1b\n" +
 	"\tsecret_id\x18\x01 \x01(\tR\bsecretId\x12,\n" +
 	"\x12skips_absent_nodes\x18\x02 \x01(\bR\x10skipsAbsentNodesB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"

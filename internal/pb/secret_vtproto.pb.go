@@ -101,6 +101,7 @@ func (m *SecretReport) CloneVT() *SecretReport {
 	r.FileError = m.FileError
 	r.HasRetiredSecret = m.HasRetiredSecret
 	r.HasSupersededKey = m.HasSupersededKey
+	r.LacksCurrentSecret = m.LacksCurrentSecret
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -226,6 +227,9 @@ func (this *SecretReport) EqualVT(that *SecretReport) bool {
 		return false
 	}
 	if this.HasSupersededKey != that.HasSupersededKey {
+		return false
+	}
+	if this.LacksCurrentSecret != that.LacksCurrentSecret {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -428,6 +432,16 @@ func (m *SecretReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksCurrentSecret {
+		i--
+		if m.LacksCurrentSecret {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HasSupersededKey {
 		i--
 		if m.HasSupersededKey {
@@ -593,6 +607,9 @@ func (m *SecretReport) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasSupersededKey {
+		n += 2
+	}
+	if m.LacksCurrentSecret {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1058,6 +1075,26 @@ func (m *SecretReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSupersededKey = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksCurrentSecret", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksCurrentSecret = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,7 +15,7 @@
 //   - Empty directory: Formatted with a new random disk ID.
 //   - Directory whose former file system or bind mount is not mounted: Reported as failed, and not formatted; a metadata node
 //     does not start. To move a directory off its mount, remove the record that the error names.
-//   - cluster-key holds another key: Kept as cluster-key.former-*.
+//   - cluster-key holds another key: Kept as cluster-key.former-*, unless it is an earlier wrap of the cluster's key.
 //   - Directory locked, from another cluster or address, or with a duplicate disk ID: The node refuses to start, and names the
 //     directory.
 //   - One identity file damaged, missing or outdated: Restored from the other at startup, or within 10 s.

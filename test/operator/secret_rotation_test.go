@@ -271,6 +271,12 @@ func TestSecretRotationWaitsForEveryHost(t *testing.T) {
 	requireFailure(t, "edge: the `.new` secret file is missing", rotateArguments...)
 	require.NoError(t, os.WriteFile(gatewaySecretPath+".new", []byte(rand.Text()), 0o600))
 	requireFailure(t, "edge: the `.new` secret file holds another secret", rotateArguments...)
+	require.NoError(t, os.Rename(gatewaySecretPath+".new", gatewaySecretPath))
+	waitForStatus("the early rename is reported", func(status admin.Status) bool {
+		check := findCheck(status, "secret_rotating")
+		return check != nil && slices.Equal(check.Details, []string{"edge: no file holds the secret in use"})
+	})
+	require.NoError(t, os.WriteFile(gatewaySecretPath, []byte(weakSecret), 0o600))
 	require.NoError(t, os.WriteFile(gatewaySecretPath+".new", []byte("\ufeff"+newSecret+"\r\n"), 0o600))
 	startProcess(t, rotateArguments...).requireSuccess(t)
 
