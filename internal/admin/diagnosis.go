@@ -10,16 +10,18 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // contactWindow is the time in which the nodes of an existing cluster contact a metadata node that has started.
 const contactWindow = 3 * time.Second
 
 const (
-	remedyStartNodes   = "Start or reconnect the named metadata nodes with their original data directories. Do not erase or restart the others."
+	remedyStartNodes = "Start or reconnect the named metadata nodes with their original data directories. " +
+		"Do not erase or restart the others. " + witness.RemedyRecover
 	remedyCheckOptions = "Check --join and --secret-file. "
 	remedyNewCluster   = "A new cluster needs `rangestore init`. If these nodes have held a cluster, " +
-		"start them with their original data directories instead."
+		"start them with their original data directories instead, or start its storage nodes and run `rangestore recover`."
 	remedyConfirm = "Start the nodes that they wait for, with their original data directories. Only if one cannot return, " +
 		"and no metadata disk was restored from an image or a copy, run `rangestore node confirm-disk --all`."
 )
@@ -89,6 +91,7 @@ func (c *Client) checkClusterCreation(ctx context.Context) error {
 		}
 		if contacts := listForeignContacts(probes); len(contacts) > 0 {
 			return fmt.Errorf("a cluster exists, so no second one was created:\n%s\nStart its metadata nodes with their original data directories. "+
+				"If those are lost, run `rangestore recover`. "+
 				"To abandon it with all its data, stop every node of it, and then restart these metadata nodes with empty directories",
 				strings.Join(contacts, "\n"))
 		}

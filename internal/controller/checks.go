@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const (
@@ -70,11 +71,12 @@ func getCheckDefinition(code string) checkDefinition {
 	const warning, critical = pb.Severity_SEVERITY_WARNING, pb.Severity_SEVERITY_CRITICAL
 	return map[string]checkDefinition{
 		checkRangesUnavailable: {critical, true, "Ranges without a leader or a quorum",
-			"Start or reconnect the silent metadata nodes with their original data directories. Do not erase or restart the others."},
+			"Start or reconnect the silent metadata nodes with their original data directories. Do not erase or restart the others. " +
+				witness.RemedyRecover},
 		checkRangesElecting: {warning, true, "Ranges that are electing a leader",
 			"This ends within seconds."},
 		checkRangesUnreported: {warning, true, "Key spans that no metadata node has reported",
-			"This ends within seconds after a split or a controller failover. Otherwise start the dead metadata nodes."},
+			"This ends within seconds after a split or a controller failover. Otherwise start the dead metadata nodes. " + witness.RemedyRecover},
 		checkRangesUnderReplicated: {warning, true, "Ranges with too few current replicas",
 			"Start the silent nodes, or add metadata nodes, and leave the others running. Replicas are replaced automatically when a node is available."},
 		checkReplicasRecovering: {warning, true, "Replicas in restart recovery",

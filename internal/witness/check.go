@@ -2,9 +2,9 @@ package witness
 
 import "github.com/rangestore/rangestore/internal/pb"
 
-const remedyAcceptLoss = "Only if all that fails, run `rangestore node confirm-disk --all --accept-loss`. That loses the writes " +
-	"and locks that the running nodes lack, with their bytes, and any older object that was re-encoded since. " +
-	"The absent metadata nodes may then return only with empty directories."
+// RemedyRecover ends the remedy of every check for ranges that do not serve.
+const RemedyRecover = "If the disks are lost, run `rangestore recover`, or `rangestore recover --skip-absent-nodes` if nodes cannot " +
+	"return. That loses the writes that are neither archived nor on a running node: normally at most those of the last 10 s."
 
 // DescribeObstacle returns the health check, without findings, that reports stores with obstacle, or nil.
 func DescribeObstacle(obstacle pb.BootObstacle) *pb.HealthCheck {
@@ -17,12 +17,12 @@ func DescribeObstacle(obstacle pb.BootObstacle) *pb.HealthCheck {
 		return &pb.HealthCheck{Code: "disks_stale", Severity: pb.Severity_SEVERITY_WARNING,
 			Summary: "Metadata disks that are older copies or have lost writes, and whose replicas wait for the others",
 			Remedy: "Start the absent metadata nodes with their data directories, or put back the newest copy of these disks. " +
-				"If that is impossible, run `rangestore node confirm-disk --all`, which counts only the other disks. " + remedyAcceptLoss}
+				"If that is impossible, run `rangestore node confirm-disk --all`, which counts only the other disks. " + RemedyRecover}
 	case pb.BootObstacle_BOOT_OBSTACLE_DIVERGED_DISK:
 		return &pb.HealthCheck{Code: "disks_diverged", Severity: pb.Severity_SEVERITY_WARNING,
 			Summary: "Metadata disks that do not vote, because they have served another history than the storage nodes have witnessed",
 			Remedy: "Restart these nodes with their newest disks or, if the cluster serves without them, with empty directories. " +
-				remedyAcceptLoss}
+				RemedyRecover}
 	default:
 		return nil
 	}
@@ -34,14 +34,15 @@ func DescribeSuspension(suspension pb.Suspension) *pb.HealthCheck {
 		return &pb.HealthCheck{Code: "ranges_rolled_back", Severity: pb.Severity_SEVERITY_CRITICAL,
 			Summary: "Ranges that lack writes that storage nodes have witnessed: metadata disks were restored from older copies, or lost writes",
 			Remedy: "Start the absent metadata nodes, and put back the newest copy of every restored disk. Keep all storage disks and all copies: " +
-				"nothing in these ranges is changed or reclaimed meanwhile. " + remedyAcceptLoss}
+				"nothing in these ranges is changed or reclaimed meanwhile. " + RemedyRecover}
 	}
 	if suspension == pb.Suspension_SUSPENSION_UNCONFIRMED {
 		return &pb.HealthCheck{Code: "ranges_unconfirmed", Severity: pb.Severity_SEVERITY_CRITICAL,
 			Summary: "Ranges that serve nothing until a majority of their replicas has the same checksum",
 			Remedy: "Start the dead metadata nodes with their data directories, and wait for the comparison. If one cannot return, " +
 				"run `rangestore node accept-replicas NAME` for the node with the intact replicas: each logs its record_bytes, " +
-				"and one that lost records usually has fewer. The records that only the other replicas hold are then lost."}
+				"and one that lost records usually has fewer. The records that only the other replicas hold are then lost. " +
+				"If no replica is intact, run `rangestore recover`."}
 	}
 	return &pb.HealthCheck{Code: "ranges_awaiting_witnesses", Severity: pb.Severity_SEVERITY_CRITICAL,
 		Summary: "Restarted ranges that wait for the storage nodes to confirm that they have not been rolled back",

@@ -30,8 +30,12 @@ type outage struct {
 }
 
 func startOutage(t *testing.T) *outage {
+	return startOutageWithOptions(t, devtest.Options{StorageNodeCount: len(storageNames)})
+}
+
+func startOutageWithOptions(t *testing.T, options devtest.Options) *outage {
 	t.Parallel()
-	o := &outage{T: t, cluster: devtest.Start(t, devtest.Options{StorageNodeCount: len(storageNames)})}
+	o := &outage{T: t, cluster: devtest.Start(t, options)}
 	o.cluster.WaitUntilHealthy(t)
 	o.client = o.cluster.NewS3Client(len(storageNames) - 2)
 	createBucket(t, o.client)
@@ -125,6 +129,7 @@ func (o *outage) restoreMetadataTier() {
 	o.copyDisks(metadataNames...)
 	o.putObject("new")
 	o.cluster.WaitUntilHealthy(o.T)
+	o.waitUntilArchived()
 	killNodes(o.cluster, metadataNames...)
 	o.swapDisks(metadataNames...)
 	startNodes(o.T, o.cluster, metadataNames...)
@@ -221,17 +226,20 @@ func (o *outage) startWatchedNode(name string) func() bool {
 	return func() bool { return strings.Contains(string(readFile(o.T, logFile)[logSize:]), `"may_vote":true`) }
 }
 
-// addReplacementNode starts an empty storage node with another name and other addresses than the stopped one.
-func (o *outage) addReplacementNode(name string) {
+// addReplacementNode starts an empty node with another name and other addresses than the stopped one, and returns its internal address.
+func (o *outage) addReplacementNode(name string) string {
 	node, port := *o.cluster.GetNode(name), reservePorts(o.T)
 	node.Name, node.LogFile, node.Arguments = name+"-new", node.LogFile+".new", slices.Clone(node.Arguments)
 	getAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", port+offset) }
 	for flag, value := range map[string]string{"--name": node.Name, "--data-dir": node.DataDirectory + "-new",
 		"--listen": getAddress(0), "--admin-listen": getAddress(1), "--s3-listen": getAddress(2)} {
-		node.Arguments[slices.Index(node.Arguments, flag)+1] = value
+		if index := slices.Index(node.Arguments, flag); index >= 0 {
+			node.Arguments[index+1] = value
+		}
 	}
 	require.NoError(o, node.Start())
 	o.Cleanup(node.Kill)
+	return getAddress(0)
 }
 
 func TestRemedyForAStaleDiskBesideALostOne(t *testing.T) {
@@ -246,7 +254,7 @@ func TestRemedyForAStaleDiskBesideALostOne(t *testing.T) {
 	o.waitForRemedy("disks_stale")
 	requireFailure(t, "metadata-1 has a stale disk", "node", "confirm-disk", "--all", "--dir", o.cluster.Directory)
 	o.runLastCommand("disks_stale")
-	o.requireService("old")
+	o.requireService("old", "new")
 }
 
 // The old copy that stays in place has been started once.
@@ -266,7 +274,7 @@ func TestRemedyForARollbackWithoutNewerDisks(t *testing.T) {
 	o := startOutage(t)
 	o.restoreMetadataTier()
 	o.runLastCommand("ranges_rolled_back")
-	o.requireService("old")
+	o.requireService("old", "new")
 	killNodes(o.cluster, allNames...)
 	startNodes(t, o.cluster, allNames...)
 	o.requireService("old", "after the remedy")
@@ -276,7 +284,7 @@ func TestRemedyForARollbackWithoutNewerDisks(t *testing.T) {
 // All disks but that of storage-3 are restored, and the cluster has served again when that node returns.
 func TestRemediesForALateWitness(t *testing.T) {
 	for name, applyRemedy := range map[string]func(*outage){
-		"accept the loss": func(o *outage) { o.runLastCommand("ranges_rolled_back") },
+		"recover": func(o *outage) { o.runLastCommand("ranges_rolled_back") },
 		"erase the witness": func(o *outage) {
 			eraseNodes(o.T, o.cluster, "storage-3")
 			o.cluster.RunCommand(o.T, "node", "confirm-disk", "--all")
