@@ -116,16 +116,12 @@ type nodeConfirmDiskCommand struct {
 	Name                string `arg:"" optional:"" help:"Name of the node."`
 	All                 bool   `help:"Confirm every metadata node that answers."`
 	SkipAbsentWitnesses bool   `help:"Do not wait for a majority of the storage nodes."`
-	AcceptLoss          bool   `help:"Serve from these disks even if they are older copies. The writes and locks that they lack are lost."`
 	adminFlags          `embed:""`
 }
 
 func (c *nodeConfirmDiskCommand) Validate() error {
 	if c.All == (c.Name != "") {
 		return errors.New("expected either the name of a node or --all")
-	}
-	if c.AcceptLoss && !c.All {
-		return errors.New("--accept-loss requires --all")
 	}
 	return nil
 }
@@ -135,8 +131,7 @@ func (c *nodeConfirmDiskCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	confirmation, err := client.ConfirmDisks(ctx, c.Name,
-		admin.ConfirmOptions{SkipsAbsentWitnesses: c.SkipAbsentWitnesses, AcceptsLoss: c.AcceptLoss})
+	confirmation, err := client.ConfirmDisks(ctx, c.Name, admin.ConfirmOptions{SkipsAbsentWitnesses: c.SkipAbsentWitnesses})
 	if err != nil && len(confirmation.Nodes) == 0 {
 		return err
 	}

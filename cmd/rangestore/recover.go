@@ -31,10 +31,16 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	return errors.Join(err, c.printResult(result, func() {
 		if len(result.Ranges) == 0 {
 			fmt.Println("The cluster serves, and no range needs to be rebuilt.")
+			if result.HeldRangeCount > 0 {
+				fmt.Printf("%d ranges hold deletions since an earlier recovery; see `rangestore status`.\n", result.HeldRangeCount)
+			}
 			return
 		}
 		fmt.Printf("Rebuilt %d ranges with %d versions. These changes may be lost:\n\n", len(result.Ranges), result.VersionCount)
 		printLosses(result.Ranges)
+		for _, finding := range result.Findings {
+			fmt.Println("Reconciled: " + finding)
+		}
 		if err == nil {
 			printNextSteps(result)
 		}
@@ -70,8 +76,12 @@ func printLosses(ranges []admin.RecoveredRange) {
 func printNextSteps(result admin.Recovery) {
 	steps := []string{
 		"Run `rangestore verify BUCKET` for these buckets.",
-		"Repeat the backups, lock extensions, legal holds and key revocations since those times.",
-		"Run `rangestore deletions resume`. Until then the rebuilt ranges delete no version.",
+		"Repeat the backups, lock extensions and legal holds since those times.",
+		"Run `rangestore range resume-deletions`. Until then the rebuilt ranges delete no version.",
+	}
+	if result.Ranges[0].Space == "system" {
+		steps = slices.Insert(steps, 0, "Repeat the changes of keys, grants, buckets, settings and node states since that time: "+
+			"a key that was revoked then works again.")
 	}
 	if len(result.AbsentNodes) > 0 {
 		steps = append(steps, "Start or decommission the nodes at "+strings.Join(result.AbsentNodes, ", ")+".")

@@ -5,18 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
-)
-
-const (
-	acceptanceTimeout = time.Minute
-	// witnessLag exceeds the time in which the first witnesses sync a mark, and that in which a leader reports a suspension.
-	witnessLag = 3 * time.Second
 )
 
 // Confirmation is the result of ConfirmDisks.
@@ -28,7 +21,7 @@ type Confirmation struct {
 }
 
 // ConfirmOptions are statements beyond a confirmation; see pb.StoreRequest.
-type ConfirmOptions struct{ SkipsAbsentWitnesses, AcceptsLoss bool }
+type ConfirmOptions struct{ SkipsAbsentWitnesses bool }
 
 // ConfirmDisks tells a metadata node, given by name or address, that its disk was not restored from an image. If node is "",
 // it tells every one that answers. It needs no controller, because the system range may be among the blocked ones.
@@ -53,11 +46,7 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmO
 	if !hasInitializedNode(probes) {
 		return result, errors.New("no disk was confirmed, because the metadata nodes that answer are empty")
 	}
-	if options.AcceptsLoss {
-		for _, target := range targets {
-			target.status.BootObstacle = pb.BootObstacle_BOOT_OBSTACLE_NONE // A stale disk then counts toward a majority.
-		}
-	} else if err := c.refuseRestoredDisks(ctx, targets, node == ""); err != nil {
+	if err := c.refuseRestoredDisks(ctx, targets, node == ""); err != nil {
 		return result, err
 	}
 	addresses := listAddresses(targets)
@@ -71,38 +60,14 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmO
 		return result, fmt.Errorf("no disk was confirmed, because that cannot help: %s\n%s", describeMissingMajority(blocked), remedyStartNodes)
 	}
 	request := &pb.StoreRequest{ConfirmDisk: true, RecheckWitnesses: node == "",
-		SkipAbsentWitnesses: options.SkipsAbsentWitnesses, AcceptLoss: options.AcceptsLoss}
+		SkipAbsentWitnesses: options.SkipsAbsentWitnesses}
 	for _, target := range targets {
 		err = errors.Join(err, c.confirmNode(ctx, target, request, &result))
 	}
 	if len(blocked) > 0 {
 		err = errors.Join(err, fmt.Errorf("%s\n%s", describeMissingMajority(blocked), remedyStartNodes))
 	}
-	if err == nil && options.AcceptsLoss {
-		err = c.waitForAcceptance(ctx)
-	}
 	return result, err
-}
-
-// waitForAcceptance returns once all ranges serve and their witnesses have had time to sync the new marks.
-// Until then the acceptance is only in memory, and a restart would compare the disks with the old marks again.
-func (c *Client) waitForAcceptance(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, acceptanceTimeout)
-	defer cancel()
-	isPending := func(check Check) bool {
-		return check.Code == "controller_starting" || check.Code == "ranges_electing" || check.Code == "ranges_unreported" ||
-			strings.HasPrefix(check.Code, "ranges_") && check.Severity == formatEnum(pb.Severity_SEVERITY_CRITICAL)
-	}
-	for servingSince := (time.Time{}); clock.WaitForDuration(ctx, reconnectInterval) == nil; {
-		if status, err := GetStatus(ctx, c.Metadata); err != nil || slices.ContainsFunc(status.Checks, isPending) {
-			servingSince = time.Time{}
-		} else if servingSince.IsZero() {
-			servingSince = time.Now()
-		} else if time.Since(servingSince) >= witnessLag {
-			return nil
-		}
-	}
-	return fmt.Errorf("not all ranges serve %s after the loss was accepted; see `rangestore status`", acceptanceTimeout)
 }
 
 // refuseRestoredDisks fails if targets are known to lack witnessed writes. With isAll, ranges that were found rolled

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -48,9 +49,10 @@ type recovery struct {
 	tier  tierSurvey
 	spans []assessedSpan
 
-	rebuilt       []rebuiltRange
-	failedSources []*pb.RebuildSource
-	lastProgress  string
+	rebuilt        []rebuiltRange
+	failedSources  []*pb.RebuildSource
+	reconciliation *pb.Reconciliation
+	lastProgress   string
 }
 
 // refusalError is a failure that another round would repeat.
@@ -176,7 +178,12 @@ func (r *recovery) getStatus(ctx context.Context) (*Status, error) {
 
 func (r *recovery) isServing(ctx context.Context) bool {
 	status, err := r.getStatus(ctx)
-	return err == nil && len(status.ReadFailures)+len(status.WriteFailures) == 0 &&
+	if err == nil && status.ClusterVersion >= clusterversion.Third {
+		if r.reconciliation, err = r.ReconcileRanges(ctx); err == nil {
+			status, err = r.getStatus(ctx)
+		}
+	}
+	return err == nil && r.reconciliation.GetPendingCause() == "" && len(status.ReadFailures)+len(status.WriteFailures) == 0 &&
 		!slices.ContainsFunc(status.Checks, func(check Check) bool { return check.Code == "controller_starting" }) &&
 		!slices.ContainsFunc(r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), func(node foundNode) bool { return !node.HasController })
 }

@@ -16,6 +16,10 @@ type Recovery struct {
 	Ranges []RecoveredRange `json:"ranges"`
 	// VersionCount counts the versions in the ranges that this run has rebuilt.
 	VersionCount uint64 `json:"version_count"`
+	// Findings are the differences between the ranges that the controller has resolved.
+	Findings []string `json:"findings"`
+	// HeldRangeCount counts the ranges that delete no version until `rangestore range resume-deletions`.
+	HeldRangeCount uint64 `json:"held_range_count"`
 	// AbsentNodes are the addresses of the nodes that did not answer.
 	AbsentNodes []string `json:"absent_nodes"`
 }
@@ -79,7 +83,11 @@ func (r *recovery) addInterruptedRebuilds(ctx context.Context) error {
 }
 
 func (r *recovery) makeReport(ctx context.Context) Recovery {
-	report := Recovery{Ranges: []RecoveredRange{}, AbsentNodes: []string{}}
+	report := Recovery{Ranges: []RecoveredRange{}, Findings: []string{}, AbsentNodes: []string{},
+		HeldRangeCount: r.reconciliation.GetHeldRangeCount()}
+	for _, finding := range r.reconciliation.GetFindings() {
+		report.Findings = append(report.Findings, finding.Description)
+	}
 	for _, node := range r.nodes {
 		if node.err != nil {
 			report.AbsentNodes = append(report.AbsentNodes, node.Address)

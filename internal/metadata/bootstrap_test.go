@@ -37,7 +37,7 @@ func startResumer(t *testing.T, store *replica.Store) {
 	go func() {
 		for clock.WaitForDuration(t.Context(), 10*time.Millisecond) == nil {
 			for _, history := range store.ListHistories() {
-				store.ResumeRange(&history, history.History.GetEpoch(), nil, nil)
+				store.ResumeRange(&history, nil, nil)
 			}
 		}
 	}()

@@ -977,10 +977,8 @@ type StoreRequest struct {
 	RecheckWitnesses bool `protobuf:"varint,10,opt,name=recheck_witnesses,json=recheckWitnesses,proto3" json:"recheck_witnesses,omitempty"`
 	// The witnesses that answer stand for a majority.
 	SkipAbsentWitnesses bool `protobuf:"varint,11,opt,name=skip_absent_witnesses,json=skipAbsentWitnesses,proto3" json:"skip_absent_witnesses,omitempty"`
-	// The store's disk becomes the current one, even if it is known to lack acknowledged writes.
-	AcceptLoss    bool `protobuf:"varint,12,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoreRequest) Reset() {
@@ -1037,13 +1035,6 @@ func (x *StoreRequest) GetRecheckWitnesses() bool {
 func (x *StoreRequest) GetSkipAbsentWitnesses() bool {
 	if x != nil {
 		return x.SkipAbsentWitnesses
-	}
-	return false
-}
-
-func (x *StoreRequest) GetAcceptLoss() bool {
-	if x != nil {
-		return x.AcceptLoss
 	}
 	return false
 }
@@ -1124,15 +1115,13 @@ const file_range_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12%\n" +
 	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x12-\n" +
-	"\x04plan\x18\x05 \x01(\v2\x19.rangestore.BootstrapPlanR\x04plan\"\xec\x01\n" +
+	"\x04plan\x18\x05 \x01(\v2\x19.rangestore.BootstrapPlanR\x04plan\"\xd1\x01\n" +
 	"\fStoreRequest\x127\n" +
 	"\tbootstrap\x18\x01 \x01(\v2\x19.rangestore.BootstrapPlanR\tbootstrap\x12!\n" +
 	"\fconfirm_disk\x18\x02 \x01(\bR\vconfirmDisk\x12+\n" +
 	"\x11recheck_witnesses\x18\n" +
 	" \x01(\bR\x10recheckWitnesses\x122\n" +
-	"\x15skip_absent_witnesses\x18\v \x01(\bR\x13skipAbsentWitnesses\x12\x1f\n" +
-	"\vaccept_loss\x18\f \x01(\bR\n" +
-	"acceptLoss*\x81\x01\n" +
+	"\x15skip_absent_witnesses\x18\v \x01(\bR\x13skipAbsentWitnessesJ\x04\b\f\x10\r*\x81\x01\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +

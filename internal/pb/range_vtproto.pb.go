@@ -332,7 +332,6 @@ func (m *StoreRequest) CloneVT() *StoreRequest {
 	r.ConfirmDisk = m.ConfirmDisk
 	r.RecheckWitnesses = m.RecheckWitnesses
 	r.SkipAbsentWitnesses = m.SkipAbsentWitnesses
-	r.AcceptLoss = m.AcceptLoss
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -766,9 +765,6 @@ func (this *StoreRequest) EqualVT(that *StoreRequest) bool {
 		return false
 	}
 	if this.SkipAbsentWitnesses != that.SkipAbsentWitnesses {
-		return false
-	}
-	if this.AcceptLoss != that.AcceptLoss {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1558,16 +1554,6 @@ func (m *StoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AcceptLoss {
-		i--
-		if m.AcceptLoss {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
-	}
 	if m.SkipAbsentWitnesses {
 		i--
 		if m.SkipAbsentWitnesses {
@@ -1921,9 +1907,6 @@ func (m *StoreRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.SkipAbsentWitnesses {
-		n += 2
-	}
-	if m.AcceptLoss {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3921,26 +3904,6 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipAbsentWitnesses = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcceptLoss", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AcceptLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -284,10 +284,9 @@ func (b *Boot) GetObstacle() pb.BootObstacle {
 // ApplyRequest takes the statements of an operator. A false one can lose acknowledged writes.
 func (b *Boot) ApplyRequest(request *pb.StoreRequest) {
 	b.store.logger.Warn("the operator has overridden the checks of this boot", "confirm_disk", request.ConfirmDisk,
-		"recheck_witnesses", request.RecheckWitnesses, "skip_absent_witnesses", request.SkipAbsentWitnesses, "accept_loss", request.AcceptLoss)
+		"recheck_witnesses", request.RecheckWitnesses, "skip_absent_witnesses", request.SkipAbsentWitnesses)
 	b.updateTracker(func(tracker *evidence.Tracker) {
-		tracker.ApplyOverride(evidence.Override{IsConfirmed: request.ConfirmDisk, SkipsAbsentWitnesses: request.SkipAbsentWitnesses,
-			AcceptsLoss: request.AcceptLoss})
+		tracker.ApplyOverride(evidence.Override{IsConfirmed: request.ConfirmDisk, SkipsAbsentWitnesses: request.SkipAbsentWitnesses})
 		b.request, b.requestExpiryTick = request, b.store.getTick()+overrideTicks
 	})
 	b.store.notifyHistoryChange()

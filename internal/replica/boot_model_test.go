@@ -39,7 +39,10 @@ func (n *simulatedNode) applyOpenDefect() {
 }
 
 func (n *simulatedNode) confirmDisk() {
-	n.boot.ApplyRequest(&pb.StoreRequest{ConfirmDisk: true, AcceptLoss: n.simulation.defect == defectConfirmedStaleDisk})
+	if n.simulation.defect == defectConfirmedStaleDisk {
+		n.boot.tracker = evidence.NewTracker(evidence.Start{StoreID: n.storeID, BootID: n.bootID, IsFormatted: true})
+	}
+	n.boot.ApplyRequest(&pb.StoreRequest{ConfirmDisk: true})
 }
 
 // stopCleanly returns the disk after a clean shutdown. The caller restarts the node.

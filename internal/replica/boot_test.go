@@ -249,28 +249,6 @@ func TestConfirmationDoesNotExcuseWitnessesThatSufficeForAProof(t *testing.T) {
 	}))
 }
 
-func TestAcceptedLossSupersedesTheMarks(t *testing.T) {
-	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
-		images := s.takeImages(s.listAll()...)
-		for range 3 {
-			require.True(t, s.tryWriteAmong(key, s.listAll()...))
-		}
-		s.publishMarks(s.listAll()...)
-		s.isRolledBack = true
-		s.restartNodes(images, s.listAll()...)
-		require.False(t, s.tryWriteAmong(key, s.listAll()...))
-
-		clear(s.acknowledged)
-		s.applyRequest(&pb.StoreRequest{ConfirmDisk: true, AcceptLoss: true}, s.listAll()...)
-		require.True(t, s.tryWriteAmong(key, s.listAll()...))
-		require.False(t, s.isLastEraIntact)
-		require.Greater(t, s.findLeader(key).findReplica(key).log.last.term, uint64(1000), "a returning log must lose every election")
-		s.runTicks(recoveryTestTicks, s.listAll()...)
-		s.cutPower(s.listAll()...)
-		require.True(t, s.tryWriteAmong(key, s.listAll()...))
-	}))
-}
-
 // A copy of all disks, those of the witnesses included, has served for a while. One of its metadata disks stays in place afterward.
 func TestDiskOfACopyThatHasServedDoesNotVote(t *testing.T) {
 	// With clean copies on other hosts, both histories have the same terms.

@@ -153,7 +153,7 @@ func (n *testNode) resumeRanges() {
 			n.isResumePending.Store(false)
 			for _, history := range n.getStore().ListHistories() {
 				if history.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES {
-					n.getStore().ResumeRange(&history, history.History.GetEpoch(), nil, nil)
+					n.getStore().ResumeRange(&history, nil, nil)
 				}
 			}
 		})

@@ -68,7 +68,7 @@ func (h *RangeHistory) IsRebuilt() bool { return witness.IsRebuilt(h.History) }
 // IsResumable reports whether ResumeRange can end the suspension.
 func (h *RangeHistory) IsResumable() bool {
 	return h.Suspension == pb.Suspension_SUSPENSION_AWAITING_WITNESSES ||
-		h.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK && (h.Override.GetRecheckWitnesses() || h.Override.GetAcceptLoss())
+		h.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK && h.Override.GetRecheckWitnesses()
 }
 
 // WitnessAnswers is what the witnesses have answered to read-only claims.
@@ -77,22 +77,16 @@ type WitnessAnswers struct {
 	Conflicts               []*pb.Mark
 }
 
-// DecideResumption reports whether a resumable range may begin an era, and in which epoch.
-func (h *RangeHistory) DecideResumption(answers WitnessAnswers) (epoch uint64, isAllowed bool) {
-	claim, epoch := h.MakeClaim(), h.History.GetEpoch()
-	conflicts := slices.DeleteFunc(slices.Clone(answers.Conflicts), func(mark *pb.Mark) bool { return !witness.IsConflict(claim, mark) })
+// MayResume reports whether a resumable range may begin an era.
+func (h *RangeHistory) MayResume(answers WitnessAnswers) bool {
+	claim := h.MakeClaim()
 	switch {
-	case h.Override.GetAcceptLoss():
-		for _, mark := range append(conflicts, h.History.GetForgottenMark()) {
-			epoch = max(epoch, mark.GetEpoch())
-		}
-		return epoch + 1, true
-	case len(conflicts) > 0:
-		return epoch, false
+	case slices.ContainsFunc(answers.Conflicts, func(mark *pb.Mark) bool { return witness.IsConflict(claim, mark) }):
+		return false
 	case h.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK:
-		return epoch, answers.IsComplete
+		return answers.IsComplete
 	default:
-		return epoch, answers.HasMajority || h.Override.GetSkipAbsentWitnesses() || h.Override.GetConfirmDisk() && h.IsIntact
+		return answers.HasMajority || h.Override.GetSkipAbsentWitnesses() || h.Override.GetConfirmDisk() && h.IsIntact
 	}
 }
 
@@ -121,7 +115,7 @@ func (s *Store) ListHistories() (histories []RangeHistory) {
 		current := entry.replica.getStatus()
 		if h := &current.history; current.isLeader && (h.isServing || h.suspension != pb.Suspension_SUSPENSION_NONE) {
 			listed := RangeHistory{Range: current.descriptor, Term: current.term, Suspension: h.suspension, History: h.history,
-				Progress: h.progress, MachineState: current.machineState, IsIntact: h.isIntact && !request.GetAcceptLoss(), Override: request}
+				Progress: h.progress, MachineState: current.machineState, IsIntact: h.isIntact, Override: request}
 			if isVersionReached {
 				listed.applied = h.applied
 			}
@@ -131,9 +125,9 @@ func (s *Store) ListHistories() (histories []RangeHistory) {
 	return histories
 }
 
-// ResumeRange begins an era of epoch in a resumable range, and applies command, unless it is nil, for key before
+// ResumeRange begins an era in a resumable range, and applies command, unless it is nil, for key before
 // any other. It does not block, and has no effect if the range has changed since checked was listed.
-func (s *Store) ResumeRange(checked *RangeHistory, epoch uint64, key keys.RangeKey, command []byte) {
+func (s *Store) ResumeRange(checked *RangeHistory, key keys.RangeKey, command []byte) {
 	r := s.registry.findByID(checked.Range.RangeId)
 	if r == nil || !checked.IsResumable() {
 		return
@@ -143,8 +137,8 @@ func (s *Store) ResumeRange(checked *RangeHistory, epoch uint64, key keys.RangeK
 			return
 		}
 		change := &pb.HistoryChange{BootIds: r.listAcknowledgedBoots(), EraId: s.newID(), CommandKey: key, Command: command}
-		if checked.History.GetForgottenMark() != nil || epoch != checked.History.GetEpoch() {
-			change.ClearsForgottenMark, change.Epoch, change.RequiredVersion = true, epoch, clusterversion.Third
+		if checked.History.GetForgottenMark() != nil {
+			change.ClearsForgottenMark, change.RequiredVersion = true, clusterversion.Third
 		}
 		r.proposeHistoryChange(change)
 	})
@@ -334,7 +328,7 @@ func (r *replica) applyHistoryChange(entry *raftpb.Entry) error {
 	}
 	if mark := change.ForgottenMark; mark != nil && r.hasForgotten(mark) {
 		history.ForgottenMark = mark
-		r.store.logger.Error("the range was rolled back and serves nothing; put the newer metadata disks back", "range", r.rangeID,
+		r.store.logger.Error("the range was rolled back and serves nothing; see `rangestore status`", "range", r.rangeID,
 			"start_key", r.span.Start, "progress", r.applied.Progress, "witnessed_progress", mark.Progress)
 	}
 	r.advanceCheckpointIndex(r.applied.Index)

@@ -85,11 +85,11 @@ func (r *replica) isBlockedVoteRequest(m *raftpb.Message) bool {
 	return isVoteRequest(m) && r.recovery.isUnelectable(getCandidatePosition(m))
 }
 
-// applyVerdict ends the recovery if the store's boot allows it, and reports whether it stepped Raft.
-func (r *replica) applyVerdict() bool {
+// applyVerdict ends the recovery if the store's boot allows it.
+func (r *replica) applyVerdict() {
 	c, verdict := &r.recovery, r.store.boot.getVerdict()
 	if c.verdict == verdict {
-		return false
+		return
 	}
 	c.verdict = verdict
 	record := r.store.boot.recovered[r.rangeID]
@@ -100,17 +100,12 @@ func (r *replica) applyVerdict() bool {
 	if wasRecovered || verdict.IsTrusted || r.isCreatedInProvenBoot(verdict) {
 		c.isBlocking, c.nonce, c.minimumPosition = false, 0, position{}
 	}
-	skippedTerm := c.floor.updateFloor(verdict, r.rangeID, r.applied.History.GetEpoch(), r.log.last)
+	c.floor.updateFloor(verdict, r.rangeID, r.applied.History.GetEpoch())
 	if !verdict.MayVote && !c.hasDiverged && r.hasDivergedFromFloor() {
 		c.hasDiverged = true
 		r.store.boot.divergedLogCount.Add(1)
 		r.store.logger.Error("the log differs from the one that the storage nodes have witnessed", "range", r.rangeID)
 	}
-	if skippedTerm != 0 {
-		r.raiseTerm(skippedTerm)
-		r.scheduleWakeup()
-	}
-	return skippedTerm != 0
 }
 
 func (r *replica) isCreatedInProvenBoot(verdict *evidence.Verdict) bool {
@@ -129,9 +124,7 @@ func (r *replica) recordRecovery() {
 // continueRecovery starts, repeats or finishes a round, and reports whether it stepped Raft.
 func (r *replica) continueRecovery() bool {
 	c := &r.recovery
-	if r.applyVerdict() {
-		return true
-	}
+	r.applyVerdict()
 	r.queryFloor()
 	if !r.needsRecoveryRound() {
 		c.nonce = 0

@@ -8,10 +8,6 @@ import (
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
-// acceptedLossTermCount is added to the term of a position that the operator gives up, so that a
-// log that has it cannot win an election if it returns.
-const acceptedLossTermCount = 1 << 10
-
 // witnessedFloor is the committed log position that the witnesses knew when the store started. The replica votes for no log
 // behind it. So a rolled-back majority elects nobody and appends nothing, and the newest log wins whenever it returns.
 type witnessedFloor struct {
@@ -35,16 +31,12 @@ const (
 	floorLost
 )
 
-// updateFloor adopts the mark of verdict. It returns the term to skip to if the operator has given up the floor, or 0.
-func (f *witnessedFloor) updateFloor(verdict *evidence.Verdict, rangeID, epoch uint64, last position) (skippedTerm uint64) {
+// updateFloor adopts the mark of verdict.
+func (f *witnessedFloor) updateFloor(verdict *evidence.Verdict, rangeID, epoch uint64) {
 	mark := verdict.Floors[rangeID]
-	if mark == nil && last.isBehind(f.position) {
-		skippedTerm = f.position.term + acceptedLossTermCount
-	}
 	if f.mark, f.position = mark, (position{}); mark.GetEpoch() >= epoch {
 		f.position = position{mark.GetTerm(), mark.GetIndex()}
 	}
-	return skippedTerm
 }
 
 func (f *witnessedFloor) recordReport(report *pb.RecoveryReport) {

@@ -92,17 +92,14 @@ func (n *simulatedNode) consultWitnesses() bool {
 		isServing := history.Suspension == pb.Suspension_SUSPENSION_NONE
 		conflicts, isMajority := s.submitClaim(&history, !isServing || s.areMarksLost)
 		for _, mark := range conflicts {
-			if !history.Override.GetAcceptLoss() {
-				n.ReportConflict(mark)
-				hasWorked = true
-			}
+			n.ReportConflict(mark)
+			hasWorked = true
 		}
 		if history.Suspension == pb.Suspension_SUSPENSION_ROLLED_BACK && !s.isRolledBack {
 			panic(violation(fmt.Sprintf("range %x is suspended without a rollback", history.Range.RangeId)))
 		}
-		epoch, isAllowed := history.DecideResumption(WitnessAnswers{HasMajority: isMajority, Conflicts: conflicts})
-		if isAllowed && history.IsResumable() {
-			n.ResumeRange(&history, epoch, nil, nil)
+		if history.MayResume(WitnessAnswers{HasMajority: isMajority, Conflicts: conflicts}) && history.IsResumable() {
+			n.ResumeRange(&history, nil, nil)
 			hasWorked, s.isLastEraIntact = true, history.IsIntact
 		}
 	}

@@ -82,26 +82,23 @@ func (r *resumer) resumeRanges(ctx context.Context, waiting []replica.RangeHisto
 		return err
 	}
 	answers := r.collectWitnessAnswers(ctx, list, waiting)
-	if !waiting[0].Override.GetAcceptLoss() {
-		r.reportConflicts(answers.Conflicts)
-	}
+	r.reportConflicts(answers.Conflicts)
 	for index := range waiting {
 		history := &waiting[index]
-		epoch, isAllowed := history.DecideResumption(answers.WitnessAnswers)
-		if !isAllowed {
+		if !history.MayResume(answers.WitnessAnswers) {
 			err = fmt.Errorf("%d of %d storage nodes answer, with %d conflicts; silent: %v", answers.answerCount, len(list.GetWitnesses()),
 				len(answers.Conflicts), answers.silentAddresses[:min(len(answers.silentAddresses), witness.MaxCount)])
 			continue
 		}
 		key, command, refusal := r.makeResumeCommand(history, answers.highestVolumeID)
-		if refusal == nil && r.isSystem && !history.Override.GetAcceptLoss() {
+		if refusal == nil && r.isSystem {
 			refusal = r.checkTier(ctx, history, nodes, list)
 		}
 		if refusal != nil {
 			err = refusal
 			continue
 		}
-		r.Store.ResumeRange(history, epoch, key, command)
+		r.Store.ResumeRange(history, key, command)
 	}
 	return err
 }

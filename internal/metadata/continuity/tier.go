@@ -69,7 +69,7 @@ func (w *Worker) checkLocalRanges(ctx context.Context, list *pb.WitnessList) (*p
 		return history.History.GetForgottenMark().GetBlocksSystemRange() && !history.IsResumable()
 	})
 	waiting := slices.DeleteFunc(histories, func(history replica.RangeHistory) bool {
-		return !history.IsResumable() || history.Override.GetAcceptLoss()
+		return !history.IsResumable()
 	})
 	if len(waiting) == 0 {
 		return check, nil

@@ -41,8 +41,6 @@ type Override struct {
 	IsConfirmed bool
 	// SkipsAbsentWitnesses lets the witnesses that answer stand for a majority.
 	SkipsAbsentWitnesses bool
-	// AcceptsLoss makes the disk current, whatever the evidence.
-	AcceptsLoss bool
 }
 
 // Progress summarizes the replicas of the store.
@@ -151,10 +149,8 @@ func (t *Tracker) SetWitnesses(addresses []string) {
 // ApplyOverride adds statements, which last until the end of the boot.
 func (t *Tracker) ApplyOverride(added Override) {
 	o := &t.override
-	o.AcceptsLoss = o.AcceptsLoss || added.AcceptsLoss
-	o.SkipsAbsentWitnesses = o.SkipsAbsentWitnesses || added.SkipsAbsentWitnesses || o.AcceptsLoss
-	o.IsConfirmed = o.IsConfirmed || added.IsConfirmed || o.AcceptsLoss
-	t.isStale = t.isStale && !o.AcceptsLoss
+	o.SkipsAbsentWitnesses = o.SkipsAbsentWitnesses || added.SkipsAbsentWitnesses
+	o.IsConfirmed = o.IsConfirmed || added.IsConfirmed
 }
 
 // isForced reports whether absent witnesses are excused. A mark can be outdated only by a boot on another
@@ -218,7 +214,7 @@ func (t *Tracker) mayBeNumbered(progress Progress) bool {
 	switch {
 	case !t.isChecked:
 		return false
-	case !t.needsNumber || t.override.AcceptsLoss:
+	case !t.needsNumber:
 		return true
 	case progress.MayHaveDiverged:
 		return false
@@ -327,7 +323,7 @@ func (t *Tracker) recordEntry(address string, stored *pb.BootEntry) {
 	if stored.BootId == t.Previous.GetBootId() {
 		t.confirmed[address] = true
 	} else if hasVoted := t.isRegistered || !t.needsNumber; !hasVoted {
-		t.hasObjection, t.isStale = true, !t.override.AcceptsLoss
+		t.hasObjection, t.isStale = true, true
 	} else if len(t.record.GetProvenBootIds()) == 0 {
 		t.hasObjection = true
 	}
@@ -351,7 +347,7 @@ func (t *Tracker) GetVerdict() *Verdict {
 	if verdict.MayVote {
 		verdict.ProvenBootIDs = t.record.GetProvenBootIds()
 	}
-	if t.isChecked && !t.override.AcceptsLoss {
+	if t.isChecked {
 		verdict.Floors = t.floors
 	}
 	return verdict

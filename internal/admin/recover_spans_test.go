@@ -1,0 +1,120 @@
+package admin
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// makeTier returns the stores "1" to "5", of which the first 3 hold one range with all keys. Store 1 leads it.
+func makeTier() *tierSurvey {
+	tier := &tierSurvey{stores: map[string]*pb.StoreSurvey{}}
+	for storeID := uint64(1); storeID <= 5; storeID++ {
+		tier.stores[fmt.Sprint(storeID)] = &pb.StoreSurvey{Identity: &pb.StoreIdentity{StoreId: storeID}}
+	}
+	tier.addRange(keys.GetFullSpan(), 1, 1, 2, 3)
+	return tier
+}
+
+func (s *tierSurvey) addRange(span keys.Span, generation uint64, storeIDs ...uint64) {
+	descriptor := &pb.RangeDescriptor{RangeId: generation, StartKey: span.Start, EndKey: span.End, Generation: generation}
+	for _, storeID := range storeIDs {
+		descriptor.Replicas = append(descriptor.Replicas, &pb.ReplicaDescriptor{StoreId: storeID, Address: fmt.Sprint(storeID)})
+		store := s.stores[fmt.Sprint(storeID)]
+		store.Reports = append(store.Reports, &pb.RangeReport{Location: &pb.RangeLocation{Range: descriptor, LeaderStoreId: storeIDs[0]}})
+		store.Replicas = append(store.Replicas, &pb.SurvivingReplica{Range: descriptor})
+	}
+}
+
+func (s *tierSurvey) stopNodes(addresses ...string) {
+	for _, address := range addresses {
+		delete(s.stores, address)
+		s.absentCount++
+	}
+}
+
+func (s *tierSurvey) eraseNodes(addresses ...string) {
+	for _, address := range addresses {
+		s.stores[address] = &pb.StoreSurvey{Identity: &pb.StoreIdentity{StoreId: 100 + s.stores[address].Identity.StoreId}}
+	}
+}
+
+func (s *tierSurvey) restartNodes(obstacle pb.BootObstacle, addresses ...string) {
+	for _, address := range addresses {
+		store := s.stores[address]
+		store.Obstacle, store.Reports[0].IsRecovering, store.Reports[0].Location.LeaderStoreId = obstacle, true, 0
+	}
+}
+
+func TestAssessSpans(t *testing.T) {
+	suspendLeader := func(s *tierSurvey, suspension pb.Suspension, isDiverged bool) {
+		s.stores["1"].Reports[0].Suspension, s.stores["1"].Reports[0].IsDiverged = suspension, isDiverged
+	}
+	for expected, changes := range map[spanState]map[string]func(*tierSurvey){
+		spanServing: {
+			"a minority is erased": func(s *tierSurvey) { s.eraseNodes("2", "4", "5") },
+			"a minority is down":   func(s *tierSurvey) { s.stopNodes("2", "4", "5") },
+			"a minority is stale":  func(s *tierSurvey) { s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_STALE_DISK, "2") },
+		},
+		spanWaiting: {
+			"the leader is down": func(s *tierSurvey) { s.stopNodes("1") },
+			"a confirmation is due": func(s *tierSurvey) {
+				s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_NONE, "1", "2")
+				s.stopNodes("3")
+			},
+			"witnesses are absent":   func(s *tierSurvey) { s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, "1", "2", "3") },
+			"checksums are compared": func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_UNCONFIRMED, false) },
+		},
+		spanLost: {
+			"a majority is erased":            func(s *tierSurvey) { s.eraseNodes("2", "3") },
+			"the only other replica is down":  func(s *tierSurvey) { s.eraseNodes("2", "3"); s.stopNodes("1") },
+			"--join lists only the new nodes": func(s *tierSurvey) { s.stopNodes("1", "2", "3") },
+			"a majority is fenced": func(s *tierSurvey) {
+				for _, address := range []string{"2", "3"} {
+					s.stores[address].Reports, s.stores[address].Replicas[0].IsFenced = nil, true
+				}
+			},
+		},
+		spanRefusing: {
+			"all disks are restored": func(s *tierSurvey) { s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK, "1", "2", "3") },
+			"a witness objects":      func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_ROLLED_BACK, false) },
+			"checksums differ":       func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_UNCONFIRMED, true) },
+			"all replicas are damaged": func(s *tierSurvey) {
+				for _, address := range []string{"1", "2", "3"} {
+					s.stores[address].Replicas[0].IsDamaged = true
+				}
+			},
+		},
+		spanUnreachable: {
+			"a majority is down":               func(s *tierSurvey) { s.stopNodes("2", "3") },
+			"one is erased and one is down":    func(s *tierSurvey) { s.eraseNodes("2"); s.stopNodes("3") },
+			"--join lists a node that is down": func(s *tierSurvey) { s.stopNodes("1", "2", "3"); s.hasAbsentJoinNode = true },
+			"only a removed replica answers": func(s *tierSurvey) {
+				for _, address := range []string{"2", "3"} {
+					s.stores[address].Reports, s.stores[address].Replicas = nil, nil
+				}
+				s.stopNodes("4", "5")
+			},
+		},
+	} {
+		for name, change := range changes {
+			tier := makeTier()
+			change(tier)
+			require.Equal(t, []assessedSpan{{Span: keys.GetFullSpan(), state: expected}}, tier.assessSpans(), name)
+		}
+	}
+}
+
+func TestLaterGenerationKeepsItsKeysFromARebuild(t *testing.T) {
+	tier := makeTier()
+	tier.eraseNodes("2", "3")
+	tier.addRange(keys.SpaceVolume.GetSpan(), 2, 4, 5)
+	require.Equal(t, []keys.Span{keys.SpaceSystem.GetSpan(), keys.SpaceObject.GetSpan()},
+		mergeSpans(tier.assessSpans(), assessedSpan.needsRebuild))
+	tier.stopNodes("1", "2")
+	require.Equal(t, 2, countSpans(tier.assessSpans(), spanUnreachable))
+}
