@@ -1,0 +1,287 @@
+package operator
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admin"
+	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+)
+
+// disaster is an outage of a cluster whose archive has a locked version, an open upload, a setting and a split.
+type disaster struct {
+	*outage
+	locked   *s3.HeadObjectOutput
+	uploadID *string
+	partETag *string
+}
+
+func startDisaster(t *testing.T, options devtest.Options) *disaster {
+	d := &disaster{outage: startOutageWithOptions(t, options)}
+	_, err := d.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("locked"), Body: strings.NewReader("locked"),
+		ObjectLockMode: types.ObjectLockModeCompliance, ObjectLockRetainUntilDate: new(time.Now().Add(time.Hour))})
+	require.NoError(t, err)
+	d.locked = d.headLockedVersion(nil)
+	d.cluster.RunCommand(t, "range", "split", "--bucket", bucket, "--key", "m")
+	d.cluster.RunCommand(t, "settings", "--scrub-interval", "100h")
+	upload, err := d.client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: new("upload")})
+	require.NoError(t, err)
+	part, err := d.client.UploadPart(t.Context(), &s3.UploadPartInput{Bucket: new(bucket), Key: new("upload"), UploadId: upload.UploadId,
+		PartNumber: new(int32(1)), Body: strings.NewReader("upload")})
+	require.NoError(t, err)
+	d.uploadID, d.partETag = upload.UploadId, part.ETag
+	d.waitUntilArchived()
+	return d
+}
+
+func (d *disaster) headLockedVersion(versionID *string) *s3.HeadObjectOutput {
+	head, err := d.client.HeadObject(d.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: new("locked"), VersionId: versionID})
+	require.NoError(d, err)
+	return head
+}
+
+// requireRecovered does not wait, because `recover` returns only once the cluster serves.
+func (d *disaster) requireRecovered() {
+	requireObject(d.T, d.client, "old", "old")
+	requireObject(d.T, d.client, "locked", "locked")
+	require.Equal(d, d.locked.ObjectLockRetainUntilDate, d.headLockedVersion(d.locked.VersionId).ObjectLockRetainUntilDate)
+	_, err := d.client.DeleteObject(d.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("locked"), VersionId: d.locked.VersionId})
+	require.ErrorContains(d, err, "AccessDenied")
+	_, err = d.client.CompleteMultipartUpload(d.Context(), &s3.CompleteMultipartUploadInput{Bucket: new(bucket), Key: new("upload"),
+		UploadId: d.uploadID, MultipartUpload: &types.CompletedMultipartUpload{
+			Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: d.partETag}}}})
+	require.NoError(d, err)
+	requireObject(d.T, d.client, "upload", "upload")
+	require.NoError(d, putObject(d.Context(), d.client, "after", "after"))
+	requireObject(d.T, d.client, "after", "after")
+}
+
+// waitUntilArchived returns once the archive has every earlier write.
+func (o *outage) waitUntilArchived() {
+	time.Sleep(5 * time.Second) // LAG
+}
+
+func (o *outage) getAddress(name string) string {
+	arguments := o.cluster.GetNode(name).Arguments
+	return arguments[slices.Index(arguments, "--listen")+1]
+}
+
+func (o *outage) makeJoinFlags(addresses ...string) []string {
+	return []string{"--join", strings.Join(addresses, ","), "--secret-file", filepath.Join(o.cluster.Directory, "secret")}
+}
+
+func (o *outage) runRecover(flags ...string) admin.Recovery {
+	if !slices.Contains(flags, "--join") {
+		flags = append(flags, "--dir", o.cluster.Directory)
+	}
+	p := startProcess(o.T, append([]string{"recover", "--json"}, flags...)...)
+	p.requireSuccess(o.T)
+	return decodeJSON[admin.Recovery](o.T, p.output.Bytes())
+}
+
+// requireRefusal expects `recover` to fail with expectedMessage before it has changed a node.
+func (o *outage) requireRefusal(expectedMessage string, flags ...string) {
+	if !slices.Contains(flags, "--join") {
+		flags = append(flags, "--dir", o.cluster.Directory)
+	}
+	require.Empty(o, requireFailure(o.T, expectedMessage, append([]string{"recover"}, flags...)...))
+	require.NotContains(o, readLogs(o.T, o.cluster.Nodes), fenceRecord)
+}
+
+// startRecoverUntil returns a run of `recover` that has just printed a line with prefix.
+func (o *outage) startRecoverUntil(prefix string) *exec.Cmd {
+	command := exec.CommandContext(o.Context(), o.cluster.Executable, "recover", "--dir", o.cluster.Directory)
+	diagnostics, err := command.StderrPipe()
+	require.NoError(o, err)
+	require.NoError(o, command.Start())
+	var lines []string
+	for scanner := bufio.NewScanner(diagnostics); !strings.HasPrefix(scanner.Text(), prefix); lines = append(lines, scanner.Text()) {
+		require.True(o, scanner.Scan(), "no line begins with %q: %q", prefix, lines)
+	}
+	return command
+}
+
+const fenceRecord = `"msg":"spans fenced"`
+
+func TestRecoverErasedTier(t *testing.T) {
+	d := startDisaster(t, devtest.Options{})
+	require.Empty(t, d.runRecover().Ranges)
+	require.NotContains(t, readLogs(t, d.cluster.Nodes), fenceRecord)
+
+	eraseNodes(t, d.cluster, append(slices.Clone(metadataNames), "storage-0")...)
+	requireFailure(t, "rangestore recover", "init", "--dir", d.cluster.Directory)
+	otherSecret := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(otherSecret, []byte("yUq0nYx3b1VZ8d6pQm2sT7eK4cA9hJ5wLrG+fN/oBiE="), 0o600))
+	d.requireRefusal("different cluster secret", "--join", d.getAddress("metadata-0"), "--secret-file", otherSecret)
+
+	output := string(d.cluster.RunCommand(t, "recover"))
+	d.requireRecovered()
+	require.Regexp(t, `(?m)^backups +2 +20\d\d-`, output)
+	require.Equal(t, "100h0m0s", runJSON[map[string]string](t, d.cluster, "settings")["scrub-interval"])
+	require.Regexp(t, fenceRecord+`.*"log":"audit"`, readLogs(t, d.cluster.Nodes))
+	require.Empty(t, d.runRecover().Ranges)
+	steps := remedyCommand.FindAllStringSubmatch(output, -1)
+	require.Len(t, steps, 2)
+	for _, step := range steps {
+		d.cluster.RunCommand(t, strings.Fields(strings.Replace(step[1], "BUCKET", bucket, 1))...)
+	}
+	d.cluster.WaitUntilHealthy(t)
+}
+
+func TestRecoverAfterARestartOfAllNodesButOne(t *testing.T) {
+	d := startDisaster(t, devtest.Options{StorageNodeCount: 8})
+	large := strings.Repeat("large", 1<<17)
+	require.NoError(t, putObject(t.Context(), d.client, "large", large))
+	d.waitUntilArchived()
+	for _, node := range d.cluster.Nodes {
+		node.Kill()
+	}
+	eraseNodes(t, d.cluster, append(slices.Clone(metadataNames), "storage-0")...)
+	startNodes(t, d.cluster, "storage-1", "storage-2", "storage-3", "storage-4", "storage-5", "storage-6")
+	require.Equal(t, []string{d.getAddress("storage-7")}, d.runRecover().AbsentNodes)
+	d.requireRecovered()
+	requireObject(t, d.client, "large", large)
+}
+
+func TestRecoverOntoFewerNodesAtOtherAddresses(t *testing.T) {
+	d := startDisaster(t, devtest.Options{})
+	killNodes(d.cluster, metadataNames...)
+	addresses := []string{d.addReplacementNode("metadata-0"), d.addReplacementNode("metadata-1")}
+	d.requireRefusal("add that of a storage node to --join", d.makeJoinFlags(addresses...)...)
+	require.Len(t, d.runRecover(d.makeJoinFlags(append(addresses, d.getAddress("storage-1"))...)...).AbsentNodes, len(metadataNames))
+	d.requireRecovered()
+
+	// The former tier returns with its disks.
+	startNodes(t, d.cluster, metadataNames...)
+	d.cluster.WaitUntilHealthy(t)
+	for index := range storageNames {
+		requireObject(t, d.cluster.NewS3Client(index), "after", "after")
+	}
+}
+
+func TestRecoverRebuildsOnlyRangesWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	for _, content := range []string{"(system records)", "(volume records)", bucket} {
+		t.Run(content, func(t *testing.T) {
+			d := startDisaster(t, devtest.Options{MetadataNodeCount: 5})
+			d.cluster.WaitUntilHealthy(t)
+			ranges := runJSON[[]admin.Range](t, d.cluster, "range", "list")
+			erased := ranges[slices.IndexFunc(ranges, func(listed admin.Range) bool { return listed.Content == content })].Replicas[1:]
+			d.putObject("a write just before")
+			d.cluster.WaitUntilHealthy(t)
+			eraseNodes(t, d.cluster, erased...)
+
+			rebuilt := d.runRecover().Ranges
+			d.requireRecovered()
+			requireObject(t, d.client, "a write just before", "a write just before")
+			require.Less(t, len(rebuilt), len(ranges))
+			for index, current := range runJSON[[]admin.Range](t, d.cluster, "range", "list") {
+				isRebuilt := slices.ContainsFunc(rebuilt, func(recovered admin.RecoveredRange) bool { return recovered.StartKey == current.StartKey })
+				require.Equal(t, isRebuilt, current.RangeID != ranges[index].RangeID, current.StartKey)
+				require.Equal(t, isRebuilt, slices.Contains(ranges[index].Replicas, erased[0]) && slices.Contains(ranges[index].Replicas, erased[1]))
+			}
+			d.cluster.WaitUntilHealthy(t)
+		})
+	}
+}
+
+func TestRecoverNeedsAFlagToSkipUnreachableNodes(t *testing.T) {
+	d := startDisaster(t, devtest.Options{})
+	killNodes(d.cluster, "metadata-0")
+	d.cluster.GetNode("metadata-1").SendSignal(syscall.SIGSTOP)
+	d.requireRefusal("do not answer: " + d.getAddress("metadata-0") + ", " + d.getAddress("metadata-1"))
+	d.runLastCommand("ranges_unavailable")
+	d.requireRecovered()
+
+	d.cluster.GetNode("metadata-1").SendSignal(syscall.SIGCONT)
+	startNodes(t, d.cluster, "metadata-0")
+	d.cluster.WaitUntilHealthy(t)
+	killNodes(d.cluster, "metadata-2")
+	d.requireService("old", "after")
+}
+
+func TestRecoverLeavesRangesThatAwaitAConfirmation(t *testing.T) {
+	o := startOutage(t)
+	killNodes(o.cluster, metadataNames...)
+	eraseHostMemory(o.cluster, metadataNames...)
+	startNodes(t, o.cluster, "metadata-0", "metadata-1")
+	o.requireRefusal("rangestore node confirm-disk --all", "--skip-absent-nodes", "--accept-loss")
+	startNodes(t, o.cluster, "metadata-2")
+	require.Empty(t, o.runRecover().Ranges)
+	requireObject(t, o.client, "old", "old")
+}
+
+func TestRecoverContinuesAfterItIsKilled(t *testing.T) {
+	d := startDisaster(t, devtest.Options{})
+	rangeCount := len(runJSON[[]admin.Range](t, d.cluster, "range", "list"))
+	eraseNodes(t, d.cluster, metadataNames...)
+	for _, step := range []string{"Reading", "Rebuilding"} {
+		command := d.startRecoverUntil(step)
+		require.NoError(t, command.Process.Kill())
+		require.Error(t, command.Wait())
+	}
+	require.Len(t, d.runRecover().Ranges, rangeCount)
+	d.requireRecovered()
+
+	for _, step := range []string{"Rebuilt 1 of", fmt.Sprintf("Rebuilt %d of", rangeCount)} {
+		eraseNodes(t, d.cluster, metadataNames...)
+		command := d.startRecoverUntil(step)
+		require.NoError(t, command.Process.Kill())
+		require.Error(t, command.Wait())
+		d.runRecover()
+		d.requireRecovered()
+	}
+}
+
+func TestRecoverContinuesAfterANodeIsKilled(t *testing.T) {
+	d := startDisaster(t, devtest.Options{})
+	eraseNodes(t, d.cluster, metadataNames...)
+	command := d.startRecoverUntil("Rebuilt 1 of")
+	killNodes(d.cluster, "metadata-1")
+	require.NoError(t, command.Wait())
+	d.requireRecovered()
+	startNodes(t, d.cluster, "metadata-1")
+	d.cluster.WaitUntilHealthy(t)
+}
+
+func TestConcurrentRecoveriesRebuildEachRangeOnce(t *testing.T) {
+	d := startDisaster(t, devtest.Options{})
+	rangeCount := len(runJSON[[]admin.Range](t, d.cluster, "range", "list"))
+	eraseNodes(t, d.cluster, metadataNames...)
+	other := startProcess(t, "recover", "--json", "--dir", d.cluster.Directory)
+	rebuilt := d.runRecover().Ranges
+	other.requireSuccess(t)
+	require.Len(t, append(rebuilt, decodeJSON[admin.Recovery](t, other.output.Bytes()).Ranges...), rangeCount)
+	d.requireRecovered()
+
+	// The next disaster finds the writes since the first.
+	d.waitUntilArchived()
+	eraseNodes(t, d.cluster, metadataNames...)
+	d.runLastCommand("controller_unavailable")
+	requireObject(t, d.client, "after", "after")
+	d.requireRecovered()
+}
+
+func TestRecoverRefusesWithoutEnoughStorageNodes(t *testing.T) {
+	d := startDisaster(t, devtest.Options{})
+	killNodes(d.cluster, allNames...)
+	eraseNodes(t, d.cluster, metadataNames...)
+	d.requireRefusal("no storage node with data")
+	startNodes(t, d.cluster, "storage-2", "storage-3")
+	d.requireRefusal(fmt.Sprintf("storage-0 at %s, storage-1 at %s", d.getAddress("storage-0"), d.getAddress("storage-1")))
+	startNodes(t, d.cluster, "storage-1")
+	d.runRecover()
+	d.requireRecovered()
+}
