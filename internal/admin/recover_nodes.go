@@ -40,6 +40,11 @@ func (s nodeSet) listAddresses() (addresses []string) {
 	return addresses
 }
 
+// listStorageAddresses includes the nodes that do not answer.
+func (s nodeSet) listStorageAddresses() []string {
+	return slices.DeleteFunc(slices.Clone(s), func(node foundNode) bool { return node.Role != pb.NodeRole_NODE_ROLE_STORAGE }).listAddresses()
+}
+
 func (s nodeSet) String() string {
 	names := s.listAddresses()
 	for index, node := range s {

@@ -41,7 +41,7 @@ func isSystemPlan(plan *pb.RangePlan) bool {
 
 // runRound changes nothing unless a preview shows that all of spans can be rebuilt.
 func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
-	storageAddresses, err := r.listStorageAddresses()
+	storageAddresses, err := r.listFenceHolders()
 	if err != nil {
 		return refusalError{err}
 	}
@@ -63,8 +63,8 @@ func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
 	return r.rebuildRanges(ctx, round, plans)
 }
 
-// listStorageAddresses returns the storage nodes of which a majority must store the fence.
-func (r *recovery) listStorageAddresses() ([]string, error) {
+// listFenceHolders returns the storage nodes of which a majority must store the fence.
+func (r *recovery) listFenceHolders() ([]string, error) {
 	answering, absent := r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, false)
 	switch {
 	case len(absent) > 0 && len(answering) <= len(absent) && (!r.AcceptsLoss || len(answering) == 0):
@@ -79,12 +79,12 @@ func (r *recovery) listStorageAddresses() ([]string, error) {
 	case len(answering) <= len(absent):
 		return answering.listAddresses(), nil
 	default:
-		return slices.Concat(answering, absent).listAddresses(), nil
+		return r.nodes.listStorageAddresses(), nil
 	}
 }
 
 func (r *recovery) makePreviewRequest(spans []keys.Span) *pb.PlanRequest {
-	request := &pb.PlanRequest{StorageAddresses: r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true).listAddresses()}
+	request := &pb.PlanRequest{StorageAddresses: r.nodes.listStorageAddresses()}
 	for _, span := range spans {
 		request.Spans = append(request.Spans, &pb.Mark{StartKey: span.Start, EndKey: span.End})
 	}
@@ -149,9 +149,6 @@ func (r *recovery) placeRange(round *rebuild.Round, plan *pb.RangePlan, firstInd
 
 // rebuildRanges builds the system range last, so that no controller works on a partial tier.
 func (r *recovery) rebuildRanges(ctx context.Context, round *rebuild.Round, plans []*pb.RangePlan) (err error) {
-	for _, store := range round.Stores {
-		store.Identity.FailureDomain = r.nodes[slices.Index(r.nodes.listAddresses(), store.Identity.Address)].FailureDomain
-	}
 	// The rotation of placeRange then spreads the bytes evenly.
 	slices.SortStableFunc(plans, func(left, right *pb.RangePlan) int { return cmp.Compare(right.Size, left.Size) })
 	permits, results := map[string]chan struct{}{}, make(chan rebuiltRange)

@@ -54,7 +54,7 @@ func (n *Node) listStorageNodes() []*pb.NamedAddress {
 
 // describeNode needs no controller. It requires that the node has read its cluster ID from its disks.
 func (n *Node) describeNode() *pb.NodeDescription {
-	return &pb.NodeDescription{Name: n.options.Name, Role: n.role, Address: n.address, FailureDomain: n.options.FailureDomain,
+	return &pb.NodeDescription{Name: n.options.Name, Role: n.role, Address: n.address,
 		ClusterId: n.credentials.GetClusterID(), HasController: n.member.IsReady(),
 		MetadataAddresses: slices.Concat(n.options.JoinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts())),
 		StorageNodes:      slices.Concat(n.listStorageNodes(), n.heartbeats.ListNodes())}

@@ -25,11 +25,10 @@ const (
 
 // NodeDescription is what a metadata or storage node knows about itself and the other nodes.
 type NodeDescription struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role          NodeRole               `protobuf:"varint,2,opt,name=role,proto3,enum=rangestore.NodeRole" json:"role,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	FailureDomain string                 `protobuf:"bytes,4,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role    NodeRole               `protobuf:"varint,2,opt,name=role,proto3,enum=rangestore.NodeRole" json:"role,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// 0 if the node's disks are empty.
 	ClusterId uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The controller has answered the node within the last 4.5 s.
@@ -92,13 +91,6 @@ func (x *NodeDescription) GetAddress() string {
 	return ""
 }
 
-func (x *NodeDescription) GetFailureDomain() string {
-	if x != nil {
-		return x.FailureDomain
-	}
-	return ""
-}
-
 func (x *NodeDescription) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
@@ -132,12 +124,11 @@ var File_recover_proto protoreflect.FileDescriptor
 const file_recover_proto_rawDesc = "" +
 	"\n" +
 	"\rrecover.proto\x12\n" +
-	"rangestore\x1a\x0econtacts.proto\x1a\fsystem.proto\"\xc4\x02\n" +
+	"rangestore\x1a\x0econtacts.proto\x1a\fsystem.proto\"\x9d\x02\n" +
 	"\x0fNodeDescription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x14.rangestore.NodeRoleR\x04role\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\x12%\n" +
-	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x12\x1d\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12%\n" +
 	"\x0ehas_controller\x18\x06 \x01(\bR\rhasController\x12-\n" +

@@ -28,7 +28,6 @@ func (m *NodeDescription) CloneVT() *NodeDescription {
 	r.Name = m.Name
 	r.Role = m.Role
 	r.Address = m.Address
-	r.FailureDomain = m.FailureDomain
 	r.ClusterId = m.ClusterId
 	r.HasController = m.HasController
 	if rhs := m.MetadataAddresses; rhs != nil {
@@ -67,9 +66,6 @@ func (this *NodeDescription) EqualVT(that *NodeDescription) bool {
 		return false
 	}
 	if this.Address != that.Address {
-		return false
-	}
-	if this.FailureDomain != that.FailureDomain {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
@@ -181,13 +177,6 @@ func (m *NodeDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x29
 	}
-	if len(m.FailureDomain) > 0 {
-		i -= len(m.FailureDomain)
-		copy(dAtA[i:], m.FailureDomain)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailureDomain)))
-		i--
-		dAtA[i] = 0x22
-	}
 	if len(m.Address) > 0 {
 		i -= len(m.Address)
 		copy(dAtA[i:], m.Address)
@@ -224,10 +213,6 @@ func (m *NodeDescription) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Role))
 	}
 	l = len(m.Address)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.FailureDomain)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -364,38 +349,6 @@ func (m *NodeDescription) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Address = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FailureDomain", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FailureDomain = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 5:
 			if wireType != 1 {

@@ -70,7 +70,12 @@ func (d *disaster) requireRecovered() {
 
 // waitUntilArchived returns once the archive has every earlier write.
 func (o *outage) waitUntilArchived() {
-	time.Sleep(5 * time.Second) // LAG
+	calledAt := time.Now()
+	waitUntil(o.T, "the archive is current", func() bool {
+		age := time.Since(calledAt)
+		status, err := admin.GetStatus(o.Context(), o.cluster.Admin.Metadata)
+		return err == nil && status.Archive.IncompleteRangeCount+status.Archive.UnreportedRangeCount == 0 && status.Archive.Lag < age.Seconds()
+	})
 }
 
 func (o *outage) getAddress(name string) string {

@@ -181,7 +181,7 @@ func (c *testCluster) startNode(n *testNode) {
 	n.workers.Go(func() {
 		for clock.WaitForDuration(ctx, 200*time.Millisecond) == nil {
 			for _, history := range store.ListHistories() {
-				store.ResumeRange(&history, history.History.GetEpoch(), history.Range.StartKey, []byte("era"))
+				store.ResumeRange(&history, history.Range.StartKey, []byte("era"))
 			}
 		}
 	})
