@@ -24,8 +24,8 @@ const (
 	rebuildsPerNode         = 4
 	rebuildProgressInterval = 2 * time.Second
 	maxListedDefectCount    = 10
-	remedyIncompleteArchive = "Start the storage nodes with all their disks, and repeat the command. If they cannot return, add --accept-loss " +
-		"to use the newest state that remains: all later writes and locks are then lost"
+	remedyIncompleteArchive = "Start any absent nodes with all their disks, and repeat the command. If that does not help, add " +
+		"--accept-loss to use the newest state that remains: the writes and locks that it lacks are then lost"
 )
 
 // rebuiltRange has no response if an earlier run has rebuilt it.
@@ -122,7 +122,7 @@ func (r *recovery) planAcceptedRanges(ctx context.Context, request *pb.PlanReque
 		}
 	}
 	if len(defects) > 0 {
-		return nil, makeRefusal(fmt.Sprintf("the archive of %d ranges is incomplete", len(defects)),
+		return nil, makeRefusal(fmt.Sprintf("%d ranges may lose more than their last seconds of writes", len(defects)),
 			slices.Concat(defects[:min(len(defects), maxListedDefectCount)], response.ListingFailures), remedyIncompleteArchive)
 	}
 	return response.Ranges, nil

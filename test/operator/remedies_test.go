@@ -284,7 +284,10 @@ func TestRemedyForARollbackWithoutNewerDisks(t *testing.T) {
 // All disks but that of storage-3 are restored, and the cluster has served again when that node returns.
 func TestRemediesForALateWitness(t *testing.T) {
 	for name, applyRemedy := range map[string]func(*outage){
-		"recover": func(o *outage) { o.runLastCommand("ranges_rolled_back") },
+		"recover": func(o *outage) {
+			// Both histories have served, so the ranges that are suspended lose the writes of one.
+			require.NotEmpty(o, o.runRecover("--accept-loss").Ranges)
+		},
 		"erase the witness": func(o *outage) {
 			eraseNodes(o.T, o.cluster, "storage-3")
 			o.cluster.RunCommand(o.T, "node", "confirm-disk", "--all")

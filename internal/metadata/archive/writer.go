@@ -22,7 +22,7 @@ import (
 const (
 	writeTimeout = 30 * time.Second
 	retryDelay   = 500 * time.Millisecond
-	// takeoverDelay is how long a newly led range stays out of the lag, which its checkpoint overstates until the first tail.
+	// takeoverDelay bounds, for as long, the lag that a newly led range inherits, which its checkpoint overstates until the first tail.
 	takeoverDelay = 3 * time.Second
 )
 
@@ -199,9 +199,11 @@ func (w *Writer) GetStatus() *pb.ArchiveStatus {
 	status, now := &pb.ArchiveStatus{RangeCount: uint64(len(w.ranges))}, time.Now()
 	for _, r := range w.ranges {
 		isNew := now.Sub(r.trackedAt) < takeoverDelay
-		if !isNew || w.failure != nil {
-			status.LagUs = max(status.LagUs, now.Sub(r.archivedAt).Microseconds())
+		lag := now.Sub(r.archivedAt)
+		if isNew && w.failure == nil {
+			lag = min(lag, now.Sub(r.trackedAt)+takeoverDelay)
 		}
+		status.LagUs = max(status.LagUs, lag.Microseconds())
 		if !r.isRestorable() && (!isNew || r.checkpoint.GetParentRangeId() == 0) {
 			status.IncompleteRangeCount++
 		}
