@@ -215,3 +215,50 @@ func TestRunningMajorityLearnsOfFence(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedStoreIsFencedByItsWitnessesBeforeItVotes(t *testing.T) {
+	c := startFilledCluster(t, 1)
+	var table witness.Table
+	registerBoot := func(s *Store) {
+		waitUntil(t, func() error {
+			round, err := s.boot.PlanRound()
+			if round != nil {
+				response, _ := table.RegisterBoot(round.Request)
+				s.boot.FinishRound(round, map[string]*pb.BootResponse{"witness": response})
+			}
+			if verdict := s.boot.getVerdict(); !verdict.IsNumbered || !verdict.MayVote {
+				return errors.Join(err, errors.New("the boot is not registered"))
+			}
+			return nil
+		})
+	}
+	node := c.nodes[0]
+	node.getStore().boot.SetWitnesses([]string{"witness"})
+	registerBoot(node.getStore())
+	table.StoreFences(&pb.FenceRequest{Fences: []*pb.Mark{witness.MakeFence(objectSpan, firstEpoch)}})
+	node.restartAfterCrash()
+	registerBoot(node.getStore())
+	require.Empty(t, node.getStore().ListReplicas())
+
+	require.NoError(t, rebuildFromRange1(t, node.getStore(), makeRebuiltRecord(10, objectSpan, firstEpoch, node.getStore())))
+	node.restartAfterCrash()
+	registerBoot(node.getStore())
+	require.Greater(t, c.appendToKey(makeTestKey(0), []byte("new")), uint64(1))
+}
+
+func TestDamagedSurvivorIsNoSourceButTakesTheRebuiltRange(t *testing.T) {
+	c := startDamageCluster(t, newMemoryFS)
+	damaged, intact := c.nodes[0].getStore(), c.nodes[1].getStore()
+	fenceStores(t, objectSpan, firstEpoch, c.getStores()...)
+	c.flipVersionBit(c.nodes[0], 0)
+	for index, fenced := range intact.ListFencedRanges() {
+		record := makeRebuiltRecord(fenced.RangeId+10, getSpan(fenced), firstEpoch, c.getStores()...)
+		if index == 0 {
+			require.ErrorIs(t, rebuildFromRange1(t, damaged, record), ErrUnusableSource)
+		}
+		_, err := intact.RebuildRange(t.Context(), record, 100, func(b *RangeBuilder) error { return b.LoadFencedReplica(intact.storeID, fenced.RangeId) })
+		require.NoError(t, err)
+	}
+	c.waitForConvergence()
+	c.checkKeys()
+}
