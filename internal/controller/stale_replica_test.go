@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 func TestOutdatedReportIsAnsweredWithTheCurrentDescriptor(t *testing.T) {
@@ -28,6 +29,10 @@ func TestOutdatedReportIsAnsweredWithTheCurrentDescriptor(t *testing.T) {
 	d.mergeReports([]*pb.RangeReport{left, right}, 1)
 	otherRange := makeReport(3, 1, splitKey, span.End)
 	require.Equal(t, []*pb.RangeDescriptor{left.Location.Range}, d.listNewerDescriptors([]*pb.RangeReport{outdated, right, otherRange}))
+
+	rebuilt := makeReport(4, witness.GetNextRebuildEpoch(0), span.Start, span.End)
+	d.mergeReports([]*pb.RangeReport{rebuilt, left, right}, 1)
+	require.Equal(t, []*pb.RangeDescriptor{rebuilt.Location.Range}, d.listNewerDescriptors([]*pb.RangeReport{right, rebuilt}))
 }
 
 func TestRangeChangeCarriesItsTimeout(t *testing.T) {

@@ -115,6 +115,11 @@ func (m *Member) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		startedAt := time.Now()
 		err := m.sendHeartbeat(ctx)
+		if err == nil && time.Since(succeededAt) > maxConfigAge && m.options.ListRanges != nil {
+			// A recovery may have replaced ranges that are idle, and so learn of it from no peer or witness.
+			m.ranges.invalidateAllReports()
+			m.SendHeartbeatSoon()
+		}
 		if err == nil {
 			succeededAt = startedAt
 		}

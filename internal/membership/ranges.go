@@ -76,6 +76,12 @@ func (t *rangeTracker) invalidateReports(reports []*pb.RangeReport) {
 	}
 }
 
+func (t *rangeTracker) invalidateAllReports() {
+	for _, sent := range t.sent {
+		sent.report = nil
+	}
+}
+
 func hasChanged(sent, current *pb.RangeReport) bool {
 	return sent.Location.Range.Generation != current.Location.Range.Generation ||
 		sent.Location.Term != current.Location.Term ||

@@ -132,8 +132,15 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		}
 		return response, err
 	}
+	// No recovery reads what a range archives after its fence.
+	waitUntilArchived := func(ctx context.Context, descriptor *pb.RangeDescriptor) error {
+		if err := archiver.WaitUntilArchived(ctx, descriptor); err != nil {
+			return err
+		}
+		return witnessed.CheckFence(ctx, descriptor)
+	}
 	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger, Admission: n.admission,
-		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain, WaitUntilArchived: archiver.WaitUntilArchived,
+		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain, WaitUntilArchived: waitUntilArchived,
 		AuditLogger: auditlog.DeriveLogger(logger), HandleControl: handleControl, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
 		NodeName: n.options.Name, Store: store, GetBootObstacle: store.GetBoot().GetObstacle})

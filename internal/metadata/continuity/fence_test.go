@@ -1,0 +1,58 @@
+package continuity
+
+import (
+	"context"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/rpc/rpctest"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+type latestCluster struct{ Cluster }
+
+func (latestCluster) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
+
+func TestCheckFenceNeedsHalfOfTheWitnessesAndNoLaterEpoch(t *testing.T) {
+	endpoint := rpctest.Start(t, "", nil)
+	store, err := replica.Open(replica.Options{Directory: "store", FS: vfs.NewMem(), Address: endpoint.Address, Server: endpoint.Server,
+		Client: endpoint.Client, Clock: new(clock.Local)})
+	require.NoError(t, err)
+	defer store.Close()
+	w := New(Options{Store: store, Server: endpoint.Server, Client: endpoint.Client, Cluster: latestCluster{}})
+	span, epoch := keys.SpaceObject.GetSpan(), witness.GetNextRebuildEpoch(0)
+	checkFence := func(generation uint64) error {
+		return w.CheckFence(t.Context(), &pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End, Generation: generation})
+	}
+	require.ErrorContains(t, checkFence(1), "0 of 0 witnesses")
+
+	var endpoints []*rpctest.Endpoint
+	list := &pb.WitnessList{}
+	for index := range 4 {
+		var table witness.Table
+		if table.MergeMark(&pb.Mark{StartKey: span.Start, EndKey: span.End, Progress: 9, EraId: 1}); index > 0 {
+			table.MergeMark(witness.MakeFence(span, epoch))
+		}
+		endpoints = append(endpoints, rpctest.Start(t, "", nil))
+		witness.SubmitClaims.Handle(endpoints[index].Server, func(_ context.Context, request *pb.WitnessRequest) (*pb.WitnessResponse, error) {
+			conflicts, _ := table.SubmitClaims(request)
+			return &pb.WitnessResponse{Conflicts: conflicts}, nil
+		})
+		list.Witnesses = append(list.Witnesses, &pb.Witness{Address: endpoints[index].Address})
+	}
+	w.witnesses.Store(list)
+	require.ErrorContains(t, checkFence(1), "knows a fence")
+	endpoints[2].Close()
+	endpoints[3].Close()
+	require.ErrorContains(t, checkFence(1), "knows a fence")
+	require.NoError(t, checkFence(epoch+1))
+	endpoints[1].Close()
+	require.ErrorContains(t, checkFence(1), "1 of 4 witnesses")
+}
