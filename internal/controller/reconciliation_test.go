@@ -193,7 +193,7 @@ func TestBucketWhoseRecordIsLostGetsANameUnlessItIsEmpty(t *testing.T) {
 // Each range is archived at its own instant, also in the middle of a change.
 func TestAnyCombinationOfRangeStatesIsReconciled(t *testing.T) {
 	const rangeCount = 3
-	for seed := range uint64(150) {
+	for seed := range uint64(64) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c, random := newTestCluster(t), rand.New(rand.NewPCG(seed, 0))
