@@ -20,7 +20,7 @@ const maxArchiveLag = 10 * time.Second
 type trust int
 
 const (
-	// trustDiverged: the witnesses know another continuation of the history.
+	// trustDiverged: another candidate has a different continuation of the history, and the witnesses know that one.
 	trustDiverged trust = iota
 	// trustUnconfirmed: the replica may lack records.
 	trustUnconfirmed
@@ -126,16 +126,20 @@ func (p *planner) chooseCandidate(span keys.Span, candidates []*candidate) *cand
 	}
 	return slices.MaxFunc(candidates, func(left, right *candidate) int {
 		return cmp.Or(cmp.Compare(left.history.GetEpoch(), right.history.GetEpoch()),
-			cmp.Compare(p.getTrust(left, span), p.getTrust(right, span)),
+			cmp.Compare(p.getTrust(left, span, candidates), p.getTrust(right, span, candidates)),
 			bytes.Compare(left.rangeStart, right.rangeStart),
 			cmp.Compare(p.getComparableProgress(left, candidates), p.getComparableProgress(right, candidates)),
 			cmp.Compare(left.lastTerm, right.lastTerm), cmp.Compare(left.lastProgress, right.lastProgress), cmp.Compare(left.wallUs, right.wallUs))
 	})
 }
 
-func (p *planner) getTrust(c *candidate, span keys.Span) trust {
+func (p *planner) getTrust(c *candidate, span keys.Span, candidates []*candidate) trust {
+	marks := p.marks.ListOverlapping(span)
+	isWitnessedAlternative := func(other *candidate) bool {
+		return c.hasDivergedFrom(other.makeMark()) && !slices.ContainsFunc(marks, other.hasDivergedFrom)
+	}
 	switch {
-	case slices.ContainsFunc(p.marks.ListOverlapping(span), c.hasDivergedFrom):
+	case slices.ContainsFunc(marks, c.hasDivergedFrom) && slices.ContainsFunc(candidates, isWitnessedAlternative):
 		return trustDiverged
 	case c.isUnconfirmed:
 		return trustUnconfirmed
@@ -189,11 +193,15 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 	epoch, marks := chosen.history.GetEpoch(), p.marks.ListOverlapping(span)
 	isWitnessed, archivedAtUs := len(marks) > 0, int64(0)
 	for _, c := range candidates {
-		if mark := c.makeMark(); !chosen.hasDivergedFrom(mark) {
-			archivedAtUs, marks = max(archivedAtUs, c.wallUs), append(marks, mark)
-		} else if c.source.Position == nil || !isWitnessed {
-			// An archived history that the witnesses contradict was lost in an earlier restart.
-			marks = append(marks, mark)
+		if !chosen.hasDivergedFrom(c.makeMark()) {
+			archivedAtUs = max(archivedAtUs, c.wallUs)
+		}
+	}
+	for _, c := range candidates {
+		// An archived history that ended before the witnessed one was lost in an earlier restart.
+		isAbandoned := isWitnessed && c.source.Position != nil && c.wallUs <= archivedAtUs && chosen.hasDivergedFrom(c.makeMark())
+		if !isAbandoned {
+			marks = append(marks, c.makeMark())
 		}
 	}
 	if bytes.Equal(plan.StartKey, span.Start) || archivedAtUs < plan.ArchivedAtUs {

@@ -137,6 +137,16 @@ func TestPlanRanges(t *testing.T) {
 			in.addState("az", 12).History.Eras = forkedEras
 			in.addMark("az", 12, 5).Eras = forkedEras
 		}, []string{"az archive 12"}},
+		"an archived history that has served later is not ignored": {func(in *planInput) {
+			in.addState("az", 15).WallUs--
+			in.addState("az", 12).History.Eras = forkedEras
+			in.addMark("az", 15, 5)
+		}, []string{"az archive 15 defects=1"}},
+		"a diverged history is newer than the common prefix": {func(in *planInput) {
+			in.addSurvivor("x", "az", 10, 10, 5)
+			in.addState("az", 12).History.Eras = forkedEras
+			in.addMark("az", 15, 5)
+		}, []string{"az archive 12 defects=1"}},
 		"a gap is a defect of its range, but not of a right side": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addState("mz", 25)
