@@ -36,7 +36,7 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	if t.needsReconciliation() {
 		checks.addFinding(checkRecoveryUnreconciled, 1, "requests may fail with 503 meanwhile")
 	}
-	checks.checkSecretRotation(status.Nodes, t.confirmed.Load().config.GetWrappedClusterKey())
+	checks.checkSecretRotation(status.Nodes, t.keyring.GetWrappedKey())
 	if err := t.keyring.GetSecret().CheckStrength(); err != nil {
 		checks.addFinding(checkSecretWeak, 1, "%v", err)
 	}

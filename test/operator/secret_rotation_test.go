@@ -289,3 +289,45 @@ func TestSecretRotationWaitsForEveryHost(t *testing.T) {
 			slices.Equal(check.Details, []string{"edge: a secret file still holds the old secret"})
 	})
 }
+
+func TestRecoverNeedsOnlyTheNewSecret(t *testing.T) {
+	for name, isArchiveOlder := range map[string]bool{"current archive": false, "archive from before the rotation": true} {
+		t.Run(name, func(t *testing.T) {
+			d := startDisaster(t, devtest.Options{})
+			rotation := newSecretRotation(t, d.cluster)
+			if isArchiveOlder {
+				killNodes(d.cluster, storageNames...)
+				for _, name := range storageNames {
+					directory := d.cluster.GetNode(name).DataDirectory
+					require.NoError(t, os.CopyFS(directory+".copy", os.DirFS(directory)))
+				}
+				startNodes(t, d.cluster, storageNames...)
+				d.cluster.WaitUntilHealthy(t)
+			}
+			rotation.writeNewFile(rand.Text())
+			d.cluster.RunCommand(t, "secret", "rotate")
+			rotation.renameNewFile()
+			d.waitUntilArchived()
+
+			killNodes(d.cluster, slices.Concat(metadataNames, storageNames)...)
+			if isArchiveOlder {
+				// This file is the only trace of the rotation.
+				directory := d.cluster.GetNode("storage-1").DataDirectory
+				require.NoError(t, os.Rename(filepath.Join(directory, "cluster-key"), filepath.Join(directory+".copy", "cluster-key")))
+				for _, name := range storageNames {
+					d.swapDisks(name)
+				}
+			}
+			eraseNodes(t, d.cluster, append(slices.Clone(metadataNames), "storage-0")...)
+			startNodes(t, d.cluster, storageNames[1:]...)
+			d.runRecover()
+			d.requireRecovered()
+			if isArchiveOlder {
+				waitUntil(t, "the rotation is restored", func() bool {
+					return strings.Contains(readLogs(t, d.cluster.Nodes), "rotation of the cluster secret restored")
+				})
+			}
+			rotation.requireCompletion()
+		})
+	}
+}
