@@ -48,6 +48,7 @@ covers metadata nodes without a replica of the system range, and records a finis
 - The system state is rewritten with every time sample, so it is all over the WALs and in several tables, compressed. The test decodes the tables.
 - Recorded outcomes of requests hold a copy of the whole state for up to 50 hours. No compaction removes those; the command rewrites them.
 - The log entry that stored it. A follower that is down held the truncation for up to 50,000 entries; a purge no longer waits for it.
+  It does wait for the archive to take the entries, unless the range has no base yet: without storage nodes that wait never ended.
 - Obsolete tables that an iterator keeps open, quarantined stores, and key files that were set aside as damaged.
 - The metadata archive. It is encrypted by the cluster key, so only someone who has that key already can read the old wrap there.
 

@@ -11,7 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
-// NewFileSuffix, appended to the path of the secret file, names the file with the new secret of a rotation.
+// NewFileSuffix is appended to the path of the secret file to name the file with the new secret of a rotation.
 const NewFileSuffix = ".new"
 
 type secretFile struct {

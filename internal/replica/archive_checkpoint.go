@@ -111,6 +111,10 @@ func (r *replica) getArchiveTruncationLimit() uint64 {
 	if r.log.size > liveLogFactor*maxLogSize || r.log.getEntryCount() > liveLogFactor*maxLogCount {
 		return r.applied.Index
 	}
+	// A purge does not wait for a first base, which a cluster without storage nodes cannot write.
+	if !r.getCheckpoint().GetIsRestorable() {
+		return max(r.getCheckpointIndex(), min(r.purgeIndex, r.applied.Index))
+	}
 	return r.getCheckpointIndex()
 }
 
