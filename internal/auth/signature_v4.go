@@ -187,11 +187,17 @@ func checkSignedHeaders(header httpserver.Fields, signedHeaders string) error {
 	for _, field := range header {
 		// The payload hash and the date are signed outside the header list.
 		if strings.HasPrefix(field.Name, amzPrefix) && field.Name != "x-amz-content-sha256" && field.Name != "x-amz-date" &&
-			!containsName(signedHeaders, field.Name) {
+			!containsName(signedHeaders, field.Name) && !isDelegatedKeyHeader(field.Name, signedHeaders) {
 			return object.NewError(object.AccessDenied, "The header %s is present but not signed.", field.Name)
 		}
 	}
 	return nil
+}
+
+// isDelegatedKeyHeader reports whether the signer has left the SSE-C key to the user of a URL, by signing only the algorithm.
+func isDelegatedKeyHeader(name, signedHeaders string) bool {
+	const prefix = "x-amz-server-side-encryption-customer-"
+	return (name == prefix+"key" || name == prefix+"key-md5") && containsName(signedHeaders, prefix+"algorithm")
 }
 
 func containsName(signedHeaders, name string) bool {

@@ -3,35 +3,10 @@ package gateway
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
-
-const maxCachedStatusCount = 1 << 14
-
-// encryptionCache holds, by content ID, whether all parts of a completed upload are encrypted. That never changes.
-type encryptionCache struct {
-	mutex    sync.Mutex
-	statuses map[uploadID]bool
-}
-
-func (c *encryptionCache) getStatus(id uploadID) (isEncrypted, found bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	isEncrypted, found = c.statuses[id]
-	return isEncrypted, found
-}
-
-func (c *encryptionCache) setStatus(id uploadID, isEncrypted bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.statuses == nil || len(c.statuses) == maxCachedStatusCount {
-		c.statuses = map[uploadID]bool{}
-	}
-	c.statuses[id] = isEncrypted
-}
 
 // HasPlainBytes reports whether the disks hold bytes of part in plain text, because it was written in format 1.
 func HasPlainBytes(part *pb.Part) bool {
@@ -45,7 +20,7 @@ func (g *Gateway) isContentEncrypted(ctx context.Context, key keys.RangeKey, id 
 		return false, nil
 	} else if len(knownParts) >= int(partCount) || id.hasFlag(uploadIsEncrypted) {
 		return true, nil
-	} else if isEncrypted, found := g.encryptionCache.getStatus(id); found {
+	} else if isEncrypted, found := g.encryptedContents.getStatus(id); found {
 		return isEncrypted, nil
 	}
 	isEncrypted, visitedCount := true, uint32(0)
@@ -55,6 +30,6 @@ func (g *Gateway) isContentEncrypted(ctx context.Context, key keys.RangeKey, id 
 	if err != nil || visitedCount != partCount {
 		return false, err
 	}
-	g.encryptionCache.setStatus(id, isEncrypted)
+	g.encryptedContents.setStatus(id, isEncrypted)
 	return isEncrypted, nil
 }

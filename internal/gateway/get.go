@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -98,6 +99,9 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 	}
 	if !request.IgnoresEncryption {
 		if err := request.CustomerKey.checkVerifier(version.Attributes.GetCustomerKeyVerifier()); err != nil {
+			if errors.Is(selectionErr, object.InvalidPartNumber) {
+				return result, nil, selectionErr
+			}
 			return ObjectResult{}, nil, err
 		}
 		result.VersionResult, result.customerKey = request.CustomerKey.unmaskVersion(result.VersionResult), request.CustomerKey

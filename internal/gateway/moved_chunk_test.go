@@ -55,3 +55,28 @@ func TestDownloadOutlastsTheCopiesOfReencodedChunks(t *testing.T) {
 		require.True(t, bytes.Equal(expected, actual.Bytes()), name)
 	}
 }
+
+func TestReencodingNeedsNoCustomerKey(t *testing.T) {
+	c, g := newFakeCluster(t)
+	content, name := generateBytes(200<<10), VersionName{ObjectName: testName}
+	_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: Caller{CustomerKey: testCustomerKey}, ObjectName: testName, Body: makeBody(content)})
+	require.NoError(t, err)
+	head, err := g.HeadObject(t.Context(), &GetObjectRequest{VersionName: name, IgnoresEncryption: true})
+	require.NoError(t, err)
+	page, err := g.ListVersionParts(t.Context(), &head, 0, 1)
+	require.NoError(t, err)
+	c.moveLargeChunks()
+
+	reader := g.OpenPart(t.Context(), testName, &head, page.Parts[0])
+	defer reader.Close()
+	ciphertext, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Len(t, ciphertext, getEncryptedSize(len(content)))
+	require.Zero(t, c.unverifiedReadCount, "nothing authenticates ciphertext that is read without its key")
+	result, err := g.GetObject(t.Context(), &GetObjectRequest{VersionName: name, CustomerKey: testCustomerKey})
+	require.NoError(t, err)
+	defer result.Body.Close()
+	actual, err := io.ReadAll(result.Body)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, actual))
+}

@@ -154,7 +154,10 @@ func (r *reader) getParts(result *pb.QueryResult, key keys.RangeKey, request *pb
 	if len(request.ContentId) != object.IDSize {
 		return object.NewError(object.InvalidArgument, "content ID has %d bytes, expected %d", len(request.ContentId), object.IDSize)
 	}
-	r.openParts(key, identifier(request.ContentId)).scanParts(min(request.AfterNumber, object.MaxPartCount)+1, func(part *partRecord) bool {
+	if request.AfterNumber >= object.MaxPartCount {
+		return nil // A query for the upload alone must not pay for reading the part log.
+	}
+	r.openParts(key, identifier(request.ContentId)).scanParts(request.AfterNumber+1, func(part *partRecord) bool {
 		if result.HasMoreParts = uint32(len(result.Parts)) == request.MaxParts; result.HasMoreParts {
 			return false
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -259,4 +260,23 @@ func TestRequestTokenCoversTheCustomerKey(t *testing.T) {
 		requireMismatch(client.CreateMultipartUpload(f.ctx, create, withToken("token")))
 	}
 	f.requireEntryCounts(1, 0)
+}
+
+func TestPresignedURLAdmitsACustomerKeyOnlyWithASignedAlgorithm(t *testing.T) {
+	f := newFixture(t, unversionedBucket)
+	for algorithm, expectedStatus := range map[*string]int{nil: http.StatusForbidden, new("AES256"): http.StatusOK} {
+		presigned, err := s3.NewPresignClient(f.writer).
+			PresignPutObject(f.ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: new("key"), SSECustomerAlgorithm: algorithm})
+		require.NoError(t, err)
+		request, err := http.NewRequestWithContext(f.ctx, presigned.Method, presigned.URL, bytes.NewReader([]byte("content")))
+		require.NoError(t, err)
+		for name, value := range devtest.MakeKeyHeaders("x-amz-", firstKey) {
+			request.Header.Set(name, value)
+		}
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expectedStatus, response.StatusCode)
+	}
+	f.useCustomerKey(firstKey).requireContent("key", nil, "content")
 }

@@ -14,10 +14,18 @@ func WithCustomerKey(key []byte) func(*s3.Options) { return withKeyHeaders("x-am
 // WithSourceKey is WithCustomerKey for the source of a copy.
 func WithSourceKey(key []byte) func(*s3.Options) { return withKeyHeaders("x-amz-copy-source-", key) }
 
-func withKeyHeaders(prefix string, key []byte) func(*s3.Options) {
+// MakeKeyHeaders returns the three headers that supply an SSE-C key.
+func MakeKeyHeaders(prefix string, key []byte) map[string]string {
 	prefix += "server-side-encryption-customer-"
 	digest := md5.Sum(key)
-	return s3.WithAPIOptions(smithyhttp.SetHeaderValue(prefix+"algorithm", "AES256"),
-		smithyhttp.SetHeaderValue(prefix+"key", base64.StdEncoding.EncodeToString(key)),
-		smithyhttp.SetHeaderValue(prefix+"key-md5", base64.StdEncoding.EncodeToString(digest[:])))
+	return map[string]string{prefix + "algorithm": "AES256", prefix + "key": base64.StdEncoding.EncodeToString(key),
+		prefix + "key-md5": base64.StdEncoding.EncodeToString(digest[:])}
+}
+
+func withKeyHeaders(prefix string, key []byte) func(*s3.Options) {
+	return func(options *s3.Options) {
+		for name, value := range MakeKeyHeaders(prefix, key) {
+			options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue(name, value))
+		}
+	}
 }

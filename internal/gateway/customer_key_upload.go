@@ -14,6 +14,26 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
+// checkUpload compares the customer key of a part with that of its upload, which it reads only once. It always reads it for a
+// deferred body.
+func (g *Gateway) checkUpload(ctx context.Context, request *UploadPartRequest, id *uploadID) error {
+	key, needsQuery := request.CustomerKey, id.hasFlag(uploadHasCustomerKey)
+	var cacheID [16]byte
+	if key != nil {
+		cacheID = [16]byte(key.key.DeriveBytes("verified upload", digestFields(request.Bucket, request.Key, request.UploadID)))
+		_, isVerified := g.verifiedUploads.getStatus(cacheID)
+		needsQuery = !isVerified
+	}
+	if !needsQuery && !request.Body.IsDeferred {
+		return nil
+	}
+	_, err := g.ListParts(ctx, request.UploadName, key, object.MaxPartCount, 0)
+	if err = cmp.Or(err, key.checkPresence(id.hasFlag(uploadHasCustomerKey))); err == nil && key != nil {
+		g.verifiedUploads.setStatus(cacheID, true)
+	}
+	return err
+}
+
 // selectListedParts checks whether a Complete may lack its key. As in S3, it needs one only for a checksum of the object.
 // Without it, the listed part checksums cannot be compared, but the ETags cover them.
 func selectListedParts(request *CompleteUploadRequest, id *uploadID) ([]CompletedPart, error) {
