@@ -82,7 +82,8 @@ func (d *directory) listNewerDescriptors(reports []*pb.RangeReport) (descriptors
 		reported := report.GetLocation().GetRange()
 		d.entries.Descend(string(reported.GetStartKey()), func(_ string, known *pb.RangeReport) bool {
 			current := known.Location.Range
-			isRebuilt := witness.GetSpan(current).Contains(reported.GetStartKey()) && witness.GetRebuildEpoch(current.Generation) > reported.GetGeneration()
+			isRebuilt := witness.GetSpan(current).Contains(reported.GetStartKey()) &&
+				witness.GetRebuildEpoch(current.Generation) > reported.GetGeneration()
 			if isRebuilt || current.RangeId == reported.GetRangeId() && current.Generation > reported.GetGeneration() {
 				descriptors = append(descriptors, current)
 			}

@@ -18,7 +18,8 @@ func (n *Node) openArchive(ctx context.Context, storageAddresses []string) (arch
 	for _, wrapped := range discovery.WrappedKeys {
 		var key *clusterkey.Key
 		if key, err = n.credentials.UnwrapKey(wrapped); err == nil {
-			return archivestore.NewReader(archivestore.ReaderOptions{Client: n.client, Key: key, Addresses: storageAddresses, Logger: n.options.Logger}), nil
+			return archivestore.NewReader(archivestore.ReaderOptions{Client: n.client, Key: key, Addresses: storageAddresses,
+				Logger: n.options.Logger}), nil
 		}
 	}
 	return nil, err

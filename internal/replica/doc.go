@@ -6,7 +6,7 @@
 //  1. No message that depends on a log entry, a term or a vote leaves the store before that state
 //     is durable. Applied state is not synced: the log replays it.
 //  2. A range boundary falls only between range keys, and a split is one atomic batch.
-//  3. The spans of a store's replicas are disjoint, and the store has no record outside them.
+//  3. The spans of a store's replicas are disjoint, and the store has no record outside them, except those of fenced replicas.
 //  4. A read is confirmed by a quorum after it arrived. Its bounds check and the opening of its
 //     iterator are atomic with respect to splits, snapshots and removal; see term_probe.go.
 //  5. A replica that can have existed in an earlier boot handles no Raft message until it has
@@ -159,6 +159,25 @@
 // with a gateway is down, and counts for at most one commit-floor. Beyond 4 such intervals, a range joins the oldest two. Other
 // lost commands, such as a completion or a lock extension, stay undone.
 //
+// # Fences and rebuilds
+//
+// Recovery number n has the epoch n<<32. Its fence ends every range of an earlier epoch whose first key is in the fence's span.
+// The rebuilt range has a new ID, and that epoch in its history and as its generation. One store builds it in a temporary
+// Pebble instance and sends it as a snapshot. It has no era, so it serves only after ResumeRange.
+//
+// A store learns of a fence:
+//
+//   - From the recovery, before that chooses a source.
+//   - After a restart, from its witnesses, before it votes.
+//   - While it runs, from the answer to its next claim or range report, from a fenced member, or from a snapshot of the new range.
+//
+// So a recovery assumes that the nodes that it cannot reach are stopped. A majority that is only partitioned or paused can
+// answer the gateways that still route to it, with old data and with acknowledgments that are lost, until one of those
+// messages arrives. It releases no bytes: package continuity first asks the witnesses for a fence.
+//
+// A fenced replica leaves the registry and keeps its records and its log, from which a rebuild applies even the uncommitted
+// entries. A new replica of its whole span overwrites it atomically, and one of a part moves it under a local prefix first.
+//
 // # Detection of damage
 //
 //   - At startup: pebble/INVENTORY lists the unflushed WALs, the synced size of the MANIFEST and a fingerprint of each table,
@@ -195,7 +214,7 @@
 //   - LOCK: Excludes a second process.
 //   - pebble/: All records and logs, and INVENTORY: a CRC-32C and an InventoryRecord.
 //   - corrupt-<time>/: A quarantined store.
-//   - snapshots/: Tables of snapshots in transit; emptied at startup.
+//   - snapshots/: Tables of snapshots in transit, and ranges that are being rebuilt; emptied at startup.
 //
 // Keys from 0x10 are the ranges' records. The others are local to the store, with big-endian IDs and the messages of
 // proto/replica.proto:
@@ -203,6 +222,7 @@
 //   - 01: StoreRecord: format version, store ID, cluster ID, address, bootstrap plan.
 //   - 01 01: ScrubRecord: the position of the scrubber.
 //   - 01 08, 01 09: BootRecord and SequenceRecord, of proto/evidence.proto.
+//   - 01 0a: FenceRecord, of proto/rebuild.proto.
 //   - 02 range ID: TombstoneRecord.
 //   - 03 range ID: LogRecord with the term promised for a replica that does not exist yet.
 //   - 04 range ID: RangeRecord: the descriptor.
@@ -210,6 +230,8 @@
 //   - 06 range ID: LogRecord: term, vote, commit index, last entry.
 //   - 07 range ID, index: Varint term, varint entry type, entry data.
 //   - 08 range ID: RecoveredRecord.
+//   - 09 range ID: FencedReplicaRecord.
+//   - 0a range ID, record key: A relocated record of a fenced replica.
 //
 // The data of a normal entry is empty, or 01, a varint proposal ID and length-prefixed keys and commands, or 02 and a
 // RangeControl for a split or a size correction, or 03 and the varint time of a checksum entry, or 10 and a HistoryChange. A

@@ -19,7 +19,8 @@ import (
 // ranges have replaced all of its span. Store.installMutex guards every change to one after its creation.
 
 func (r *replica) makeFencedRecord() *pb.FencedReplicaRecord {
-	fenced := &pb.FencedReplicaRecord{Range: r.record.Range, Applied: r.applied.CloneVT(), LastIndex: r.log.last.index, LastTerm: r.log.last.term}
+	fenced := &pb.FencedReplicaRecord{Range: r.record.Range, Applied: r.applied.CloneVT(),
+		LastIndex: r.log.last.index, LastTerm: r.log.last.term}
 	if r.getCondition() == conditionBlocked {
 		fenced.Applied = fenced.Applied.Intact
 	}

@@ -102,7 +102,8 @@ func (s *Store) openBuilder(ctx context.Context, target keys.Span) (b *RangeBuil
 	options := &pebble.Options{FS: s.engine.fs, Logger: s.engine.options.Logger, FormatMajorVersion: pebbleFormat, DisableWAL: true,
 		CacheSize: builderCacheSize, MemTableSize: builderMemTableSize, L0StopWritesThreshold: s.engine.options.L0StopWritesThreshold,
 		// The read that meets damage fails.
-		EventListener: &pebble.EventListener{BackgroundError: s.engine.options.EventListener.BackgroundError, DataCorruption: func(pebble.DataCorruptionInfo) {}},
+		EventListener: &pebble.EventListener{BackgroundError: s.engine.options.EventListener.BackgroundError,
+			DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
 	b = &RangeBuilder{ctx: ctx, store: s, name: fmt.Sprintf("%016x", s.newID()), target: target,
 		engine: &engine{options: options, fs: s.engine.fs, directory: s.engine.directory}}
@@ -136,7 +137,8 @@ func (b *RangeBuilder) PutRecord(key, value []byte) error {
 
 func (b *RangeBuilder) resetMachine(span keys.Span, machineState []byte) (err error) {
 	if !span.Contains(b.target.Start) || bytes.Compare(b.target.End, span.End) > 0 {
-		return fmt.Errorf("%w: it has the keys from %v to %v, expected %v to %v", ErrUnusableSource, span.Start, span.End, b.target.Start, b.target.End)
+		return fmt.Errorf("%w: it has the keys from %v to %v, expected %v to %v", ErrUnusableSource,
+			span.Start, span.End, b.target.Start, b.target.End)
 	}
 	b.span = span
 	b.machine, err = b.store.options.NewMachine(span, machineState)

@@ -96,7 +96,8 @@ func TestRebuildAppliesUncommittedCommandsAndSplit(t *testing.T) {
 		last, term := r.log.last, r.log.term+1
 		request := newRaftMessage(raftpb.MsgApp, 2, 1, term)
 		request.Index, request.LogTerm = new(last.index), new(last.term)
-		for index, data := range [][]byte{encodeEntry(7, "new"), append([]byte{entryKindSize}, split...), encodeEntry(8, "outside"), encodeEntry(1, "new")} {
+		for index, data := range [][]byte{encodeEntry(7, "new"), append([]byte{entryKindSize}, split...),
+			encodeEntry(8, "outside"), encodeEntry(1, "new")} {
 			request.Entries = append(request.Entries, newEntry(term, last.index+uint64(index)+1, raftpb.EntryNormal, data))
 		}
 		r.stepRaft(request)
@@ -168,7 +169,8 @@ func TestRepeatedRebuildKeepsLaterWritesAndStaleEpochIsRefused(t *testing.T) {
 	fenceStores(t, objectSpan, witness.GetNextRebuildEpoch(firstEpoch), c.nodes[3].getStore())
 	c.nodes[3].restartAfterCrash()
 	empty := c.nodes[3].getStore()
-	header := &pb.SnapshotHeader{Record: makeRebuiltRecord(11, objectSpan, firstEpoch, empty), Applied: newInitialAppliedRecord(nil, 0), ReplicaId: 1}
+	header := &pb.SnapshotHeader{Record: makeRebuiltRecord(11, objectSpan, firstEpoch, empty),
+		Applied: newInitialAppliedRecord(nil, 0), ReplicaId: 1}
 	_, err := empty.snapshots.handleRequest(&pb.SnapshotRequest{ToStoreId: empty.storeID, ClusterId: testClusterID, Header: header})
 	require.ErrorIs(t, err, object.Conflict)
 	require.Empty(t, empty.ListReplicas())
@@ -256,7 +258,9 @@ func TestDamagedSurvivorIsNoSourceButTakesTheRebuiltRange(t *testing.T) {
 		if index == 0 {
 			require.ErrorIs(t, rebuildFromRange1(t, damaged, record), ErrUnusableSource)
 		}
-		_, err := intact.RebuildRange(t.Context(), record, 100, func(b *RangeBuilder) error { return b.LoadFencedReplica(intact.storeID, fenced.RangeId) })
+		_, err := intact.RebuildRange(t.Context(), record, 100, func(b *RangeBuilder) error {
+			return b.LoadFencedReplica(intact.storeID, fenced.RangeId)
+		})
 		require.NoError(t, err)
 	}
 	c.waitForConvergence()

@@ -47,6 +47,8 @@ type segmentSummary struct {
 	name     Name
 	span     keys.Span
 	splitKey keys.RangeKey
+	// size is the stored size in bytes.
+	size int
 }
 
 // collection is one pass over a listing.
@@ -144,7 +146,8 @@ func (summary *blobSummary) decodeBlob(name Name, data []byte) error {
 		summary.baseSize += piece.Size
 	}
 	for _, segment := range tail.Segments {
-		summary.segments = append(summary.segments, segmentSummary{MakeLogName(segment), witness.GetSpan(segment), segment.SplitKey})
+		summary.segments = append(summary.segments,
+			segmentSummary{MakeLogName(segment), witness.GetSpan(segment), segment.SplitKey, len(segment.Steps)})
 	}
 	for _, position := range tail.IdlePositions {
 		summary.idlePositions = append(summary.idlePositions, ConvertPosition(position))

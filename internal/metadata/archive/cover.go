@@ -40,7 +40,7 @@ type State struct {
 	Span keys.Span
 	// History has the epoch and the eras.
 	History *pb.History
-	// Size is the logical size of the base.
+	// Size estimates the logical size, from that of the base and the stored size of the segments.
 	Size int64
 	// The state includes every command that was acknowledged before WallUs.
 	WallUs int64
@@ -181,7 +181,8 @@ func (c *Cover) findStates() {
 		switch summary := c.summaries[name]; {
 		case !c.blobs.hasBlob(name, isReadable):
 		case summary == nil && name.Kind == KindLog && name.RightRangeID == 0:
-			segments[name.getChainID()] = append(segments[name.getChainID()], storedSegment{segmentSummary{name: name}, name})
+			segment := segmentSummary{name: name, size: c.blobs[name][0].Size}
+			segments[name.getChainID()] = append(segments[name.getChainID()], storedSegment{segment, name})
 		case summary == nil:
 		case name.Kind == KindBase:
 			bases = append(bases, &State{Position: name.Position, Span: witness.GetSpan(summary.claim), History: summary.claim.History,
@@ -234,12 +235,13 @@ func (c *Cover) findStates() {
 func (s *State) listSuccessors(segment storedSegment) []*State {
 	left := *s
 	left.Position, left.previous, left.blob, left.segment = segment.name.Position, s, segment.blob, segment.name
-	if left.EraID != s.EraID {
+	if left.Size += int64(segment.size); left.EraID != s.EraID {
 		left.History = &pb.History{Epoch: s.Epoch, Eras: witness.AppendEra(s.History.Eras, left.EraID, s.Progress)}
 	}
 	if segment.name.RightRangeID == 0 {
 		return []*State{&left}
 	}
+	left.Size /= 2
 	right := left
 	right.RangeID, right.Span.Start, left.Span.End = segment.name.RightRangeID, segment.splitKey, segment.splitKey
 	return []*State{&left, &right}
@@ -295,7 +297,8 @@ func (c *Cover) findGaps(ctx context.Context) error {
 		}
 	}
 	if unreadableTailCount > 0 {
-		c.Defects = append(c.Defects, fmt.Sprintf("%d archive blobs with the latest writes of unknown ranges are unreadable", unreadableTailCount))
+		c.Defects = append(c.Defects,
+			fmt.Sprintf("%d archive blobs with the latest writes of unknown ranges are unreadable", unreadableTailCount))
 	}
 	for _, gap := range gaps {
 		if isUnreached(gap.Position) && gap.Span.Start != nil {

@@ -91,7 +91,8 @@ func (c *testCluster) readObjectState(reader *Reader) (*Cover, *State) {
 func TestReaderReportsLostTailButNoPartialOne(t *testing.T) {
 	runCluster(t, clusterversion.Latest, func(c *testCluster) {
 		_, last := c.archiveCommand()
-		for blobState, defectCount := range map[archivestore.State]int{archivestore.Lost: 1, archivestore.Unavailable: 1, archivestore.Partial: 0} {
+		for blobState, defectCount := range map[archivestore.State]int{archivestore.Lost: 1, archivestore.Unavailable: 1,
+			archivestore.Partial: 0} {
 			c.blobs.SetState(last.blob.String(), blobState)
 			cover, state := c.readObjectState(NewReader(&c.blobs))
 			require.Equal(c, last.Progress-1, state.Progress)

@@ -41,18 +41,22 @@ func (in *planInput) addState(span string, progress uint64) *archive.State {
 }
 
 func (in *planInput) addGap(span string, epoch, progress uint64, wallUs int64) {
-	in.cover.Gaps = append(in.cover.Gaps, archive.Gap{Position: archive.Position{Epoch: epoch, Progress: progress}, Span: parseSpan(span), WallUs: wallUs})
+	in.cover.Gaps = append(in.cover.Gaps,
+		archive.Gap{Position: archive.Position{Epoch: epoch, Progress: progress}, Span: parseSpan(span), WallUs: wallUs})
 }
 
 func (in *planInput) addSurvivor(address, span string, progress, lastProgress, lastTerm uint64) *pb.SurvivingReplica {
-	survivor := &pb.SurvivingReplica{Range: &pb.RangeDescriptor{RangeId: uint64(span[0]), StartKey: parseSpan(span).Start, EndKey: parseSpan(span).End},
+	survivor := &pb.SurvivingReplica{Range: &pb.RangeDescriptor{RangeId: uint64(span[0]),
+		StartKey: parseSpan(span).Start, EndKey: parseSpan(span).End},
 		History: &pb.History{Eras: firstEras}, Progress: progress, LastProgress: lastProgress, LastTerm: lastTerm}
-	in.request.Stores = append(in.request.Stores, &pb.StoreSurvey{Identity: &pb.StoreIdentity{Address: address}, Replicas: []*pb.SurvivingReplica{survivor}})
+	in.request.Stores = append(in.request.Stores,
+		&pb.StoreSurvey{Identity: &pb.StoreIdentity{Address: address}, Replicas: []*pb.SurvivingReplica{survivor}})
 	return survivor
 }
 
 func (in *planInput) addMark(span string, progress, term uint64) *pb.Mark {
-	mark := &pb.Mark{RangeId: uint64(span[0]), StartKey: parseSpan(span).Start, EndKey: parseSpan(span).End, Progress: progress, Term: term, Eras: firstEras}
+	mark := &pb.Mark{RangeId: uint64(span[0]), StartKey: parseSpan(span).Start, EndKey: parseSpan(span).End,
+		Progress: progress, Term: term, Eras: firstEras}
 	in.marks = append(in.marks, mark)
 	return mark
 }
@@ -166,7 +170,8 @@ func TestPlanRanges(t *testing.T) {
 		"a later epoch without a base is a defect": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addMark("az", 21, 2).Epoch = firstEpoch
-		}, []string{"az archive 20 lost=1 defects=1"}},
+			in.addGap("az", firstEpoch, 21, 0)
+		}, []string{"az archive 20 lost=1 defects=2"}},
 		"an unreadable tail is a defect unless the witnesses know nothing later": {func(in *planInput) {
 			in.cover.Defects = []string{"unreadable"}
 			in.addState("af", 20)

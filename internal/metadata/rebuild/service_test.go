@@ -149,7 +149,8 @@ func (c *testCluster) writeBase(source *objectstatetest.Store) {
 			for ; view.Iterator.Valid() && len(records) < pieceSize; view.Iterator.Next() {
 				records = packed.AppendField(packed.AppendField(records, view.Iterator.Key()), view.Iterator.Value())
 			}
-			_, err := c.blobs.WriteBlob(c.Context(), archive.MakeBaseName(base, 1).MakePieceName(len(base.Pieces)).String(), codec.CompressFields(records))
+			_, err := c.blobs.WriteBlob(c.Context(), archive.MakeBaseName(base, 1).MakePieceName(len(base.Pieces)).String(),
+				codec.CompressFields(records))
 			require.NoError(c, err)
 			base.Pieces = append(base.Pieces, &pb.ArchivePiece{Size: int64(len(records))})
 		}
