@@ -60,3 +60,11 @@ Nodes remember that a disk was compared with its peers, but the peers were those
 
 - Refusing writes where the bucket state is checked seemed to cover all of them. CommitPart reads no bucket, and was accepted against the recovered commit floor, which may be below a lost one.
 - Usage looked consistent because each range is. A test with a split in the lag counted 1 object of 3.
+- The term that only raises the uptime ran a volume planner, whose half-opened volumes collided with those of the next term. It now runs none.
+- Adoption waited until every range answered, so one unavailable range kept the lost volumes of all others unreadable.
+
+## Measured
+
+A development cluster with 9 storage nodes ran `bench` with 32 agents. One storage disk was erased, and 1 to 2 s later, during its repair, all metadata disks and a second storage disk.
+In two runs of three such disasters, `recover` with reconciliation took 2.8 to 5.4 s, and the cluster was healthy 3 to 8 s after it began. The first run adopted 40 members.
+The second ended with `verify`, which found all versions of its 16 buckets intact.

@@ -91,11 +91,11 @@ func (t *term) runInspectedPass(ctx context.Context, pass inspectedPass) (*pb.Re
 
 // resolveDifferences returns what remains to be done. Every step can be repeated, also by a later term.
 func (t *term) resolveDifferences(inspection *clusterInspection) error {
-	if t.isTimeUnreconciled && (inspection.err == nil || time.Since(t.startedAt) > uptimeInspectionTimeout) {
+	if t.isTimeUnreconciled {
+		if inspection.err != nil && time.Since(t.startedAt) < uptimeInspectionTimeout {
+			return inspection.err
+		}
 		return t.reconcileTime(inspection)
-	}
-	if inspection.err != nil {
-		return inspection.err
 	}
 	confirmed, err := t.confirmState(t.ctx)
 	if err != nil {
@@ -110,6 +110,9 @@ func (t *term) resolveDifferences(inspection *clusterInspection) error {
 			t.cancel(errVolumesRecovered)
 			return errVolumesRecovered
 		}
+	}
+	if inspection.err != nil {
+		return inspection.err
 	}
 	unreconciled := inspection.listRanges((*pb.RangeRecovery).GetIsUnreconciled)
 	if len(unreconciled) > 0 || recovery.GetAreBucketsUnreconciled() {
@@ -151,10 +154,7 @@ func (t *term) reconcileTime(inspection *clusterInspection) error {
 		moveWall(sample, newest.WallUs)
 	}
 	sample.UptimeUs = max(sample.UptimeUs, newest.GetUptimeUs(), t.timeline.reports.getHighestUptime())
-	request := &pb.AdvanceRecovery{ReconciledSample: sample}
-	if inspection.err == nil {
-		request.Epoch, request.VolumeEpoch = inspection.epoch, inspection.volumeEpoch
-	}
+	request := &pb.AdvanceRecovery{ReconciledSample: sample, Epoch: inspection.epoch, VolumeEpoch: inspection.volumeEpoch}
 	if err := t.advanceRecovery(request); err != nil {
 		return err
 	}

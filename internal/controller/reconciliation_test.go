@@ -426,3 +426,19 @@ func TestGatewayWaitsOnlyALimitedTimeForTheUptimeOfARange(t *testing.T) {
 		require.True(t, c.getStatus().IsHealthy, "reconciliation needs no request")
 	})
 }
+
+// The objects of the other ranges may be in volumes whose records are lost.
+func TestRecoveredVolumeRangeRestartsThePlannerWhileAnotherRangeIsUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		previous := c.nodes[0].controller.current.Load()
+		c.failsObjectQueries.Store(true)
+		c.recoverRanges(c.archiveRange(keys.MakeVolumeKey(1)))
+		response := c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_Reconcile{Reconcile: &pb.Empty{}}})
+		require.NotEmpty(t, response.Reconciliation.PendingCause)
+		time.Sleep(3 * time.Second)
+		current := c.nodes[0].controller.current.Load()
+		require.NotEqual(t, previous.id, current.id)
+		require.EqualValues(t, testEpoch, current.confirmed.Load().recovery.VolumeEpoch)
+	})
+}

@@ -129,7 +129,9 @@ func (t *term) runPlanners() {
 			return
 		}
 	}
-	t.startTask(func() { t.volumes.Run(t.ctx) })
+	if !t.isTimeUnreconciled { // Otherwise the term ends before any gateway writes.
+		t.startTask(func() { t.volumes.Run(t.ctx) })
+	}
 	t.startTask(t.runNodeMaintenance)
 	t.startTask(t.runReconciler)
 	t.startTask(t.runSlowNodeDetector)
