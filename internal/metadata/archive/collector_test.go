@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/archivestore/archivetest"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -89,5 +91,50 @@ func TestCollectorDeletesOnlySupersededBlobs(t *testing.T) {
 			}
 			require.Len(t, listBlobs(), len(test.kept))
 		})
+	}
+}
+
+func TestMergeOfOverlappingLogsHasEachStepOnce(t *testing.T) {
+	store := &archivetest.Store{}
+	c := newCollector(NewWriter(Options{Blobs: store}))
+	expected := [][]byte{{0}}
+	for start := range uint64(mergeCount) {
+		log := makeTestLog("az", 1, start, Position{1, 0, 1, start + 2})
+		expected = append(expected, []byte{byte(start + 1)})
+		log.message.(*pb.ArchiveSegment).Steps = c.codec.CompressFields(packed.AppendField(packed.AppendField(nil, expected[start]), expected[start+1]))
+		require.NoError(t, c.writeMessage(t.Context(), log.name, log.message))
+	}
+	for range 3 {
+		listing, err := store.ListBlobs(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, c.collectBlobs(t.Context(), newCatalog(listing), true))
+	}
+	restored := restoreArchive(t.Context(), t, c.codec, store)
+	require.Len(t, restored.segments, 1)
+	steps, err := c.codec.DecodeSteps(restored.segments[0])
+	require.NoError(t, err)
+	require.Equal(t, expected, steps)
+}
+
+// BenchmarkCollection times a pass and an audit of 10,000 ranges with 40 logs each.
+func BenchmarkCollection(b *testing.B) {
+	store := &archivetest.Store{}
+	c := newCollector(NewWriter(Options{Blobs: store}))
+	for rangeID := range uint64(10_000) {
+		base := makeTestBase("az", Position{rangeID, 0, 1, 0}, 1)
+		descriptor := base.message.(*pb.ArchiveBase).Range
+		descriptor.StartKey, descriptor.EndKey = keys.MakeVolumeKey(rangeID), keys.MakeVolumeKey(rangeID+1)
+		require.NoError(b, c.writeMessage(b.Context(), base.name, base.message))
+		for progress := range uint64(40) {
+			log := makeTestLog("az", 1+progress/10, progress, Position{rangeID, 0, 1 + (progress+1)/10, progress + 1})
+			require.NoError(b, c.writeMessage(b.Context(), log.name, log.message))
+		}
+	}
+	listing, err := store.ListBlobs(b.Context())
+	require.NoError(b, err)
+	for b.Loop() {
+		blobs := newCatalog(listing)
+		c.auditRanges(nil, blobs)
+		require.NoError(b, c.collectBlobs(b.Context(), blobs, true))
 	}
 }

@@ -138,6 +138,20 @@ func TestSplitsAndMovesNeedNoBase(t *testing.T) {
 	})
 }
 
+func TestRightSideIsNotArchivedBeforeItsSplit(t *testing.T) {
+	runCluster(t, clusterversion.Latest, func(c *testCluster) {
+		key := makeTestKey(1)
+		c.refuseWrites("")
+		c.writeCommand(key, nil)
+		require.NoError(c, c.changeRange(key, &pb.ChangeRangeRequest{SplitKey: key}))
+		time.Sleep(maxExpectedLag)
+		require.Error(c, c.waitUntilArchived(key))
+		c.refuseWrites(KindBase)
+		require.NoError(c, c.waitUntilArchived(key))
+		c.verifyLag(0)
+	})
+}
+
 func TestLogIsHeldForTheArchive(t *testing.T) {
 	runCluster(t, clusterversion.Latest, func(c *testCluster) {
 		c.refuseWrites("")
