@@ -71,7 +71,8 @@ func (l *checkList) checkArchive(status *pb.ClusterStatus) {
 		}
 		archive := node.Report.Archive
 		l.addFinding(checkArchiveLagging, 1, "%s: %v behind, with %d of %d ranges incomplete: %s", node.Report.Name,
-			getArchiveLag(node).Round(time.Second), archive.IncompleteRangeCount, archive.RangeCount, cmp.Or(archive.Error, "it is being written"))
+			getArchiveLag(node).Round(time.Second), archive.IncompleteRangeCount, archive.RangeCount,
+			cmp.Or(archive.Error, "it is being written"))
 	}
 	if count := status.RangeCount - status.Archive.RangeCount; count > 0 {
 		l.addFinding(checkArchiveLagging, 1, "%d ranges have no serving leader that reports", count)

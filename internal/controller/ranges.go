@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/wakeup"
@@ -28,7 +29,9 @@ func (t *term) runRangePlanner() {
 		startedAt, now := time.Now(), t.clock.GetMonotonic()
 		nodes, topology := t.nodes.listNodes(), t.getTopology()
 		t.settlement.observeCluster(nodes, topology, now)
-		t.archive.observeCluster(nodes, topology, now)
+		if t.confirmed.Load().config.GetClusterVersion() >= clusterversion.Third {
+			t.archive.observeCluster(nodes, topology, now)
+		}
 		for _, change := range t.ranges.PlanChanges(topology, t.clock.GetMonotonic(), len(findGaps(topology.Ranges)) == 0) {
 			t.startTask(func() {
 				t.runRangeChange(change)

@@ -421,8 +421,7 @@ func (x *ArchiveBase) GetPieces() []*ArchivePiece {
 
 // ArchivePiece describes consecutive records of a base.
 type ArchivePiece struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	FirstRecordKey []byte                 `protobuf:"bytes,1,opt,name=first_record_key,json=firstRecordKey,proto3" json:"first_record_key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// Before compression.
 	Size          int64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -457,13 +456,6 @@ func (x *ArchivePiece) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ArchivePiece.ProtoReflect.Descriptor instead.
 func (*ArchivePiece) Descriptor() ([]byte, []int) {
 	return file_archive_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ArchivePiece) GetFirstRecordKey() []byte {
-	if x != nil {
-		return x.FirstRecordKey
-	}
-	return nil
 }
 
 func (x *ArchivePiece) GetSize() int64 {
@@ -760,9 +752,8 @@ const file_archive_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\x04R\bprogress\x12#\n" +
 	"\rmachine_state\x18\x04 \x01(\fR\fmachineState\x12+\n" +
 	"\x04time\x18\x05 \x01(\v2\x17.rangestore.ArchiveTimeR\x04time\x120\n" +
-	"\x06pieces\x18\x06 \x03(\v2\x18.rangestore.ArchivePieceR\x06pieces\"L\n" +
-	"\fArchivePiece\x12(\n" +
-	"\x10first_record_key\x18\x01 \x01(\fR\x0efirstRecordKey\x12\x12\n" +
+	"\x06pieces\x18\x06 \x03(\v2\x18.rangestore.ArchivePieceR\x06pieces\"\"\n" +
+	"\fArchivePiece\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\"\x97\x01\n" +
 	"\rArchiveCursor\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.rangestore.ArchivePositionR\bposition\x12\x14\n" +

@@ -173,11 +173,6 @@ func (m *ArchivePiece) CloneVT() *ArchivePiece {
 	}
 	r := new(ArchivePiece)
 	r.Size = m.Size
-	if rhs := m.FirstRecordKey; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.FirstRecordKey = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -458,9 +453,6 @@ func (this *ArchivePiece) EqualVT(that *ArchivePiece) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
-		return false
-	}
-	if string(this.FirstRecordKey) != string(that.FirstRecordKey) {
 		return false
 	}
 	if this.Size != that.Size {
@@ -964,13 +956,6 @@ func (m *ArchivePiece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.FirstRecordKey) > 0 {
-		i -= len(m.FirstRecordKey)
-		copy(dAtA[i:], m.FirstRecordKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstRecordKey)))
-		i--
-		dAtA[i] = 0xa
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -1327,10 +1312,6 @@ func (m *ArchivePiece) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.FirstRecordKey)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.Size != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
 	}
@@ -2380,40 +2361,6 @@ func (m *ArchivePiece) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ArchivePiece: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstRecordKey", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FirstRecordKey = append(m.FirstRecordKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.FirstRecordKey == nil {
-				m.FirstRecordKey = []byte{}
-			}
-			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Size", wireType)

@@ -68,7 +68,8 @@ func (r *replica) applyCheckpoint(entry *raftpb.Entry) error {
 
 func makeCursor(descriptor *pb.RangeDescriptor, history *pb.History, progress, index uint64) *pb.ArchiveCursor {
 	return &pb.ArchiveCursor{Index: index, Generation: descriptor.Generation, EndKey: descriptor.EndKey,
-		Position: &pb.ArchivePosition{RangeId: descriptor.RangeId, Epoch: history.GetEpoch(), EraId: getCurrentEraID(history), Progress: progress}}
+		Position: &pb.ArchivePosition{RangeId: descriptor.RangeId, Epoch: history.GetEpoch(),
+			EraId: getCurrentEraID(history), Progress: progress}}
 }
 
 func getCurrentEraID(history *pb.History) uint64 {

@@ -72,7 +72,8 @@ func (r *replica) getArchiveState() *ArchiveState {
 
 // ReadSegment returns the first segment of the applied entries after start up to lastIndex, and its end. The steps are appended to
 // buffer, are not compressed, and exceed maxSize only if there is one. It does not take the replica's mutex.
-func (s *Store) ReadSegment(start *pb.ArchiveCursor, lastIndex uint64, maxSize int, buffer []byte) (*pb.ArchiveSegment, *pb.ArchiveCursor, error) {
+func (s *Store) ReadSegment(start *pb.ArchiveCursor, lastIndex uint64, maxSize int, buffer []byte,
+) (*pb.ArchiveSegment, *pb.ArchiveCursor, error) {
 	if err := s.beginUse(); err != nil {
 		return nil, nil, err
 	}
@@ -86,7 +87,8 @@ func (s *Store) ReadSegment(start *pb.ArchiveCursor, lastIndex uint64, maxSize i
 		cursor.Index = max(cursor.Index, current.archive.checkpointIndex)
 	}
 	builder := segmentBuilder{cursor: cursor, maxSize: maxSize, segment: &pb.ArchiveSegment{End: cursor.Position, Steps: buffer,
-		StartProgress: start.Position.Progress, PreviousEraId: start.Position.EraId, StartKey: current.descriptor.StartKey, EndKey: start.EndKey}}
+		StartProgress: start.Position.Progress, PreviousEraId: start.Position.EraId,
+		StartKey: current.descriptor.StartKey, EndKey: start.EndKey}}
 	if cursor.Index >= lastIndex {
 		return builder.segment, cursor, nil
 	}

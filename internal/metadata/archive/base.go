@@ -6,13 +6,14 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const (
 	firstBaseWorkerCount = 4
+	// maxPieceRecordsSize ends a piece that compresses very well.
+	maxPieceRecordsSize = 16 << 20
 	// The bytes of records per second and store, for ranges that are not restorable and for the others.
 	firstBaseRate = 128 << 20
 	renewalRate   = 32 << 20
@@ -41,7 +42,9 @@ func (w *Writer) makeRenewalJob() *job {
 	}, func(left, right *trackedRange) bool { return left.renewedAt.Before(right.renewedAt) })
 }
 
-func (w *Writer) makeBaseJob(workerCount int, limit rate.Limit, isDue func(*trackedRange) bool, isBefore func(_, _ *trackedRange) bool) *job {
+func (w *Writer) makeBaseJob(workerCount int, limit rate.Limit, isDue func(*trackedRange) bool,
+	isBefore func(left, right *trackedRange) bool,
+) *job {
 	limiter := rate.NewLimiter(limit, w.limits.segmentSize)
 	return &job{
 		workerCount: workerCount,
@@ -84,16 +87,29 @@ func (w *Writer) writeBase(r *trackedRange, limiter *rate.Limiter) (base *pb.Arc
 	// Of two bases of one position, that with the higher writer ID supersedes the other.
 	now, startTime := w.Cluster.GetTime(), w.getTime()
 	writerID := uint64(now.GetUptimeUs() + now.GetElapsedUs())
+	var piece []byte
+	flushPiece := func(base *pb.ArchiveBase) error {
+		data := piece
+		piece, size = piece[:0], size+int64(len(data))
+		return w.writeBlob(r.ctx, MakeBaseName(base, writerID).MakePieceName(len(base.Pieces)-1), data)
+	}
 	base, err = w.Store.ExportSnapshot(r.id, func(base *pb.ArchiveBase, records []byte) error {
-		piece, name := w.codec.CompressFields(records), MakeBaseName(base, writerID).MakePieceName(len(base.Pieces))
-		firstKey := (&packed.Decoder{Data: records}).ReadField()
-		base.Pieces = append(base.Pieces, &pb.ArchivePiece{FirstRecordKey: bytes.Clone(firstKey), Size: int64(len(records))})
-		size += int64(len(piece))
-		if err := w.writeBlob(r.ctx, name, piece); err != nil {
-			return err
+		frame := w.codec.CompressFields(records)
+		if len(piece) > 0 && (len(piece)+len(frame) > w.limits.segmentSize || base.Pieces[len(base.Pieces)-1].Size >= maxPieceRecordsSize) {
+			if err := flushPiece(base); err != nil {
+				return err
+			}
 		}
+		if len(piece) == 0 {
+			base.Pieces = append(base.Pieces, &pb.ArchivePiece{})
+		}
+		piece = append(piece, frame...)
+		base.Pieces[len(base.Pieces)-1].Size += int64(len(records))
 		return limiter.WaitN(r.ctx, min(len(records), limiter.Burst()))
 	})
+	if err == nil && len(piece) > 0 {
+		err = flushPiece(base)
+	}
 	if err != nil {
 		return nil, 0, err
 	}

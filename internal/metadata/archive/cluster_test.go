@@ -90,7 +90,8 @@ func runCluster(t *testing.T, version clusterversion.Version, test func(*testClu
 		plan := &pb.BootstrapPlan{ClusterId: 1}
 		for index, span := range []keys.Span{keys.SpaceSystem.GetSpan(), keys.SpaceObject.GetSpan()} {
 			plan.Ranges = append(plan.Ranges,
-				&pb.RangeDescriptor{RangeId: uint64(index + 1), Generation: 1, StartKey: span.Start, EndKey: span.End, Replicas: voters[:3]})
+				&pb.RangeDescriptor{RangeId: uint64(index + 1), Generation: 1, StartKey: span.Start, EndKey: span.End,
+					Replicas: voters[:3]})
 		}
 		for _, n := range c.nodes {
 			require.NoError(t, n.store.Load().BootstrapRanges(plan))
@@ -173,7 +174,8 @@ func (c *testCluster) startNode(n *testNode) {
 		OnFatal: func(err error) { c.Errorf("the store failed: %v", err) }})
 	require.NoError(c, err)
 	n.store.Store(store)
-	n.writer = newWriter(Options{Store: store, Blobs: &c.blobs, Cluster: c, Requests: requests, Logger: slog.New(slog.NewTextHandler(c, nil))},
+	n.writer = newWriter(Options{Store: store, Blobs: &c.blobs, Cluster: c, Requests: requests,
+		Logger: slog.New(slog.NewTextHandler(c, nil))},
 		limits{segmentSize: 4 << 10, tailWindowSize: 32 << 10, minRenewalSize: 16 << 10, minRenewalInterval: 10 * time.Second})
 	var ctx context.Context
 	ctx, n.cancel = context.WithCancel(c.Context())
@@ -235,7 +237,8 @@ func (c *testCluster) startCommand(key keys.RangeKey, command []byte) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			if err == nil {
-				c.acknowledgments[string(key)] = append(c.acknowledgments[string(key)], acknowledgment{c.getUptime(), getCommandCount(string(result))})
+				c.acknowledgments[string(key)] = append(c.acknowledgments[string(key)],
+					acknowledgment{c.getUptime(), getCommandCount(string(result))})
 			}
 		})
 	}
@@ -245,7 +248,8 @@ func (c *testCluster) writeCommand(key keys.RangeKey, command []byte) {
 	c.waitForLeader(key)
 	count := c.getAcknowledgedCount(string(key), c.getUptime())
 	c.startCommand(key, command)
-	require.Eventually(c, func() bool { return c.getAcknowledgedCount(string(key), c.getUptime()) > count }, time.Minute, 10*time.Millisecond)
+	require.Eventually(c, func() bool { return c.getAcknowledgedCount(string(key), c.getUptime()) > count },
+		time.Minute, 10*time.Millisecond)
 }
 
 func makeCommand(random *rand.Rand) []byte {

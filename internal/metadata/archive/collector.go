@@ -102,7 +102,10 @@ func (c *collector) readSummaries(ctx context.Context, blobs catalog, isNeeded f
 	var reads errgroup.Group
 	reads.SetLimit(collectorConcurrency)
 	for name, summary := range c.summaries {
-		if blob, isFound := blobs.findBlob(name, isReadable); isFound && !summary.isRead && isNeeded(name) {
+		if summary.isRead || !isNeeded(name) {
+			continue
+		}
+		if blob, isFound := blobs.findBlob(name, isReadable); isFound {
 			reads.Go(func() error { return c.readSummary(ctx, name, blob, summary) })
 		}
 	}
@@ -155,8 +158,10 @@ func (summary *blobSummary) decodeBlob(name Name, data []byte) error {
 	return nil
 }
 
-// ReadMessage decodes a manifest, a log or a tail into message.
-func ReadMessage(ctx context.Context, blobs archivestore.Reader, blob archivestore.Blob, message interface{ UnmarshalVT([]byte) error }) error {
+// readMessage decodes a manifest, a log or a tail into message.
+func readMessage(ctx context.Context, blobs archivestore.Reader, blob archivestore.Blob,
+	message interface{ UnmarshalVT([]byte) error },
+) error {
 	data, err := blobs.ReadBlob(ctx, blob)
 	if err != nil {
 		return err

@@ -28,7 +28,8 @@ func makeTestBase(span string, position Position, writerID uint64, eras ...*pb.E
 }
 
 func makeTestLog(span string, previousEraID, startProgress uint64, end Position) testBlob {
-	segment := &pb.ArchiveSegment{End: &pb.ArchivePosition{RangeId: end.RangeID, Epoch: end.Epoch, EraId: end.EraID, Progress: end.Progress},
+	segment := &pb.ArchiveSegment{
+		End:           &pb.ArchivePosition{RangeId: end.RangeID, Epoch: end.Epoch, EraId: end.EraID, Progress: end.Progress},
 		PreviousEraId: previousEraID, StartProgress: startProgress, StartKey: []byte(span[:1]), EndKey: []byte(span[1:])}
 	return testBlob{name: MakeLogName(segment), message: segment}
 }
@@ -52,13 +53,15 @@ func TestCollectorDeletesOnlySupersededBlobs(t *testing.T) {
 	}
 	first, eraStart := makeBase("az", 1, 10), makeTestLog("az", 1, 20, Position{1, 0, 3, 20})
 	for name, test := range map[string]struct{ kept, deleted []testBlob }{
-		"later base":      {[]testBlob{makeBase("az", 1, 20), makeLog(15, 25)}, []testBlob{first, makeLog(10, 20)}},
-		"degraded base":   {[]testBlob{first, makeLog(10, 20), makeBase("az", 1, 20).markDegraded()}, nil},
-		"repeated base":   {[]testBlob{makeTestBase("az", first.name.Position, 2)}, []testBlob{first}},
-		"only left side":  {[]testBlob{first, makeLog(10, 20), makeBase("am", 1, 30)}, []testBlob{makeTestLog("am", 1, 20, Position{1, 0, 1, 30})}},
-		"both sides":      {[]testBlob{makeBase("am", 1, 30), makeBase("mz", 2, 20)}, []testBlob{first, makeLog(10, 20)}},
-		"partly rebuilt":  {[]testBlob{first, makeLog(10, 20), makeTestBase("am", Position{3, 1, 1, 5}, 1)}, nil},
-		"wholly rebuilt":  {[]testBlob{makeTestBase("az", Position{3, 1, 1, 5}, 1)}, []testBlob{first, makeLog(10, 20), makeBase("mz", 2, 20)}},
+		"later base":    {[]testBlob{makeBase("az", 1, 20), makeLog(15, 25)}, []testBlob{first, makeLog(10, 20)}},
+		"degraded base": {[]testBlob{first, makeLog(10, 20), makeBase("az", 1, 20).markDegraded()}, nil},
+		"repeated base": {[]testBlob{makeTestBase("az", first.name.Position, 2)}, []testBlob{first}},
+		"only left side": {[]testBlob{first, makeLog(10, 20), makeBase("am", 1, 30)},
+			[]testBlob{makeTestLog("am", 1, 20, Position{1, 0, 1, 30})}},
+		"both sides":     {[]testBlob{makeBase("am", 1, 30), makeBase("mz", 2, 20)}, []testBlob{first, makeLog(10, 20)}},
+		"partly rebuilt": {[]testBlob{first, makeLog(10, 20), makeTestBase("am", Position{3, 1, 1, 5}, 1)}, nil},
+		"wholly rebuilt": {[]testBlob{makeTestBase("az", Position{3, 1, 1, 5}, 1)},
+			[]testBlob{first, makeLog(10, 20), makeBase("mz", 2, 20)}},
 		"continued era":   {[]testBlob{makeLaterBase(20)}, []testBlob{first, makeLog(10, 20), eraStart}},
 		"rolled back":     {[]testBlob{makeLaterBase(15), makeLog(10, 20), makeBase("az", 1, 18), eraStart}, nil},
 		"newer branch":    {[]testBlob{makeBase("az", 1, 100), makeLaterBase(15), eraStart}, nil},
@@ -66,7 +69,8 @@ func TestCollectorDeletesOnlySupersededBlobs(t *testing.T) {
 		"degraded log":    {[]testBlob{makeLog(10, 30).markDegraded(), makeLog(10, 20), makeLog(20, 30).convertToTail()}, nil},
 		"tail in logs":    {[]testBlob{first, makeLog(10, 20), makeLog(20, 30)}, []testBlob{makeLog(5, 25).convertToTail()}},
 		"tail across gap": {[]testBlob{first, makeLog(10, 19), makeLog(20, 30), makeLog(5, 25).convertToTail()}, nil},
-		"tail with era":   {[]testBlob{first, makeLog(10, 20), makeTestLog("az", 3, 20, Position{1, 0, 3, 30}), eraStart.convertToTail()}, nil},
+		"tail with era": {[]testBlob{first, makeLog(10, 20), makeTestLog("az", 3, 20, Position{1, 0, 3, 30}),
+			eraStart.convertToTail()}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			store, written := &archivetest.Store{}, slices.Concat(test.kept, test.deleted)
@@ -101,7 +105,8 @@ func TestMergeOfOverlappingLogsHasEachStepOnce(t *testing.T) {
 	for start := range uint64(mergeCount) {
 		log := makeTestLog("az", 1, start, Position{1, 0, 1, start + 2})
 		expected = append(expected, []byte{byte(start + 1)})
-		log.message.(*pb.ArchiveSegment).Steps = c.codec.CompressFields(packed.AppendField(packed.AppendField(nil, expected[start]), expected[start+1]))
+		fields := packed.AppendField(packed.AppendField(nil, expected[start]), expected[start+1])
+		log.message.(*pb.ArchiveSegment).Steps = c.codec.CompressFields(fields)
 		require.NoError(t, c.writeMessage(t.Context(), log.name, log.message))
 	}
 	for range 3 {

@@ -83,7 +83,7 @@ func (n Name) containsLog(other Name) bool {
 
 func (c *coverage) isCoveredByOtherLog(name Name) bool {
 	return slices.ContainsFunc(c.logs[name.getChainID()], func(log Name) bool {
-		return log != name && log.containsLog(name) && (!name.containsLog(log) || log.String() > name.String())
+		return log.containsLog(name) && log != name && (!name.containsLog(log) || log.String() > name.String())
 	})
 }
 

@@ -14,7 +14,7 @@
 // # Blobs
 //
 //   - Base: a pb.ArchiveBase, the manifest of a snapshot. It is complete if all of its pieces exist.
-//   - Piece: Zstandard of sorted record keys and values, each with a varint length.
+//   - Piece: Zstandard frames of sorted record keys and values, each with a varint length.
 //   - Log: one pb.ArchiveSegment. An era begins only at the start of a segment, and a split is always its last step.
 //   - Tail: a pb.ArchiveTail, with the newest segments of all ranges that one store leads.
 //
@@ -23,6 +23,15 @@
 // end. Segments may overlap, and several blobs may have one name. The names of logs state all of this, so a plan reads only
 // the manifests, the tails and the logs that end in a split. A range without a base depends on a base of an ancestor, which
 // need not be the newest one of that ancestor. Nothing connects two epochs.
+//
+// # Writing
+//
+// Every second, a store writes the new steps of the ranges that it leads as one tail. A range copies its steps to a log after 10 s
+// to 5 minutes, at 2 MiB, after a split and before a move, and then replicates a pb.ArchiveCheckpoint. Every replica keeps the Raft
+// log from there, up to 128 MiB or 200,000 entries, so that any next leader can continue. A range writes a base if it has none, if
+// its Raft log has a gap or a blob is lost, a minute after a split, and when its logs are as large as its base.
+//
+// The leader of the system range deletes superseded blobs and merges small logs. Every store audits its own ranges in a listing.
 //
 // # Invariants
 //

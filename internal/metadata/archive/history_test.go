@@ -42,7 +42,8 @@ func (h *seededHistory) runCommands(duration time.Duration) {
 	}
 	restored := h.verifyLag(h.maxLag)
 	for _, key := range listTestKeys() {
-		require.GreaterOrEqual(h, restored.getCommandCount(key), h.restoredCounts[string(key)], "the archive has lost commands of key %v", key)
+		require.GreaterOrEqual(h, restored.getCommandCount(key), h.restoredCounts[string(key)],
+			"the archive has lost commands of key %v", key)
 		h.restoredCounts[string(key)] = restored.getCommandCount(key)
 	}
 }

@@ -11,12 +11,11 @@ import (
 )
 
 const (
-	// The leader of the system range lists the archive every collectionInterval, and the other stores every auditInterval. Either
-	// spends at most about 1/listingPauseFactor of its time on listings.
+	// The leader of the system range lists the archive every collectionInterval, and the other stores every auditInterval.
 	collectionInterval = 10 * time.Second
 	auditInterval      = 5 * time.Minute
-	listingPauseFactor = 20
-	maxListingPause    = 10 * time.Minute
+	// pausePerBlob keeps the passes over a large archive below a tenth of a core.
+	pausePerBlob       = 300 * time.Microsecond
 	maintenanceTimeout = 10 * time.Minute
 )
 
@@ -43,9 +42,7 @@ func (w *Writer) runMaintenance(ctx context.Context) {
 		passContext, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 		listedAt = time.Now()
 		listing, err := w.Blobs.ListBlobs(passContext)
-		if err == nil && len(listing.Failures) == 0 {
-			pause = min(listingPauseFactor*time.Since(listedAt), maxListingPause)
-		}
+		pause = time.Duration(len(listing.Blobs)) * pausePerBlob
 		blobs := newCatalog(listing)
 		if err == nil && listing.IsComplete {
 			w.auditRanges(audited, blobs)

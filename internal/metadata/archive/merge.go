@@ -54,7 +54,7 @@ func (c *collector) mergeLogs(ctx context.Context, blobs catalog, inputs []Name)
 	for _, name := range inputs {
 		blob, _ := blobs.findBlob(name, isReadable)
 		segment := &pb.ArchiveSegment{}
-		if err := ReadMessage(ctx, c.Blobs, blob, segment); err != nil {
+		if err := readMessage(ctx, c.Blobs, blob, segment); err != nil {
 			return err
 		}
 		steps, err := c.codec.DecodeSteps(segment)

@@ -48,7 +48,8 @@ func (n *Name) listFields() []*uint64 {
 	case KindBase, KindPiece:
 		return []*uint64{&n.RangeID, &n.Epoch, &n.PreviousEraID, &n.EraID, &n.Progress, &n.WriterID, &n.Index}
 	case KindLog:
-		return []*uint64{&n.RangeID, &n.Epoch, &n.PreviousEraID, &n.EraID, &n.StartProgress, &n.Progress, &n.RightRangeID, &n.WallUs, &n.UptimeUs}
+		return []*uint64{&n.RangeID, &n.Epoch, &n.PreviousEraID, &n.EraID, &n.StartProgress, &n.Progress,
+			&n.RightRangeID, &n.WallUs, &n.UptimeUs}
 	case KindTail:
 		return []*uint64{&n.WriterID, &n.Index}
 	default:

@@ -115,7 +115,8 @@ func (t *tailRound) addSteps(ctx context.Context, r *trackedRange, buffer *[]byt
 				return err
 			}
 		}
-		t.tail.Segments, t.advances, t.size = append(t.tail.Segments, encoded.segment), append(t.advances, tailAdvance{r, encoded}), t.size+size
+		t.tail.Segments, t.advances = append(t.tail.Segments, encoded.segment), append(t.advances, tailAdvance{r, encoded})
+		t.size += size
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ type Options struct {
 
 // limits shape the archive. Sizes are in bytes. Tests lower them.
 type limits struct {
-	// segmentSize bounds the uncompressed steps of a segment, and a tail. A range writes a log at half of it.
+	// segmentSize bounds the uncompressed steps of a segment, a tail and a piece. A range writes a log at half of it.
 	segmentSize int
 	// tailWindowSize is how much a store writes to tails until a range must have copied its steps to a log.
 	tailWindowSize int64
@@ -94,7 +94,8 @@ type job struct {
 
 // NewWriter returns a Writer that does nothing until Run.
 func NewWriter(options Options) *Writer {
-	return newWriter(options, limits{segmentSize: 4 << 20, tailWindowSize: 64 << 20, minRenewalSize: 64 << 10, minRenewalInterval: time.Minute})
+	return newWriter(options,
+		limits{segmentSize: 4 << 20, tailWindowSize: 64 << 20, minRenewalSize: 64 << 10, minRenewalInterval: time.Minute})
 }
 
 func newWriter(options Options, limits limits) *Writer {
