@@ -26,6 +26,8 @@ const (
 	// waitingTimeout bounds the time in which no further range begins to serve, and resumptionTimeout that after a rebuild.
 	waitingTimeout    = 15 * time.Second
 	resumptionTimeout = 90 * time.Second
+	// archiveTimeout is short, because a large cluster takes as long to write its archive as to read it.
+	archiveTimeout = 15 * time.Second
 	// maxFailedRoundCount bounds the consecutive rounds that rebuild nothing.
 	maxFailedRoundCount = 5
 )
@@ -64,11 +66,29 @@ func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Rec
 	r := &recovery{Client: c, RecoverOptions: options}
 	err := r.surveyCluster(ctx)
 	if err == nil {
-		answering := slices.DeleteFunc(slices.Clone(r.nodes), func(node foundNode) bool { return node.err != nil })
+		answering := slices.DeleteFunc(slices.Clone(r.nodes), foundNode.isAbsent)
 		err = c.runUnderLease(ctx, answering.listAddresses(), func() { r.reportProgress("Waiting for another `rangestore recover` to end.") },
 			r.runRounds)
 	}
-	return r.makeReport(ctx), err
+	report := r.makeReport(ctx)
+	if err == nil && (len(report.Ranges) > 0 || report.HeldRangeCount > 0) {
+		report.IsArchivePending = !r.waitForArchive(ctx)
+	}
+	return report, err
+}
+
+// waitForArchive reports whether the rebuilt ranges got their first base in time. Until then a second disaster loses their new writes.
+func (r *recovery) waitForArchive(ctx context.Context) bool {
+	r.reportProgress("The cluster serves. Waiting up to %s for the archive of the rebuilt ranges.", archiveTimeout)
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	for ; ctx.Err() == nil; _ = clock.WaitForDuration(ctx, surveyInterval) {
+		if status, err := r.getStatus(ctx); err == nil && status.Archive != nil &&
+			status.Archive.IncompleteRangeCount+status.Archive.UnreportedRangeCount == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *recovery) reportProgress(format string, arguments ...any) {
@@ -141,20 +161,25 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 		if !reflect.DeepEqual(current, lost) || servingCount > maxServingCount {
 			lost, changedAt, maxServingCount = current, time.Now(), max(maxServingCount, servingCount)
 		}
-		if servingCount == len(r.spans) && r.isServing(ctx) {
+		if previousCause := r.reconciliation.GetPendingCause(); servingCount == len(r.spans) && r.isServing(ctx) {
 			return nil, nil
+		} else if r.reconciliation.GetPendingCause() != previousCause {
+			changedAt = time.Now()
 		}
 		timeout := waitingTimeout
 		switch {
 		case len(lost) > 0 && !r.nodes.hasStorageData():
 			r.reportProgress("Waiting for the storage nodes to contact the metadata nodes.")
 			timeout = discoveryTimeout
-		case countSpans(r.spans, spanRefusing) > 0 || len(lost) > 0 && r.tier.absentCount > 0:
-			r.reportProgress("Waiting %s for ranges that may resume by themselves.", refusalDelay)
+		case countSpans(r.spans, spanRefusing) > 0 || len(lost) > 0 && slices.ContainsFunc(r.nodes, foundNode.isAbsent):
+			r.reportProgress("Waiting %s for nodes and ranges that may be restarting.", refusalDelay)
 			timeout = refusalDelay
 		case len(lost) > 0:
 			timeout = lossDelay
-		case len(r.rebuilt) > 0:
+		case r.reconciliation.GetPendingCause() != "":
+			r.reportProgress("Reconciling: %s", r.reconciliation.PendingCause)
+			timeout = resumptionTimeout
+		case len(r.rebuilt) > 0 && r.nodes.hasStorageMajority():
 			r.reportProgress("Waiting for the cluster to serve.")
 			timeout = resumptionTimeout
 		default:
@@ -179,7 +204,9 @@ func (r *recovery) getStatus(ctx context.Context) (*Status, error) {
 func (r *recovery) isServing(ctx context.Context) bool {
 	status, err := r.getStatus(ctx)
 	if err == nil && status.ClusterVersion >= clusterversion.Third {
-		if r.reconciliation, err = r.ReconcileRanges(ctx); err == nil {
+		var reconciliation *pb.Reconciliation
+		if reconciliation, err = r.ReconcileRanges(ctx); err == nil {
+			r.reconciliation = reconciliation
 			status, err = r.getStatus(ctx)
 		}
 	}

@@ -107,6 +107,12 @@ func (c *Client) discoverCluster(ctx context.Context) (nodeSet, error) {
 	}
 }
 
+func (n foundNode) isAbsent() bool { return n.err != nil }
+
+func (s nodeSet) hasStorageMajority() bool {
+	return len(s.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true)) > len(s.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, false))
+}
+
 func (n foundNode) hasCluster() bool { return n.ClusterId != 0 }
 
 func (s nodeSet) hasStorageData() bool {

@@ -20,6 +20,8 @@ type Recovery struct {
 	Findings []string `json:"findings"`
 	// HeldRangeCount counts the ranges that delete no version until `rangestore range resume-deletions`.
 	HeldRangeCount uint64 `json:"held_range_count"`
+	// IsArchivePending is set if the new writes of some rebuilt ranges are not archived yet.
+	IsArchivePending bool `json:"archive_pending"`
 	// AbsentNodes are the addresses of the nodes that did not answer.
 	AbsentNodes []string `json:"absent_nodes"`
 }

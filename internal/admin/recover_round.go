@@ -67,7 +67,7 @@ func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
 func (r *recovery) listFenceHolders() ([]string, error) {
 	answering, absent := r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, false)
 	switch {
-	case len(absent) > 0 && len(answering) <= len(absent) && (!r.AcceptsLoss || len(answering) == 0):
+	case len(absent) > 0 && !r.nodes.hasStorageMajority() && (!r.AcceptsLoss || len(answering) == 0):
 		return nil, fmt.Errorf("a majority of the storage nodes is required, and %d of %d do not answer: %s\n%s",
 			len(absent), len(answering)+len(absent), absent, remedyIncompleteArchive)
 	case !r.nodes.hasStorageData():
@@ -76,7 +76,7 @@ func (r *recovery) listFenceHolders() ([]string, error) {
 	case !slices.ContainsFunc(answering, func(node foundNode) bool { return len(node.StorageNodes) > 0 }):
 		return nil, fmt.Errorf("there is no archive on %s: a cluster keeps one only after `rangestore upgrade finalize`. "+
 			"Start the metadata nodes with their original data directories", answering)
-	case len(answering) <= len(absent):
+	case !r.nodes.hasStorageMajority():
 		return answering.listAddresses(), nil
 	default:
 		return r.nodes.listStorageAddresses(), nil
