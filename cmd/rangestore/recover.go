@@ -51,6 +51,9 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 func printLosses(ranges []admin.RecoveredRange) {
 	byContent, defects := map[string][]admin.RecoveredRange{}, []string{}
 	for _, recovered := range ranges {
+		if recovered.Buckets == nil {
+			recovered.Buckets = []string{"(objects of unknown buckets)"}
+		}
 		contents := map[string][]string{"system": {"(buckets, keys, settings)"}, "volume": {"(volumes)"}, "object": recovered.Buckets}
 		for _, content := range contents[recovered.Space] {
 			byContent[content] = append(byContent[content], recovered)

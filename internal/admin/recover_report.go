@@ -32,7 +32,7 @@ type RecoveredRange struct {
 	EndKey   string `json:"end_key"`
 	// Space is "system", "volume" or "object".
 	Space string `json:"space"`
-	// Buckets are those that the range overlaps.
+	// Buckets are those that the range overlaps, or nil if the system range does not serve.
 	Buckets []string `json:"buckets"`
 	// Source is "archive", "replica", or "none" for a range that was rebuilt empty.
 	Source string `json:"source"`
@@ -100,8 +100,7 @@ func (r *recovery) makeReport(ctx context.Context) Recovery {
 	}
 	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
 	defer cancel()
-	// Without a system range the keys have only bucket IDs.
-	buckets, _ := listBuckets(ctx, r.Metadata)
+	buckets, listingErr := listBuckets(ctx, r.Metadata)
 	// Of a range that was rebuilt twice, the first plan states the loss.
 	slices.SortStableFunc(r.rebuilt, func(left, right rebuiltRange) int { return bytes.Compare(left.plan.StartKey, right.plan.StartKey) })
 	for _, rebuilt := range slices.CompactFunc(r.rebuilt, func(left, right rebuiltRange) bool {
@@ -111,6 +110,9 @@ func (r *recovery) makeReport(ctx context.Context) Recovery {
 		entry := RecoveredRange{StartKey: start.String(), EndKey: keys.RangeKey(plan.EndKey).String(), Space: spaceNames[start.GetSpace()],
 			Buckets: listBucketNames(&pb.RangeDescriptor{StartKey: start, EndKey: plan.EndKey}, buckets), Source: "archive",
 			CompleteUntil: getArchiveTime(plan), LostEntryCount: plan.LostEntryCount, AcceptedDefects: plan.Defects}
+		if listingErr != nil {
+			entry.Buckets = nil
+		}
 		if plan.Source == nil {
 			entry.Source = "none"
 		} else if plan.Source.Address != "" {
