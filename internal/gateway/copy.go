@@ -35,7 +35,8 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 	}
 	// An outcome of format 1 names no source version.
 	sourceVersionID := cmp.Or(outcome.SourceVersionId, source.VersionID)
-	return CopyObjectResult{VersionResult: request.CustomerKey.unmaskVersion(describeNewVersion(outcome)), SourceVersionID: sourceVersionID}, nil
+	return CopyObjectResult{VersionResult: request.CustomerKey.unmaskVersion(describeNewVersion(outcome)),
+		SourceVersionID: sourceVersionID}, nil
 }
 
 // describeRequest returns text that is part of stored fingerprints, and so must never change.

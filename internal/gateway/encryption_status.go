@@ -15,7 +15,9 @@ func HasPlainBytes(part *pb.Part) bool {
 
 // isContentEncrypted reports whether no part of a version has plain bytes. knownParts are some of them; for a PutObject,
 // whose partCount is 0, they must have its part unless that is empty.
-func (g *Gateway) isContentEncrypted(ctx context.Context, key keys.RangeKey, id uploadID, partCount uint32, knownParts []*pb.Part) (bool, error) {
+func (g *Gateway) isContentEncrypted(
+	ctx context.Context, key keys.RangeKey, id uploadID, partCount uint32, knownParts []*pb.Part,
+) (bool, error) {
 	if slices.ContainsFunc(knownParts, HasPlainBytes) {
 		return false, nil
 	} else if len(knownParts) >= int(partCount) || id.hasFlag(uploadIsEncrypted) {

@@ -62,12 +62,14 @@ func FuzzUploadID(f *testing.F) {
 
 func TestSummarizePartsBuildsRunsAndNamesBadInput(t *testing.T) {
 	etag := strings.Repeat("ab", 16)
-	complete, err := summarizeParts([]CompletedPart{{Number: 1, ETag: etag}, {Number: 2, ETag: `"` + etag + `"`, Checksum: []byte{1}}, {Number: 10_000, ETag: strings.ToUpper(etag)}}, nil)
+	complete, err := summarizeParts([]CompletedPart{{Number: 1, ETag: etag}, {Number: 2, ETag: `"` + etag + `"`, Checksum: []byte{1}},
+		{Number: 10_000, ETag: strings.ToUpper(etag)}}, nil)
 	require.NoError(t, err)
 	require.Equal(t, []*pb.PartRun{{First: 1, Count: 2}, {First: 10_000, Count: 1}}, complete.Parts)
 	require.Equal(t, []*pb.PartRun{{First: 2, Count: 1}}, complete.ChecksumParts)
 
-	resent, err := summarizeParts([]CompletedPart{{Number: 1, ETag: strings.Repeat("00", 16)}, {Number: 1, ETag: etag}, {Number: 2, ETag: etag}, {Number: 10_000, ETag: etag}}, nil)
+	resent, err := summarizeParts([]CompletedPart{{Number: 1, ETag: strings.Repeat("00", 16)}, {Number: 1, ETag: etag},
+		{Number: 2, ETag: etag}, {Number: 10_000, ETag: etag}}, nil)
 	require.NoError(t, err)
 	require.Equal(t, complete.Parts, resent.Parts)
 	require.Equal(t, complete.EtagDigest, resent.EtagDigest)

@@ -59,7 +59,8 @@ func TestDownloadOutlastsTheCopiesOfReencodedChunks(t *testing.T) {
 func TestReencodingNeedsNoCustomerKey(t *testing.T) {
 	c, g := newFakeCluster(t)
 	content, name := generateBytes(200<<10), VersionName{ObjectName: testName}
-	_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: Caller{CustomerKey: testCustomerKey}, ObjectName: testName, Body: makeBody(content)})
+	_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: Caller{CustomerKey: testCustomerKey}, ObjectName: testName,
+		Body: makeBody(content)})
 	require.NoError(t, err)
 	head, err := g.HeadObject(t.Context(), &GetObjectRequest{VersionName: name, IgnoresEncryption: true})
 	require.NoError(t, err)

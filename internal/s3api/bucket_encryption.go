@@ -68,7 +68,8 @@ func (c *call) setBucketEncryption(encryption *pb.BucketEncryption) error {
 		return c.server.gateway.PutBucketEncryption(c.Context, c.getCaller(), c.bucket, encryption)
 	}
 	if encryption.IsBucketKeyEnabled || encryption.GetBlocksCustomerKeys() {
-		return object.NewError(object.NotImplemented, "BucketKeyEnabled and BlockedEncryptionTypes need cluster version %d.", clusterversion.Third)
+		return object.NewError(object.NotImplemented, "BucketKeyEnabled and BlockedEncryptionTypes need cluster version %d.",
+			clusterversion.Third)
 	}
 	_, err := c.getBucket() // It already has this configuration.
 	return err

@@ -55,7 +55,8 @@ var (
 		supported: []string{"CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256"}, undefinedCode: object.InvalidRequest,
 		unsupported: []string{"SHA512", "MD5", "XXHASH64", "XXHASH3", "XXHASH128"},
 	}
-	encryptionModes = enumeration{supported: []string{encryptionAlgorithm}, unsupported: []string{"aws:fsx", "aws:backup", "aws:kms", "aws:kms:dsse"}}
+	encryptionModes = enumeration{supported: []string{encryptionAlgorithm},
+		unsupported: []string{"aws:fsx", "aws:backup", "aws:kms", "aws:kms:dsse"}}
 	ownershipModes  = enumeration{supported: []string{"BucketOwnerEnforced", "BucketOwnerPreferred"}, unsupported: []string{"ObjectWriter"}}
 	transitionSizes = enumeration{supported: []string{defaultTransitionSize, transitionSizeByClass}}
 )

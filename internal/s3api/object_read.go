@@ -134,7 +134,8 @@ func (c *call) getObjectAttributes() error {
 	if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(supported, name) }) {
 		return object.NewError(object.InvalidArgument, "x-amz-object-attributes must list some of %s.", strings.Join(supported, ", "))
 	}
-	result, err := c.server.gateway.HeadObject(c.Context, &gateway.GetObjectRequest{VersionName: c.getVersionName(), CustomerKey: c.customerKey})
+	result, err := c.server.gateway.HeadObject(c.Context,
+		&gateway.GetObjectRequest{VersionName: c.getVersionName(), CustomerKey: c.customerKey})
 	if err != nil {
 		return c.describeReadError(result, err)
 	}

@@ -99,7 +99,8 @@ func (c *call) parseCopySource() (gateway.CopySource, error) {
 	// A retry gets its outcome even if the grant has since ended with the source's bucket.
 	refusal := c.authorizeAction(auth.Read, name.Bucket, name.Key)
 	key, err := c.parseCustomerKey(sourceKeyPrefix)
-	return gateway.CopySource{VersionName: name, Conditions: c.parseReadConditions("x-amz-copy-source-"), CustomerKey: key, Refusal: refusal}, err
+	return gateway.CopySource{VersionName: name, Conditions: c.parseReadConditions("x-amz-copy-source-"), CustomerKey: key,
+		Refusal: refusal}, err
 }
 
 func parseSourceName(text string) (gateway.VersionName, error) {

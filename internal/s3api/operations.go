@@ -40,7 +40,8 @@ func listObjectOperations() []*operation {
 	// `mc --preserve` sends this header with a read, for which S3 ignores it.
 	readHeaders := append(listCustomerKeyHeaders(customerKeyPrefix), "x-amz-tagging-directive")
 	customerKey := listCustomerKeyHeaders(customerKeyPrefix)
-	encryption := slices.Concat(customerKey, []string{encryptionHeader, kmsKeyHeader, kmsContextHeader, encryptionHeader + "-bucket-key-enabled"})
+	encryption := slices.Concat(customerKey, []string{encryptionHeader, kmsKeyHeader, kmsContextHeader,
+		encryptionHeader + "-bucket-key-enabled"})
 	bypass := []string{"x-amz-bypass-governance-retention"}
 	attributes := append([]string{
 		"x-amz-tagging", "x-amz-object-lock-mode", "x-amz-object-lock-retain-until-date", "x-amz-object-lock-legal-hold",
@@ -55,7 +56,8 @@ func listObjectOperations() []*operation {
 			name: "UploadPartCopy", route: "PUT /bucket/key?uploadId", isCopy: true, action: auth.Write, handle: (*call).copyPart,
 			parameters: []string{"partNumber"}, headers: slices.Concat(source, encryption, []string{"x-amz-copy-source-range"}),
 		},
-		{name: "UploadPart", route: "PUT /bucket/key?uploadId", action: auth.Write, handle: (*call).uploadPart, parameters: []string{"partNumber"}, headers: encryption},
+		{name: "UploadPart", route: "PUT /bucket/key?uploadId", action: auth.Write, handle: (*call).uploadPart,
+			parameters: []string{"partNumber"}, headers: encryption},
 		{name: "PutObjectRetention", route: "PUT /bucket/key?retention", action: auth.SetRetention, handle: (*call).putRetention, setsRetention: true, parameters: version, headers: bypass, isAudited: true},
 		{name: "PutObjectLegalHold", route: "PUT /bucket/key?legal-hold", action: auth.SetLegalHold, handle: (*call).putLegalHold, parameters: version, isAudited: true},
 		{name: "PutObjectTagging", route: "PUT /bucket/key?tagging", action: auth.Tag, handle: (*call).putObjectTags, parameters: version},
@@ -64,9 +66,11 @@ func listObjectOperations() []*operation {
 		{name: "PutObject", route: "PUT /bucket/key", action: auth.Write, handle: (*call).putObject, setsRetention: true, headers: attributes},
 
 		{name: "CreateMultipartUpload", route: "POST /bucket/key?uploads", action: auth.Write, handle: (*call).createUpload, setsRetention: true, headers: attributes},
-		{name: "CompleteMultipartUpload", route: "POST /bucket/key?uploadId", action: auth.Write, handle: (*call).completeUpload, setsRetention: true, headers: append([]string{"x-amz-mp-object-size"}, encryption...)},
+		{name: "CompleteMultipartUpload", route: "POST /bucket/key?uploadId", action: auth.Write, handle: (*call).completeUpload,
+			setsRetention: true, headers: append([]string{"x-amz-mp-object-size"}, encryption...)},
 
-		{name: "ListParts", route: "GET /bucket/key?uploadId", action: auth.Write, handle: (*call).listParts, parameters: []string{"max-parts", "part-number-marker", "encoding-type"}, headers: customerKey},
+		{name: "ListParts", route: "GET /bucket/key?uploadId", action: auth.Write, handle: (*call).listParts,
+			parameters: []string{"max-parts", "part-number-marker", "encoding-type"}, headers: customerKey},
 		{name: "GetObjectRetention", route: "GET /bucket/key?retention", action: auth.Read, handle: (*call).getRetention, parameters: version},
 		{name: "GetObjectLegalHold", route: "GET /bucket/key?legal-hold", action: auth.Read, handle: (*call).getLegalHold, parameters: version},
 		{name: "GetObjectTagging", route: "GET /bucket/key?tagging", action: auth.Read, handle: (*call).getObjectTags, parameters: version},
@@ -107,12 +111,14 @@ func listBucketOperations() []*operation {
 		{name: "PutObjectLockConfiguration", route: "PUT /bucket?object-lock", action: auth.WriteBucketConfig, handle: (*call).putLockConfiguration, headers: []string{"x-amz-bucket-object-lock-token"}, isAudited: true},
 		{name: "PutBucketLifecycleConfiguration", route: "PUT /bucket?lifecycle", action: auth.WriteBucketConfig, handle: (*call).putLifecycle, headers: []string{transitionSizeHeader}, isAudited: true},
 		{name: "PutBucketTagging", route: "PUT /bucket?tagging", action: auth.WriteBucketConfig, handle: (*call).putBucketTags},
-		{name: "PutBucketEncryption", route: "PUT /bucket?encryption", action: auth.WriteBucketConfig, handle: (*call).putBucketEncryption, isAudited: true},
+		{name: "PutBucketEncryption", route: "PUT /bucket?encryption", action: auth.WriteBucketConfig, handle: (*call).putBucketEncryption,
+			isAudited: true},
 		{name: "PutBucketAcl", route: "PUT /bucket?acl", action: auth.WriteBucketConfig, handle: (*call).putBucketACL},
 		{name: "CreateBucket", route: "PUT /bucket", action: anyGrant, handle: (*call).createBucket, headers: []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}, isAudited: true},
 
 		{name: "DeleteBucketLifecycle", route: "DELETE /bucket?lifecycle", action: auth.WriteBucketConfig, handle: (*call).deleteLifecycle, isAudited: true},
-		{name: "DeleteBucketEncryption", route: "DELETE /bucket?encryption", action: auth.WriteBucketConfig, handle: (*call).deleteBucketEncryption, isAudited: true},
+		{name: "DeleteBucketEncryption", route: "DELETE /bucket?encryption", action: auth.WriteBucketConfig,
+			handle: (*call).deleteBucketEncryption, isAudited: true},
 		{name: "DeleteBucketTagging", route: "DELETE /bucket?tagging", action: auth.WriteBucketConfig, handle: (*call).deleteBucketTags},
 		{name: "DeleteBucket", route: "DELETE /bucket", action: auth.DeleteBucket, handle: (*call).deleteBucket, isAudited: true},
 	}

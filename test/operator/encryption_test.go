@@ -27,11 +27,13 @@ import (
 // writeOnEveryPath stores content by PutObject, CopyObject, UploadPart and UploadPartCopy, under keys that begin with key.
 func writeOnEveryPath(t *testing.T, client *s3.Client, key string, content []byte, copyOptions ...func(*s3.Options)) {
 	ctx, source := t.Context(), new(bucket+"/"+key)
-	_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(bucket), Key: &key, Body: bytes.NewReader(content), ChecksumAlgorithm: "SHA256"})
+	_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(bucket), Key: &key, Body: bytes.NewReader(content),
+		ChecksumAlgorithm: "SHA256"})
 	require.NoError(t, err)
 	_, err = client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: new(bucket), Key: new(key + "-copy"), CopySource: source}, copyOptions...)
 	require.NoError(t, err)
-	upload, err := client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: new(key + "-parts"), ChecksumAlgorithm: "SHA256"})
+	upload, err := client.CreateMultipartUpload(ctx,
+		&s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: new(key + "-parts"), ChecksumAlgorithm: "SHA256"})
 	require.NoError(t, err)
 	first, err := client.UploadPart(ctx, &s3.UploadPartInput{Bucket: new(bucket), Key: upload.Key, UploadId: upload.UploadId,
 		PartNumber: new(int32(1)), Body: bytes.NewReader(content), ChecksumAlgorithm: "SHA256"})
@@ -39,8 +41,10 @@ func writeOnEveryPath(t *testing.T, client *s3.Client, key string, content []byt
 	second, err := client.UploadPartCopy(ctx, &s3.UploadPartCopyInput{Bucket: new(bucket), Key: upload.Key, UploadId: upload.UploadId,
 		PartNumber: new(int32(2)), CopySource: source}, copyOptions...)
 	require.NoError(t, err)
-	parts := []types.CompletedPart{{PartNumber: new(int32(1)), ETag: first.ETag}, {PartNumber: new(int32(2)), ETag: second.CopyPartResult.ETag}}
-	_, err = client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: new(bucket), Key: upload.Key, UploadId: upload.UploadId,
+	parts := []types.CompletedPart{{PartNumber: new(int32(1)), ETag: first.ETag},
+		{PartNumber: new(int32(2)), ETag: second.CopyPartResult.ETag}}
+	_, err = client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: new(bucket), Key: upload.Key,
+		UploadId:        upload.UploadId,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts}})
 	require.NoError(t, err)
 }
@@ -79,11 +83,13 @@ func TestDisksHoldNoContentNameOrSecret(t *testing.T) {
 	}
 	require.NoError(t, batchedWrites.Wait())
 	verification := runJSON[admin.Verification](t, cluster, "verify", bucket)
-	require.Equal(t, [3]uint64{218, 109, 0}, [3]uint64{verification.VersionCount, verification.CustomerKeyCount, verification.UnencryptedCount})
+	require.Equal(t, [3]uint64{218, 109, 0}, [3]uint64{verification.VersionCount, verification.CustomerKeyCount,
+		verification.UnencryptedCount})
 
 	// A graceful stop writes the footers and the marks.
 	cluster.Stop()
-	storageNodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *devcluster.Node) bool { return !strings.HasPrefix(node.Name, "storage") })
+	storageNodes := slices.DeleteFunc(slices.Clone(cluster.Nodes),
+		func(node *devcluster.Node) bool { return !strings.HasPrefix(node.Name, "storage") })
 	require.NotEmpty(t, findFilesWithText(t, storageNodes, "RSMEMBER"))
 	require.NotEmpty(t, findFilesWithText(t, cluster.Nodes, name))
 	require.Empty(t, findFilesWithText(t, storageNodes, name, bucket))

@@ -22,12 +22,14 @@ var firstKey, secondKey = generateBytes(1, 32), generateBytes(2, 32)
 // useCustomerKey returns a fixture for the same bucket whose requests all supply key.
 func (f *fixture) useCustomerKey(key []byte) *fixture {
 	keyed := *f
-	keyed.writer, keyed.reader = s3.New(f.writer.Options(), devtest.WithCustomerKey(key)), s3.New(f.reader.Options(), devtest.WithCustomerKey(key))
+	keyed.writer, keyed.reader = s3.New(f.writer.Options(), devtest.WithCustomerKey(key)),
+		s3.New(f.reader.Options(), devtest.WithCustomerKey(key))
 	return &keyed
 }
 
 func (f *fixture) putWithCRC32(key string, content []byte) *s3.PutObjectOutput {
-	output, err := f.writer.PutObject(f.ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: &key, Body: bytes.NewReader(content), ChecksumAlgorithm: "CRC32"})
+	output, err := f.writer.PutObject(f.ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: &key, Body: bytes.NewReader(content),
+		ChecksumAlgorithm: "CRC32"})
 	require.NoError(f, err)
 	return output
 }
@@ -87,7 +89,8 @@ func TestBucketEncryptionConfiguration(t *testing.T) {
 	f.requireSuccess(putRule(blocking))
 	requireRule(blocking)
 	f.expectError(403, "AccessDenied")(keyed.writer.PutObject(f.ctx, f.makePut("key", "content")))
-	f.expectError(403, "AccessDenied")(keyed.writer.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("key")}))
+	f.expectError(403, "AccessDenied")(keyed.writer.CreateMultipartUpload(f.ctx,
+		&s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("key")}))
 	keyed.requireContent("existing", nil, "content")
 	f.putObject("key", "content")
 
@@ -111,7 +114,8 @@ func TestCustomerKeyIsRequiredForEveryRead(t *testing.T) {
 		require.Equal(t, expected, []*string{get.ETag, get.ChecksumCRC32, get.SSECustomerAlgorithm, get.SSECustomerKeyMD5})
 		require.Empty(t, put.ServerSideEncryption+head.ServerSideEncryption+get.ServerSideEncryption)
 		if size > 0 {
-			keyed.requireBytes(&s3.GetObjectInput{Bucket: f.bucket, Key: &key, Range: new(fmt.Sprintf("bytes=%d-%d", size/3, size-2))}, content[size/3:size-1])
+			keyed.requireBytes(&s3.GetObjectInput{Bucket: f.bucket, Key: &key, Range: new(fmt.Sprintf("bytes=%d-%d", size/3, size-2))},
+				content[size/3:size-1])
 		}
 
 		for _, client := range []*s3.Client{f.reader, f.useCustomerKey(secondKey).reader} {
@@ -190,7 +194,8 @@ func TestMultipartUploadChecksTheCustomerKey(t *testing.T) {
 	requireRefusal(uploadPart(keyed, f.openUpload("plain")))
 	requireRefusal(keyed.writer.CompleteMultipartUpload(f.ctx, f.openUpload("plain", content)))
 
-	upload := keyed.uploadParts(&s3.CreateMultipartUploadInput{Key: new("key"), ChecksumAlgorithm: "CRC32", ChecksumType: "FULL_OBJECT"}, content)
+	upload := keyed.uploadParts(&s3.CreateMultipartUploadInput{Key: new("key"), ChecksumAlgorithm: "CRC32",
+		ChecksumType: "FULL_OBJECT"}, content)
 	for _, refused := range []*fixture{f, other} {
 		requireRefusal(uploadPart(refused, upload))
 		requireRefusal(refused.writer.CompleteMultipartUpload(f.ctx, upload))
@@ -220,14 +225,16 @@ func TestCopyChangesTheCustomerKey(t *testing.T) {
 	input := &s3.CopyObjectInput{Bucket: f.bucket, Key: new("key"), CopySource: new(*f.bucket + "/key")}
 
 	upload := second.uploadParts(&s3.CreateMultipartUploadInput{Key: new("parts"), ChecksumAlgorithm: "CRC32"})
-	partInput := &s3.UploadPartCopyInput{Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: input.CopySource}
+	partInput := &s3.UploadPartCopyInput{Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		CopySource: input.CopySource}
 	requireRefusal(second.writer.UploadPartCopy(f.ctx, partInput))
 	requireRefusal(first.writer.UploadPartCopy(f.ctx, partInput, devtest.WithSourceKey(firstKey)))
 	requireRefusal(f.writer.UploadPartCopy(f.ctx, partInput, devtest.WithSourceKey(firstKey)))
 	part, err := second.writer.UploadPartCopy(f.ctx, partInput, devtest.WithSourceKey(firstKey))
 	require.NoError(t, err)
 	require.Equal(t, put.ChecksumCRC32, part.CopyPartResult.ChecksumCRC32)
-	upload.MultipartUpload.Parts = []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.CopyPartResult.ETag, ChecksumCRC32: put.ChecksumCRC32}}
+	upload.MultipartUpload.Parts = []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.CopyPartResult.ETag,
+		ChecksumCRC32: put.ChecksumCRC32}}
 	second.completeUpload(upload)
 	second.requireBytes(f.makeGet("parts", nil), content)
 
