@@ -131,6 +131,33 @@ func TestRemedyForFullStorageDisks(t *testing.T) {
 	o.requireService("old")
 }
 
+// Bytes are reclaimed only after their deletion is archived, in a volume that must open on the full disks.
+func TestDeletionFreesSpaceWhenAllStorageDisksRefuseWrites(t *testing.T) {
+	const objectSize, availableSize = 16 << 20, 4 << 20
+	options := devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3}
+	options.ChangeSettings = func(settings *pb.Settings) { settings.ReclaimDelayUs = time.Second.Microseconds() }
+	cluster := devtest.Start(t, options)
+	client := cluster.NewS3Client(0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
+	createBucket(t, client)
+	body := bytes.NewReader(make([]byte, objectSize))
+	large, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("large"), Body: body})
+	require.NoError(t, err)
+	for _, name := range storageNames[:3] {
+		node := cluster.GetNode(name)
+		moveToSmallFileSystem(t, node, "256m")
+		node.Kill()
+		fillFileSystem(t, filepath.Join(node.DataDirectory, "filler"), availableSize)
+	}
+	startNodes(t, cluster, storageNames[:3]...)
+	waitUntil(t, "writes are refused", func() bool {
+		return strings.Contains(fmt.Sprint(putObject(t.Context(), client, "refused", "content")), "InsufficientStorage")
+	})
+
+	_, err = client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("large"), VersionId: large.VersionId})
+	require.NoError(t, err)
+	waitUntil(t, "writes are accepted again", func() bool { return putObject(t.Context(), client, "accepted", "content") == nil })
+}
+
 func TestFullStorageDiskReportsDamageAndDeletionFreesSpace(t *testing.T) {
 	options := devtest.Options{Directory: t.TempDir(), MetadataNodeCount: 1, StorageNodeCount: 3}
 	options.ChangeSettings = func(settings *pb.Settings) {

@@ -378,8 +378,7 @@ func TestUnwitnessedRollbackReusesNoIDAndErasesNoByte(t *testing.T) {
 	r.network.blockedMethod.Store(uint32(witness.SubmitClaims.ID))
 	r.stopMachines(r.storageMachines...)
 	images := r.copyDisks(r.metadataMachines...)
-	var lastCopiedID uint64
-	require.NoError(t, r.admin.Metadata.ScanVolumes(t.Context(), 0, func(volume *pb.Volume) { lastCopiedID = volume.Id }))
+	copied := r.listObjectVolumes(0)
 	r.startMachines(r.storageMachines...)
 	forgotten := r.putVersion()
 	shardCount, volumeIDs := r.countShards()
@@ -392,8 +391,7 @@ func TestUnwitnessedRollbackReusesNoIDAndErasesNoByte(t *testing.T) {
 	r.startMachines(r.listMachines()...)
 
 	require.NotEqual(t, forgotten.VersionID, r.putVersion().VersionID)
-	var added []*pb.Volume
-	require.NoError(t, r.admin.Metadata.ScanVolumes(t.Context(), lastCopiedID+1, func(volume *pb.Volume) { added = append(added, volume) }))
+	added := r.listObjectVolumes(copied[len(copied)-1].Id + 1)
 	require.GreaterOrEqual(t, added[0].Id, lastForgottenID)
 	require.Empty(t, added[0].Members, "the first new record is a tombstone, above which the planner allocates")
 	r.network.blockedMethod.Store(0)
@@ -419,6 +417,15 @@ func TestUnwitnessedVersionInARecordedVolumeIsNotSwept(t *testing.T) {
 	r.waitUntilSwept(volumeIDs)
 	laterShardCount, _ := r.countShards()
 	require.Equal(t, shardCount, laterShardCount)
+}
+
+func (r *rollback) listObjectVolumes(firstVolumeID uint64) (volumes []*pb.Volume) {
+	require.NoError(r, r.admin.Metadata.ScanVolumes(r.Context(), firstVolumeID, func(volume *pb.Volume) {
+		if !object.IsArchiveVolume(volume.Id) {
+			volumes = append(volumes, volume)
+		}
+	}))
+	return volumes
 }
 
 func (r *rollback) waitUntilSwept(volumeIDs []uint64) {
@@ -450,8 +457,8 @@ func (r *rollback) countShards() (shardCount uint64, volumeIDs []uint64) {
 		page, err := rpc.ListMembers.Call(r.Context(), r.admin.Transport, node.Report.Address, request)
 		require.NoError(r, err)
 		for _, member := range page.Members {
-			if shardCount += member.ShardCount; member.ShardCount > 0 {
-				volumeIDs = append(volumeIDs, member.VolumeId)
+			if member.ShardCount > 0 && !object.IsArchiveVolume(member.VolumeId) {
+				shardCount, volumeIDs = shardCount+member.ShardCount, append(volumeIDs, member.VolumeId)
 			}
 		}
 	}
