@@ -35,6 +35,10 @@
 //     join, nodes are drained, activated, decommissioned, replaced, restarted and moved, and settings change. Faults: Once
 //     status is healthy: a whole rack, as many erased disks as the code and the replicas allow, and the controller. Also
 //     asserts: Every version and lock is readable, and writes succeed, during each failure.
+//   - TestRecoveryOfAllRanges. Load in the long run: 32 clients send every kind of request to their own keys throughout; the
+//     other workloads pause only for the 10 s before each failure. Faults: 5 times, every metadata disk and one storage disk are
+//     erased during splits, and `recover` runs. Also asserts: `verify` finds no damage; the reported lag is under 10 s (long run).
+//   - TestRecoveryOfSomeRanges. The same, but 3 of 6 metadata disks are erased during splits and a decommission.
 //   - TestSlowNodes. Load in the long run: 2 writers update one key. Faults: The controller's node and a storage node delay all
 //     that they send by 150 ms. Also asserts: Both are named by status; the metadata node loses its leaderships, and regains
 //     some afterwards.
@@ -83,6 +87,8 @@
 //     state that it had during the request.
 //   - CheckLocks. Promise: P5. Property: A locked version exists for its whole duration on the client's monotonic clock; its
 //     retention never weakens.
+//   - CheckRecovery. Promise: P1 to P5 across `recover`. Property: Each key follows a sequential model, except for one lost
+//     suffix that is reported, younger than 10 s, and not in a range with a quorum; no ID is reused; deletions are held.
 //
 // # Seeded bugs
 //
@@ -97,4 +103,6 @@
 //   - Queries ignore the part log. Scenario: TestLongUploads. Required report: An acknowledged version is missing.
 //   - No retention check. Scenario: TestLocks. Required report: A locked version was deleted.
 //   - Locks expire by the wall clock alone. Scenario: TestLocks. Required report: A locked version was deleted.
+//   - No deletion hold after a recovery. Scenario: TestRecoveryOfAllRanges. Required report: A version was deleted before
+//     deletions were resumed.
 package fault

@@ -140,14 +140,27 @@ func (s *scenario) startLoad() {
 	s.waitForWrites()
 }
 
-func (s *scenario) startWorkloads() {
-	ctx, cancel := context.WithCancel(s.Context())
-	for _, current := range s.workloads {
-		s.load.Go(func() { current.Run(ctx) })
+func (s *scenario) startWorkloads() { s.startSelectedWorkloads(s.workloads) }
+
+func (s *scenario) startSelectedWorkloads(workloads []workload.Workload) {
+	var tasks []func(context.Context)
+	for _, current := range workloads {
+		tasks = append(tasks, current.Run)
 	}
-	s.stopLoad = func() {
+	s.stopLoad = s.startTasks(tasks...)
+}
+
+// startTasks runs tasks concurrently until the test ends or stopTasks is called, which waits for them.
+func (s *scenario) startTasks(tasks ...func(context.Context)) (stopTasks func()) {
+	ctx, cancel := context.WithCancel(s.Context())
+	var group sync.WaitGroup
+	for _, task := range tasks {
+		group.Go(func() { task(ctx) })
+	}
+	s.load.Go(group.Wait)
+	return func() {
 		cancel()
-		s.load.Wait()
+		group.Wait()
 	}
 }
 
@@ -202,6 +215,7 @@ func (s *scenario) checkHistories() {
 		current.GetClient().Close()
 	}
 	s.stopLoad()
+	s.load.Wait()
 	assert.NoError(s, s.cluster.CheckProcesses())
 	s.cluster.Close()
 	isAborted := s.Failed()

@@ -58,6 +58,11 @@ func listSeededBugs() []seededBug {
 		original:    " && now.uptime >= details.RetentionEndUptimeUs",
 		replacement: "",
 		scenario:    "TestLocks", expected: checker.LockedDeletion,
+	}, {
+		name: "no deletion hold after a recovery", path: "internal/objectstate/recovery.go",
+		original:    "!t.state.Recovery.GetHoldsDeletions() ||",
+		replacement: "true ||",
+		scenario:    "TestRecoveryOfAllRanges", expected: checker.HeldDeletion,
 	}}
 }
 

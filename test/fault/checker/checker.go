@@ -37,6 +37,9 @@ const (
 	StaleEntry         Rule = "P4: page has a stale or unknown entry"
 	LockedDeletion     Rule = "P5: locked version was deleted"
 	WeakenedLock       Rule = "P5: lock was weakened"
+	ExcessLoss         Rule = "recovery: lost mutation is unreported or older than the archive's lag"
+	ReusedID           Rule = "recovery: version or upload ID was issued twice"
+	HeldDeletion       Rule = "recovery: version was deleted before deletions were resumed"
 )
 
 // Violation is evidence that a history breaks a rule.
@@ -90,6 +93,7 @@ func CheckResponses(operations []*history.Operation) (violations Violations) {
 			violations.addViolation(NoResponse, "%v", operation)
 		case response.IsCorrupt:
 			violations.addViolation(WrongContent, "%v", operation)
+		case operation.MayBeHeld && response.Code == "AccessDenied":
 		case !response.IsSuccess() && !slices.Contains(listPermittedCodes(&operation.Request), response.Code):
 			violations.addViolation(UnexpectedResponse, "%v", operation)
 		}

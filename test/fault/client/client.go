@@ -49,16 +49,17 @@ type Options struct {
 
 // Client records its operations in one history. It is safe for concurrent use.
 type Client struct {
-	options      Options
-	history      *history.History
-	transport    *slowTransport
-	endpoints    []*endpoint
-	ctx          context.Context
-	cancel       context.CancelCauseFunc
-	clockOffset  atomic.Int64
-	skewMutex    sync.Mutex
-	skewCount    int
-	successCount atomic.Int64
+	options          Options
+	history          *history.History
+	transport        *slowTransport
+	endpoints        []*endpoint
+	ctx              context.Context
+	cancel           context.CancelCauseFunc
+	clockOffset      atomic.Int64
+	skewMutex        sync.Mutex
+	skewCount        int
+	successCount     atomic.Int64
+	areDeletionsHeld atomic.Bool
 }
 
 type endpoint struct {
@@ -108,6 +109,9 @@ func (c *Client) GetServerTime() time.Time {
 	return c.history.GetWallTime(c.history.GetTime()).Add(time.Duration(c.clockOffset.Load()))
 }
 
+// SetDeletionsHeld sets history.Operation.MayBeHeld for later deletions of versions.
+func (c *Client) SetDeletionsHeld(areHeld bool) { c.areDeletionsHeld.Store(areHeld) }
+
 // Send performs and records a request. affinity selects the first endpoint to
 // try and the header that carries the token.
 func (c *Client) Send(affinity int, request history.Request) *history.Operation {
@@ -116,6 +120,7 @@ func (c *Client) Send(affinity int, request history.Request) *history.Operation 
 		operation.Error = c.GetError().Error()
 		return operation
 	}
+	operation.MayBeHeld = request.Kind.IsDelete() && request.VersionID != "" && c.areDeletionsHeld.Load()
 	call := newCall(operation, affinity)
 	if request.Kind == history.PutObject || request.Kind == history.UploadPart {
 		call.body = selectRange(request.Content.Generate(), &request)

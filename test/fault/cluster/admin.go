@@ -59,7 +59,11 @@ func (s *Status) GetStoredBytes(node *Node) (total int64) {
 
 // RunCommand runs a rangestore admin command on the cluster until it exits or ctx ends, and returns its standard output.
 func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	return c.runCommandWithTimeout(ctx, commandTimeout, arguments...)
+}
+
+func (c *Cluster) runCommandWithTimeout(ctx context.Context, timeout time.Duration, arguments ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, c.options.Binary, slices.Concat(arguments, c.joinFlags)...)
 	var stderr bytes.Buffer

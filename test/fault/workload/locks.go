@@ -78,13 +78,6 @@ func (l *Locks) getLockedWrites() []*history.Operation {
 	return slices.Clip(l.lockedWrites)
 }
 
-// newLock returns a retention that lasts for duration on the cluster's wall clock.
-func (l *Locks) newLock(mode string, duration time.Duration) *history.Lock {
-	protectedUntil := l.client.GetHistory().GetTime() + duration
-	return &history.Lock{Mode: mode, ProtectedUntil: protectedUntil,
-		RetainUntil: l.client.GetServerTime().Add(duration + time.Second).Truncate(time.Second)}
-}
-
 // CreateLockedVersions creates one version of each variant with a 7-year lock.
 func (l *Locks) CreateLockedVersions() (err error) {
 	for variant := range lockVariantCount {

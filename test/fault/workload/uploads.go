@@ -73,9 +73,9 @@ func (u *Uploads) Run(ctx context.Context) {
 		if semaphore <- struct{}{}; ctx.Err() != nil {
 			return
 		}
-		u.startedCount.Add(1)
+		w := u.newWorker(int(u.startedCount.Add(1)) - 1)
 		group.Go(func() {
-			u.runUpload(u.newWorker(index))
+			u.runUpload(w)
 			<-semaphore
 		})
 	}

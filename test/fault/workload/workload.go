@@ -80,6 +80,13 @@ func (b *base) newContent(size int) history.Content {
 	return history.Content{ID: b.lastContentID.Add(1), Size: size}
 }
 
+// newLock returns a retention that lasts for duration on the cluster's wall clock.
+func (b *base) newLock(mode string, duration time.Duration) *history.Lock {
+	protectedUntil := b.client.GetHistory().GetTime() + duration
+	return &history.Lock{Mode: mode, ProtectedUntil: protectedUntil,
+		RetainUntil: b.client.GetServerTime().Add(duration + time.Second).Truncate(time.Second)}
+}
+
 // worker is a sequential client with its own random stream.
 type worker struct {
 	*base
