@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// rebuildsPerNode is the number of ranges that one node builds at a time.
-	rebuildsPerNode         = 4
 	rebuildProgressInterval = 2 * time.Second
 	maxListedDefectCount    = 10
 	remedyIncompleteArchive = "Start any absent nodes with all their disks, and repeat the command. If that does not help, add " +
@@ -132,8 +130,8 @@ func makeRefusal(summary string, details []string, remedy string) error {
 	return refusalError{fmt.Errorf("%s\n%s", strings.Join(append([]string{summary}, details...), "\n  "), remedy)}
 }
 
-// placeRange returns the request for plan and the node that executes it, which gets a replica and so sends one copy less.
-func (r *recovery) placeRange(round *rebuild.Round, plan *pb.RangePlan, firstIndex int) (request *pb.RebuildRequest, address string) {
+// placeRange returns the request for plan. The node of a surviving source gets a replica, and so sends one copy less.
+func (r *recovery) placeRange(round *rebuild.Round, plan *pb.RangePlan, firstIndex int) *pb.RebuildRequest {
 	identities := make([]*pb.StoreIdentity, len(round.Stores))
 	for index, store := range round.Stores {
 		if identities[index] = store.Identity; store.Identity.Address == plan.Source.GetAddress() {
@@ -144,39 +142,36 @@ func (r *recovery) placeRange(round *rebuild.Round, plan *pb.RangePlan, firstInd
 	for _, chosen := range metadata.ChooseStores(identities, firstIndex) {
 		targets = append(targets, round.Stores[slices.Index(identities, chosen)])
 	}
-	return round.MakeRebuildRequest(plan, targets), targets[0].Identity.Address
+	return round.MakeRebuildRequest(plan, targets)
 }
 
 // rebuildRanges builds the system range last, so that no controller works on a partial tier.
 func (r *recovery) rebuildRanges(ctx context.Context, round *rebuild.Round, plans []*pb.RangePlan) (err error) {
 	// The rotation of placeRange then spreads the bytes evenly.
 	slices.SortStableFunc(plans, func(left, right *pb.RangePlan) int { return cmp.Compare(right.Size, left.Size) })
-	permits, results := map[string]chan struct{}{}, make(chan rebuiltRange)
-	for _, store := range round.Stores {
-		permits[store.Identity.Address] = make(chan struct{}, rebuildsPerNode)
-	}
-	rebuildRange := func(index int) {
-		request, address := r.placeRange(round, plans[index], index)
-		permits[address] <- struct{}{}
-		response, err := rebuild.RebuildRange.Call(ctx, r.Transport, address, request)
-		<-permits[address]
-		results <- rebuiltRange{plans[index], response, err}
-	}
+	var requests, systemRequests []*pb.RebuildRequest
 	var totalSize, finishedSize int64
-	systemIndex, startedCount := slices.IndexFunc(plans, isSystemPlan), 0
 	for index, plan := range plans {
-		if totalSize += plan.Size; index != systemIndex {
-			startedCount++
-			go rebuildRange(index)
+		if totalSize += plan.Size; isSystemPlan(plan) {
+			systemRequests = append(systemRequests, r.placeRange(round, plan, index))
+		} else {
+			requests = append(requests, r.placeRange(round, plan, index))
 		}
 	}
+	results := make(chan rebuiltRange)
+	rebuildRange := func(address string, request *pb.RebuildRequest) error {
+		response, err := rebuild.RebuildRange.Call(ctx, r.Transport, address, request)
+		results <- rebuiltRange{request.Plan, response, err}
+		return err
+	}
+	startRebuilds(round.Stores, requests, rebuildRange)
 	r.reportProgress("Rebuilding %d ranges (%s) on %d metadata nodes.", len(plans), humanize.IBytes(uint64(totalSize)), len(round.Stores))
 	for finishedCount, reportedAt := 0, time.Now(); finishedCount < len(plans); finishedCount++ {
-		if finishedCount == startedCount {
+		if finishedCount == len(requests) {
 			if err != nil {
 				break
 			}
-			go rebuildRange(systemIndex)
+			startRebuilds(round.Stores, systemRequests, rebuildRange)
 		}
 		result := <-results
 		if result.err != nil {
