@@ -53,6 +53,9 @@ led to a pause of 300 µs per listed blob, and to pieces of 4 MiB compressed ins
 
 - The audit followed splits through logs only. A right side is restorable as soon as the split is in a tail, so 5 of 10 seeded histories with
   storage faults raised a false alarm. It now skips a range between a split and its next base.
+- Of 120 further histories, two failed, neither with lost data. The audit did not accept a base from an era between the checkpoint's and the current
+  one (4 of 24 repetitions of that seed); it now waits until the checkpoint is in the current era. And two bases of one progress in different eras
+  both stayed, because a history omits eras without steps; the logs that begin those eras now order them. Afterwards 160 histories passed.
 - The entry that starts a range's logs was repeated every round until applied. With a commit latency above 100 ms, a repetition would move the hold
   past the adopted cursor, and cause the next gap. Found by reading; apply now ignores a repetition.
 - The controller counted lag from before `upgrade finalize`, and warned at once.
@@ -62,9 +65,9 @@ led to a pause of 300 µs per listed blob, and to pieces of 4 MiB compressed ins
 
 ## Left
 
+- A seed fixes the events and faults of a test history, and time is virtual, but IDs and the order of goroutines vary.
 - A leader states that an idle range is current if its peers' stores answer heartbeats; it sends no term probe. Just after a pause, a deposed leader
   can state too late a time. That affects the reported time only, and only if its successor has archived nothing.
 - Two histories that differ in one uncommitted entry of a restored majority have the same position, as they do for the witnesses.
-- The blobs of an abandoned branch stay until the range has overtaken it and begun four more eras. Of two bases with the same progress in different
-  eras, both stay until the range has a base with a higher progress.
+- The blobs of an abandoned branch stay until the range has overtaken it and begun four more eras.
 - A lost blob is noticed by the next audit, up to 5 minutes later. Every audit lists the whole archive; a listing by name prefix would bound its memory.

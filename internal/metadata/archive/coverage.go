@@ -23,6 +23,8 @@ type coveringBase struct {
 	claim *pb.Claim
 	// maxEndKey is that of this base and all earlier ones.
 	maxEndKey []byte
+	// earlierEraIDs has the eras that logs show to have ended at the progress of the base. Its history omits those without a step.
+	earlierEraIDs []uint64
 }
 
 func newCoverage(bases []coveringBase, logs map[chainID][]Name) *coverage {
@@ -31,8 +33,19 @@ func newCoverage(bases []coveringBase, logs map[chainID][]Name) *coverage {
 	for index := range bases {
 		maxEndKey = slices.MaxFunc([][]byte{maxEndKey, bases[index].claim.EndKey}, bytes.Compare)
 		bases[index].maxEndKey = maxEndKey
+		bases[index].earlierEraIDs = listEarlierEras(bases[index].name.Position, logs[bases[index].name.getChainID()])
 	}
 	return &coverage{bases, logs}
+}
+
+func listEarlierEras(position Position, logs []Name) []uint64 {
+	for _, log := range logs {
+		if log.EraID == position.EraID && log.PreviousEraID != log.EraID && log.StartProgress == position.Progress {
+			position.EraID = log.PreviousEraID
+			return append(listEarlierEras(position, logs), position.EraID)
+		}
+	}
+	return nil
 }
 
 // isEraStart reports whether the era of a base or a log has no step up to its position.
@@ -47,6 +60,8 @@ func (b *coveringBase) supersedesBlob(name Name) bool {
 		return b.name.Epoch > name.Epoch
 	case b.name.EraID == name.EraID && b.name.Progress == name.Progress:
 		return name.Kind == KindLog || b.name.WriterID > name.WriterID
+	case b.name.Progress == name.Progress && slices.Contains(b.earlierEraIDs, name.EraID):
+		return true
 	case name.isEraStart():
 		// A history keeps only the last of the eras that began at one progress.
 		return name.Progress < b.name.Progress && (name.Progress < eras[0].StartProgress ||

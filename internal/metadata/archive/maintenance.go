@@ -21,9 +21,8 @@ const (
 
 // auditedRange is what the archive must restore of a range: its checkpoint, or a later base.
 type auditedRange struct {
-	tracked      *trackedRange
-	checkpoint   Position
-	currentEraID uint64
+	tracked    *trackedRange
+	checkpoint Position
 }
 
 func (w *Writer) runMaintenance(ctx context.Context) {
@@ -61,9 +60,9 @@ func (w *Writer) listAuditedRanges() (audited []auditedRange, leadsSystemRange b
 	defer w.mutex.Unlock()
 	for _, r := range w.ranges {
 		leadsSystemRange = leadsSystemRange || keys.RangeKey(r.state.Range.StartKey).GetSpace() == keys.SpaceSystem
-		// A range that has just split may depend on a tail, and renews its base anyway.
-		if r.isRestorable() && r.checkpoint.BaseSize != 0 {
-			audited = append(audited, auditedRange{r, ConvertPosition(r.checkpoint.Cursor.Position), r.state.Applied.Position.EraId})
+		// A range that has just split or begun an era may depend on a tail.
+		if r.isRestorable() && r.checkpoint.BaseSize != 0 && r.checkpoint.Cursor.Position.EraId == r.state.Applied.Position.EraId {
+			audited = append(audited, auditedRange{r, ConvertPosition(r.checkpoint.Cursor.Position)})
 		}
 	}
 	return audited, leadsSystemRange
@@ -75,11 +74,8 @@ func (w *Writer) auditRanges(audited []auditedRange, blobs catalog) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, a := range audited {
-		isReached := func(eraID uint64) bool {
-			progress, isFound := restorable[Position{a.checkpoint.RangeID, a.checkpoint.Epoch, eraID, 0}]
-			return isFound && progress >= a.checkpoint.Progress
-		}
-		if !isReached(a.checkpoint.EraID) && !isReached(a.currentEraID) && a.tracked.ctx.Err() == nil {
+		progress, isFound := restorable[Position{a.checkpoint.RangeID, a.checkpoint.Epoch, a.checkpoint.EraID, 0}]
+		if (!isFound || progress < a.checkpoint.Progress) && a.tracked.ctx.Err() == nil {
 			w.Logger.Error("the archive of a range has lost a blob and needs a new base", "range", fmt.Sprintf("%016x", a.tracked.id))
 			w.updateCheckpoint(a.tracked, func(checkpoint *pb.ArchiveCheckpoint) { checkpoint.IsRestorable = false })
 		}
