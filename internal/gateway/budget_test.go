@@ -69,6 +69,31 @@ func TestMoreBucketsBuyNoMoreMemory(t *testing.T) {
 	})
 }
 
+func TestSmallRequestsBypassManyTenantsWithinABound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, granted := newMemoryPool("test", 16*testUnitSize), make(chan reservation, 100)
+		for index := range cap(granted) {
+			startReservations(withOwner(t, fmt.Sprint("large", index), "a"), pool, memoryRequest{}, 1, granted)
+		}
+		const size = 64 << 10
+		countBypasses := func() (count int64) {
+			for ; ; count++ {
+				ctx, cancel := context.WithTimeout(withOwner(t, "small", "a"), time.Millisecond)
+				memory, err := pool.reserveMemory(ctx, memoryRequest{size: size})
+				if cancel(); err != nil {
+					return count
+				}
+				memory.releaseMemory()
+			}
+		}
+		for range 2 {
+			require.Equal(t, pool.size/bypassDivisor/size, countBypasses())
+			oldest := <-granted
+			oldest.releaseMemory()
+		}
+	})
+}
+
 func TestIdleSharesAreRemoved(t *testing.T) {
 	pool := newMemoryPool("test", testUnitSize)
 	for index := range 10 * minSweptShareCount {

@@ -17,6 +17,8 @@ import (
 const (
 	// minSweptShareCount keeps the shares of a usual number of buckets allocated.
 	minSweptShareCount = 1024
+	// Tenants that hold very little may together exceed a pool by 1/bypassDivisor, however many others wait.
+	bypassDivisor = 32
 	// workUnitSize is the granted memory that counts as one unit of work in a RefusalBudget.
 	workUnitSize = 32 << 10
 )
@@ -37,6 +39,8 @@ type memoryPool struct {
 	waiterCount   int
 	turnCount     uint64
 	refusalBudget admission.RefusalBudget
+	// bypassedSize has been granted ahead of the waiters since one of them was served.
+	bypassedSize int64
 }
 
 // memoryShare is a node of a tree: the pool, a tenant, or one of its buckets.
@@ -91,7 +95,7 @@ func (p *memoryPool) reserveMemory(ctx context.Context, request memoryRequest) (
 	p.mutex.Lock()
 	share := p.getShare(owner)
 	memory := reservation{pool: p, share: share, size: size}
-	if p.waiterCount == 0 && p.canGrant(share, size) {
+	if p.waiterCount == 0 && p.canGrant(share, size) || p.tryBypassQueue(share, size) {
 		p.changeUsage(share, size)
 		p.mutex.Unlock()
 		return memory, nil
@@ -250,6 +254,16 @@ func (p *memoryPool) canGrant(share *memoryShare, size int64) bool {
 	return p.root.usedSize+size <= limit || p.root.usedSize == 0
 }
 
+// tryBypassQueue spares a small request the wait for the end of a large one. Waiters cannot starve, because only their grants renew it.
+func (p *memoryPool) tryBypassQueue(share *memoryShare, size int64) bool {
+	tenant, maxSize := share.parent, p.size/bypassDivisor
+	if tenant.heapIndex >= 0 || tenant.usedSize+size > maxSize/4 || max(p.bypassedSize, p.root.usedSize-p.size)+size > maxSize {
+		return false
+	}
+	p.bypassedSize += size
+	return true
+}
+
 func (p *memoryPool) grantMemory() {
 	for p.waiterCount > 0 {
 		share := p.root.waiting[0].waiting[0]
@@ -264,6 +278,7 @@ func (p *memoryPool) grantMemory() {
 		if !w.request.isContinuation {
 			share.bound.RecordGrant(w.entry, time.Since(w.enqueuedAt))
 		}
+		p.bypassedSize = 0
 		p.refusalBudget.AddWork(1 + w.request.getSize()/workUnitSize)
 		p.turnCount++
 		share.turn, share.parent.turn = p.turnCount, p.turnCount
