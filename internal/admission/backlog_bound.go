@@ -18,10 +18,23 @@ const (
 type BacklogBound struct {
 	queuedCost, grantedCost int64
 	// maxCost applies until expiresAt, and moves to where half of the waits exceed targetWait.
-	maxCost        int64
-	targetWait     time.Duration
-	expiresAt      time.Time
-	abandonedCount int
+	maxCost      int64
+	targetWait   time.Duration
+	expiresAt    time.Time
+	abandonments abandonmentCounter
+}
+
+// abandonmentCounter counts how many more waits over LongWait were abandoned than not.
+type abandonmentCounter int
+
+// recordOutcome reports whether clients time out, and then resets the counter.
+func (c *abandonmentCounter) recordOutcome(isAbandoned bool) bool {
+	if !isAbandoned {
+		*c = max(*c-1, 0)
+		return false
+	}
+	*c = (*c + 1) % minAbandonedCount
+	return *c == 0
 }
 
 // BacklogEntry is a request in a BacklogBound.
@@ -69,17 +82,13 @@ func (b *BacklogBound) TakeSample(entry BacklogEntry, wait time.Duration) WaitSa
 // RecordTimeout bounds the flow by the rate of a wait that was too long.
 func (b *BacklogBound) RecordTimeout(sample WaitSample, now time.Time) {
 	b.maxCost, b.targetWait = sample.grantedCost/targetWaitDivisor, sample.Duration/targetWaitDivisor
-	b.expiresAt, b.abandonedCount = now.Add(boundLifetime), 0
+	b.expiresAt, b.abandonments = now.Add(boundLifetime), 0
 }
 
 // RecordOutcome follows a request that waited over LongWait, and reports whether it has bounded the flow. The outcome may
 // be known only after the wait, because a client's FIN arrives behind its body.
 func (b *BacklogBound) RecordOutcome(sample WaitSample, isAbandoned bool, now time.Time) bool {
-	if !isAbandoned {
-		b.abandonedCount = max(b.abandonedCount-1, 0)
-		return false
-	}
-	if b.abandonedCount++; b.abandonedCount < minAbandonedCount {
+	if !b.abandonments.recordOutcome(isAbandoned) {
 		return false
 	}
 	b.RecordTimeout(sample, now)

@@ -15,6 +15,8 @@ const (
 	// A chunk and its command each wait for a batch at two hops, and the batches shrink with the calls in flight.
 	commitTargetDelay = 75 * time.Millisecond
 	delayPerCost      = 200 * time.Microsecond
+	// Every request waits in the run queue 5 to 20 times, so the calls that fill it have a target for one such wait.
+	targetSchedulingDelay = 2 * time.Millisecond
 	// A round lasts at least minRoundDuration, and until calls of the limit's cost have both begun and ended in it.
 	minRoundDuration = 50 * time.Millisecond
 	// The baseline is the shortest call of each baselineInterval, up to maxBaseline.
@@ -78,9 +80,9 @@ func (c *delayController) recordCall(p Permit, now time.Time) bool {
 	}
 	c.totalCost += p.cost
 	target := 2*b.duration + p.operation.getTargetDelay() + sizeDelay
-	if duration > target {
+	if duration > target || p.schedulingDelay > targetSchedulingDelay {
 		c.lateCost += p.cost
-	} else if duration < target/2 {
+	} else if duration < target/2 && p.schedulingDelay < targetSchedulingDelay/2 {
 		c.earlyCost += p.cost
 	}
 	if c.totalCost < c.limit || now.Sub(c.roundStart) < minRoundDuration {

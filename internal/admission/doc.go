@@ -29,7 +29,7 @@
 //
 // The cost in flight grows until half of the calls are late: 25 ms (15 ms for reads, 75 ms for a one-chunk body with its
 // commit) over twice their unloaded duration, plus a time for their size. A minimum that follows the core count applies when
-// the delay has another cause.
+// the delay has another cause. A large read is also late if it waits 2 ms for a processor.
 //
 // # Overload
 //
@@ -38,4 +38,7 @@
 // outnumber the work. The queues for buffers and DeleteObjects do the same after a wait of 20 s, or once their clients give up.
 // A bound ends after 30 s. A large upload or a copy is refused before its body is read; work that has begun waits up to 20 s. A
 // request is canceled 0.25 s after its client has closed the connection, but not after a half-close.
+//
+// During a backlog or a burst, new connections wait in an IntakeQueue, in fair order. Those of a tenant whose calls wait are served in
+// proportion to the work, and an overload refuses the rest unread, so that refusals leave the CPU time to that work.
 package admission

@@ -5,7 +5,8 @@ import "container/heap"
 const (
 	// Backlogged flows of ClassInteractive and ClassRestore get priorityWeight times the share of a bulk flow.
 	priorityWeight = 4
-	// priorityCredit is the cost for which such a flow, after a pause, precedes all backlogged flows.
+	// idleCredit is the virtual time by which a flow, after a pause, precedes all backlogged flows. Those two classes get priorityCredit more.
+	idleCredit     = 64
 	priorityCredit = 64
 	// minSweptFlowCount keeps the flows of a usual number of tenants allocated.
 	minSweptFlowCount = 1024
@@ -58,7 +59,7 @@ func (s *flowScheduler[Backlog]) getFlow(key flowKey) *flow[Backlog] {
 }
 
 func (f *flow[Backlog]) newChild(key flowKey) *flow[Backlog] {
-	return &flow[Backlog]{key: key, parent: f, heapIndex: -1, startTag: f.virtualTime - priorityCredit}
+	return &flow[Backlog]{key: key, parent: f, heapIndex: -1, startTag: f.virtualTime - idleCredit - priorityCredit}
 }
 
 func (s *flowScheduler[Backlog]) removeIdleFlows() {
@@ -79,7 +80,7 @@ func (s *flowScheduler[Backlog]) activateFlow(f *flow[Backlog]) {
 		s.backloggedCount++
 	}
 	for ; f.parent != nil && !f.isBacklogged(); f = f.parent {
-		earliestTag := f.parent.virtualTime
+		earliestTag := f.parent.virtualTime - idleCredit
 		if f.key.class != ClassBulk {
 			earliestTag -= priorityCredit
 		}

@@ -1,24 +1,22 @@
 package admission
 
 import (
+	"container/list"
 	"time"
-
-	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 const (
-	// During a backlog, a gateway accepts one connection for each costPerConnection that it admits, and
+	// During a backlog, a gateway serves one new connection for each costPerConnection that it admits, and
 	// minConnectionRatePerCore more per second.
-	costPerConnection        = 6
-	minConnectionRatePerCore = 100
+	costPerConnection        = 16
+	minConnectionRatePerCore = 20
 	maxConnectionBurst       = 64
-	intakeRetryDelay         = 10 * time.Millisecond
-	// maxSpareDelay is the median scheduling delay below which a gateway has CPU time for refusals.
-	maxSpareDelay = 10 * time.Millisecond
+	// maxSkippedTurnCount bounds one search for a flow that needs no token.
+	maxSkippedTurnCount = 32
 )
 
-// intakeBudget is a token bucket for new connections. Accepting and refusing one costs a third as
-// much as a small request, so clients that reconnect after each timeout could take all CPU time.
+// intakeBudget is a token bucket for new connections. Serving one costs as much as a small request, even if that ends in a refusal,
+// so clients that reconnect after each error could take all CPU time.
 type intakeBudget struct {
 	// tokenCost is the time in which one token accrues without any work.
 	tokenCost time.Duration
@@ -47,34 +45,133 @@ func (b *intakeBudget) takeToken(now time.Time) bool {
 	return true
 }
 
-// SetMeter exempts new connections from pacing while meter shows spare CPU time, so that they get their refusals at once.
-// It must precede the Limiter's use.
-func (l *Limiter) SetMeter(meter *starvation.Meter) { l.meter = meter }
-
-func (l *Limiter) hasSpareCPU() bool {
-	return l.meter != nil && l.meter.GetMedianDelay() < maxSpareDelay
-}
-
-// HasBacklog reports whether new requests wait so long that new connections must call WaitForIntake.
+// HasBacklog reports whether new requests wait so long that new connections must pass through an IntakeQueue.
 func (l *Limiter) HasBacklog() bool {
-	if l == nil || l.hasSpareCPU() {
-		return false
-	}
 	l.queue.mutex.Lock()
 	defer l.queue.mutex.Unlock()
-	oldest := l.queue.all.fresh.first
-	return l.queue.isOverloaded || oldest != nil && time.Since(oldest.enqueuedAt) > overdueDelay
+	return l.queue.hasBacklog()
 }
 
-// WaitForIntake delays a new connection as far as the work that already waits requires.
-func (l *Limiter) WaitForIntake() {
-	for l != nil && !l.hasSpareCPU() && !l.tryIntake() {
-		time.Sleep(intakeRetryDelay)
+func (q *waitQueue) hasBacklog() bool {
+	oldest := q.all.fresh.first
+	return q.isOverloaded || oldest != nil && time.Since(oldest.enqueuedAt) > overdueDelay
+}
+
+// IntakeQueue orders the descriptors of accepted sockets fairly, and during a backlog paces those of the tenants whose calls wait.
+// It is not safe for concurrent use.
+type IntakeQueue struct {
+	limiter       *Limiter
+	maxLength     int
+	hasInputEnded func(descriptor int) bool
+	abandonments  abandonmentCounter
+	// Each flow has its elements of all, which holds *queuedSocket. Both are in order of arrival.
+	scheduler flowScheduler[[]*list.Element]
+	all       list.List
+}
+
+type queuedSocket struct {
+	descriptor int
+	isLabeled  bool
+	enqueuedAt time.Time
+	flow       *flow[[]*list.Element]
+}
+
+// NewIntakeQueue returns a queue that refuses its oldest sockets beyond maxLength.
+func NewIntakeQueue(limiter *Limiter, maxLength int, hasInputEnded func(descriptor int) bool) *IntakeQueue {
+	return &IntakeQueue{limiter: limiter, maxLength: maxLength, hasInputEnded: hasInputEnded}
+}
+
+// IsEmpty reports whether the queue has no socket.
+func (q *IntakeQueue) IsEmpty() bool { return q.all.Len() == 0 }
+
+// AddSocket adds a socket. label is not authenticated, so it affects only the order of new connections.
+func (q *IntakeQueue) AddSocket(descriptor int, label Label) { q.appendSocket(descriptor, label, true) }
+
+// AddUnlabeledSocket takes the IP address of the client for its tenant, whose calls are assumed to wait.
+func (q *IntakeQueue) AddUnlabeledSocket(descriptor int, address []byte) {
+	q.appendSocket(descriptor, Label{Tenant: GetTenant(string(address)), Class: ClassBulk}, false)
+}
+
+func (q *IntakeQueue) appendSocket(descriptor int, label Label, isLabeled bool) {
+	f := q.scheduler.getFlow(label.getFlowKey())
+	f.backlog = append(f.backlog, q.all.PushBack(&queuedSocket{descriptor, isLabeled, time.Now(), f}))
+	q.scheduler.activateFlow(f)
+}
+
+// TakeAdmitted removes a socket that may be served now. In an overload that is the newest of its flow, whose client has most of its
+// timeout left.
+func (q *IntakeQueue) TakeAdmitted() (descriptor int, found bool) {
+	if q.IsEmpty() {
+		return 0, false
 	}
+	f, isOverloaded := q.selectFlow()
+	if f == nil {
+		return 0, false
+	}
+	socket := q.removeSocket(f, isOverloaded)
+	if !isOverloaded && time.Since(socket.enqueuedAt) > LongWait && q.abandonments.recordOutcome(q.hasInputEnded(socket.descriptor)) {
+		q.limiter.queue.mutex.Lock()
+		defer q.limiter.queue.mutex.Unlock()
+		q.limiter.queue.startOverload(time.Now())
+	}
+	return socket.descriptor, true
 }
 
-func (l *Limiter) tryIntake() bool {
-	l.queue.mutex.Lock()
-	defer l.queue.mutex.Unlock()
-	return l.queue.isEmpty() || l.intake.takeToken(time.Now())
+// selectFlow returns nil if the sockets have to wait. A flow that gets no token loses its turn.
+func (q *IntakeQueue) selectFlow() (_ *flow[[]*list.Element], isOverloaded bool) {
+	calls, now := &q.limiter.queue, time.Now()
+	calls.mutex.Lock()
+	defer calls.mutex.Unlock()
+	isPacing := !calls.isEmpty() && calls.hasBacklog()
+	for range maxSkippedTurnCount {
+		f := q.scheduler.getNextFlow()
+		q.scheduler.chargeNextFlow(1)
+		tenantFlow := calls.scheduler.tenantFlows[f.key]
+		hasWaiters := tenantFlow != nil && tenantFlow.isBacklogged() || !f.backlog[0].Value.(*queuedSocket).isLabeled
+		if !isPacing || !hasWaiters || q.limiter.intake.takeToken(now) {
+			return f, calls.isOverloaded
+		}
+	}
+	return nil, calls.isOverloaded
+}
+
+// TakeRefused removes a socket that must get SlowDown. In an overload it has waited for OverloadQueueTimeout or, within the
+// RefusalBudget, for intakeTimeout.
+func (q *IntakeQueue) TakeRefused() (descriptor int, found bool) {
+	if q.IsEmpty() {
+		return 0, false
+	}
+	wait, calls := time.Since(q.getOldest().enqueuedAt), &q.limiter.queue
+	calls.mutex.Lock()
+	defer calls.mutex.Unlock()
+	switch {
+	case q.all.Len() > q.maxLength, wait >= QueueTimeout:
+	case calls.isOverloaded && wait >= intakeTimeout && (calls.refusalBudget.TakeToken() || wait >= OverloadQueueTimeout):
+	default:
+		return 0, false
+	}
+	calls.metrics.RecordRefusal(CauseOverload)
+	calls.refusedCount++
+	return q.TakeOldest(), true
+}
+
+// TakeOldest removes a socket from a queue that is not empty.
+func (q *IntakeQueue) TakeOldest() (descriptor int) {
+	return q.removeSocket(q.getOldest().flow, false).descriptor
+}
+
+func (q *IntakeQueue) getOldest() *queuedSocket { return q.all.Front().Value.(*queuedSocket) }
+
+func (q *IntakeQueue) removeSocket(f *flow[[]*list.Element], isNewest bool) *queuedSocket {
+	var element *list.Element
+	if last := len(f.backlog) - 1; isNewest {
+		element, f.backlog = f.backlog[last], f.backlog[:last]
+	} else {
+		element, f.backlog = f.backlog[0], f.backlog[1:]
+	}
+	if len(f.backlog) == 0 {
+		f.backlog = nil
+		q.scheduler.deactivateFlow(f)
+	}
+	return q.all.Remove(element).(*queuedSocket)
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/object"
-	"github.com/rangestore/rangestore/internal/starvation"
 )
 
 // simulation is a gateway in front of a cluster that serves one unit of cost per costDuration, in order of arrival.
@@ -263,6 +262,33 @@ func TestLimitFollowsQueuingDelayAndNotTheBaseline(t *testing.T) {
 	}
 }
 
+// Each read is within its own target, but the requests of other tenants wait in the same run queue many times.
+func TestLimitFallsWhileReadsFillTheRunQueue(t *testing.T) {
+	computeLimit := func(schedulingDelay time.Duration) int64 {
+		controller, now := newDelayController(1), time.Now()
+		controller.limit = 1000
+		for range 10_000 {
+			read := Permit{operation: OperationChunkRead, cost: 17, grantedAt: now, schedulingDelay: schedulingDelay}
+			now, controller.wasLimiting = now.Add(readTargetDelay), true
+			controller.recordCall(read, now)
+		}
+		return controller.limit
+	}
+	require.Greater(t, computeLimit(targetSchedulingDelay), int64(1000))
+	require.Equal(t, newDelayController(1).minLimit, computeLimit(2*targetSchedulingDelay))
+}
+
+// A round of the 100 tenants takes 1.3 s, and their chunks have the same size, so they are all due at the same virtual time.
+func TestLightTenantWaitsForNoRoundOfManyOthers(t *testing.T) {
+	probe := &load{class: ClassBulk, operation: OperationChunkWrite, size: 1 << 20, clientCount: 1, pause: 1900 * time.Millisecond}
+	loads := []*load{probe}
+	for tenant := range Tenant(100) {
+		loads = append(loads, &load{tenant: 1 + tenant, class: ClassBulk, operation: OperationChunkWrite, size: 2 << 20, clientCount: 1})
+	}
+	runSimulation(t, 200*time.Microsecond, 0, loads...)
+	require.Less(t, slices.Max(probe.latencies), 150*time.Millisecond)
+}
+
 // fillLimiter takes the limit and the bulk reserve with calls that do not end.
 func fillLimiter(t *testing.T, limiter *Limiter) {
 	for range limiter.controller.limit + reserveSize {
@@ -310,31 +336,6 @@ func TestCanceledRequestMakesNoFurtherCall(t *testing.T) {
 	_, err := NewLimiter(1, metrics).AdmitCall(WithRequest(ctx, Owner{Tenant: 1}, ClassBulk), OperationCommand, 0)
 	require.ErrorIs(t, err, object.ServiceUnavailable)
 	require.EqualValues(t, 1, testutil.ToFloat64(metrics.dropped.WithLabelValues("canceled")))
-}
-
-func TestConnectionsArePacedOnlyDuringABacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limiter := NewLimiter(1, nil)
-		measureIntake := func() time.Duration {
-			start := time.Now()
-			for range maxConnectionBurst + minConnectionRatePerCore {
-				limiter.WaitForIntake()
-			}
-			return time.Since(start)
-		}
-		require.Zero(t, measureIntake())
-		scheduler := &limiter.queue.scheduler
-		scheduler.activateFlow(scheduler.getFlow(flowKey{}))
-		require.Equal(t, time.Second, measureIntake())
-
-		meter := starvation.NewMeter()
-		limiter.SetMeter(meter)
-		require.Zero(t, measureIntake(), "the gateway has spare CPU time")
-		for range 100 {
-			meter.RecordDelay(maxSpareDelay)
-		}
-		require.GreaterOrEqual(t, measureIntake(), time.Second)
-	})
 }
 
 func TestAdmittedCallAllocatesNothing(t *testing.T) {

@@ -40,11 +40,15 @@ func (q *waitQueue) recordOutcome(wait *longWait, isAbandoned bool) {
 	if !backlog.bound.RecordOutcome(wait.sample, isAbandoned, now) {
 		return
 	}
+	q.startOverload(now)
+	q.refuseExcess(backlog, now)
+}
+
+func (q *waitQueue) startOverload(now time.Time) {
 	if !q.isOverloaded {
 		q.startInterval(true, now)
 		q.startTimer()
 	}
-	q.refuseExcess(backlog, now)
 }
 
 // refuseExcess refuses the oldest new requests of a flow as far as they exceed its bound, but never the newest.

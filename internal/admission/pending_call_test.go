@@ -31,3 +31,23 @@ func TestPendingCallEndsWithItsContext(t *testing.T) {
 		require.Equal(t, 2*largePermitEpoch, time.Since(start))
 	})
 }
+
+// The clients leave after their grants, so the queue sees no cancellation.
+func TestAbandonedPendingCallsStartAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := NewLimiter(1, nil)
+		_, err := limiter.AdmitCall(WithRequest(t.Context(), Owner{}, ClassBulk), OperationChunkCommit, 8<<20)
+		require.NoError(t, err)
+		for range minAbandonedCount {
+			require.False(t, limiter.HasBacklog())
+			ctx, cancel := context.WithCancel(t.Context())
+			request, granted := WithRequest(ctx, Owner{}, ClassBulk), make(errorReceiver, 1)
+			limiter.StartCall(request, new(PendingCall), OperationChunkCommit, 8<<20, granted)
+			require.NoError(t, <-granted)
+			cancel()
+			FinishRequest(request)
+			time.Sleep(2 * tickInterval)
+		}
+		require.True(t, limiter.HasBacklog())
+	})
+}

@@ -10,6 +10,8 @@ const (
 	MetadataHedgeDelay = 250 * time.Millisecond
 	// DisconnectDelay is how long a request continues after its client has closed the connection.
 	DisconnectDelay = 250 * time.Millisecond
+	// intakeTimeout is the shortest wait after which an overloaded gateway refuses a new connection.
+	intakeTimeout = 250 * time.Millisecond
 	// permitEpoch is the shortest time for which a permit counts against the limit, and half of the
 	// longest. Work that waits for an unavailable range or node thus blocks no other work for long.
 	permitEpoch = 250 * time.Millisecond

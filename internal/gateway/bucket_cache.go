@@ -94,6 +94,15 @@ func (g *Gateway) GetCachedTenant(ctx context.Context, name string, configVersio
 	return object.GetTenantName(entry.bucket), true
 }
 
+// GuessTenant returns the last known name of the tenant of a bucket.
+func (g *Gateway) GuessTenant(name string) (tenant string, found bool) {
+	entry, found := g.bucketIDs.getEntry(name)
+	if !found {
+		return "", false
+	}
+	return object.GetTenantName(entry.bucket), true
+}
+
 // LoadTenant reads the name of the tenant of a bucket linearizably.
 func (g *Gateway) LoadTenant(ctx context.Context, name string, configVersion uint64) (string, error) {
 	bucket, err := g.GetBucket(ctx, name)

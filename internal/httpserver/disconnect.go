@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -81,20 +82,22 @@ func (w *disconnectWatcher) removeSocket(id int32) (callback func()) {
 }
 
 // pollSocket returns those of events that socket has now, and unix.POLLHUP after a reset.
-func pollSocket(socket net.Conn, events int16) int16 {
-	descriptors := []unix.PollFd{{Events: events}}
-	useDescriptor(socket, func(descriptor uintptr) {
-		descriptors[0].Fd = int32(descriptor)
-		_, _ = unix.Poll(descriptors, 0)
-	})
+func pollSocket(socket net.Conn, events int16) (result int16) {
+	useDescriptor(socket, func(descriptor uintptr) { result = pollDescriptor(int(descriptor), events) })
+	return result
+}
+
+func pollDescriptor(descriptor int, events int16) int16 {
+	descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: events}}
+	_, _ = unix.Poll(descriptors, 0)
 	return descriptors[0].Revents
 }
 
 // hasInputEnded reports whether the client has closed at least its sending side, even if its request is still unread.
-func hasInputEnded(socket net.Conn) bool { return pollSocket(socket, unix.POLLRDHUP) != 0 }
+func hasInputEnded(descriptor int) bool { return pollDescriptor(descriptor, unix.POLLRDHUP) != 0 }
 
 // useDescriptor does not call use if socket is closed.
-func useDescriptor(socket net.Conn, use func(descriptor uintptr)) {
+func useDescriptor(socket io.Closer, use func(descriptor uintptr)) {
 	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
 		_ = raw.Control(use)
 	}

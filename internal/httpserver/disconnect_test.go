@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"net"
@@ -76,59 +75,4 @@ func TestCloseAfterCompleteRequestCancelsIt(t *testing.T) {
 		require.NoError(t, client.socket.Close())
 		require.Eventually(t, func() bool { return ctx.Err() != nil }, testTimeout, time.Millisecond)
 	})
-}
-
-func TestIntakeServesHalfClosedSocketButNotClosedOne(t *testing.T) {
-	paths := make(chan string, 2)
-	server, _ := startServer(t, Options{Handler: func(response ResponseWriter, request *Request) {
-		paths <- request.Path
-		handleTestRequest(response, request)
-	}})
-	disconnects, err := startDisconnectWatcher()
-	require.NoError(t, err)
-	defer disconnects.stopWatcher()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	probeClient := func(path string, closeSocket func(*net.TCPConn) error) (*testClient, net.Conn) {
-		dialed, err := net.Dial("tcp", listener.Addr().String())
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = dialed.Close() })
-		client := &testClient{t, dialed, bufio.NewReader(dialed)}
-		client.sendText(formatPut(path, 2, "") + "ab")
-		require.NoError(t, closeSocket(dialed.(*net.TCPConn)))
-		accepted, err := listener.Accept()
-		require.NoError(t, err)
-		server.probeAcceptedSocket(accepted, disconnects)
-		return client, accepted
-	}
-	_, accepted := probeClient("/closed", (*net.TCPConn).Close)
-	require.Eventually(t, func() bool { return accepted.SetDeadline(time.Time{}) != nil }, testTimeout, time.Millisecond)
-	client, _ := probeClient("/half-closed", (*net.TCPConn).CloseWrite)
-	require.Equal(t, "ab", client.readResponse(http.MethodPut).body)
-	require.Equal(t, "/half-closed", <-paths)
-}
-
-func TestIntakeAlternatesBetweenOldAndNewAndProbesClosedSockets(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	var accepted, started, probed []net.Conn
-	for index := range 5 {
-		dialed, err := net.Dial("tcp", listener.Addr().String())
-		require.NoError(t, err)
-		defer dialed.Close()
-		socket, err := listener.Accept()
-		require.NoError(t, err)
-		defer socket.Close()
-		if accepted = append(accepted, socket); index == 0 {
-			require.NoError(t, dialed.Close())
-			require.Eventually(t, func() bool { return hasInputEnded(socket) }, testTimeout, time.Millisecond)
-		}
-	}
-	queue := intakeQueue{sockets: accepted, start: func(socket net.Conn) { started = append(started, socket) }}
-	queue.probe = func(socket net.Conn) { probed = append(probed, socket) }
-	queue.drainQueue()
-	require.Equal(t, accepted[:1], probed)
-	require.Equal(t, []net.Conn{accepted[1], accepted[4], accepted[2], accepted[3]}, started)
 }

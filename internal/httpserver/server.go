@@ -45,9 +45,12 @@ type Options struct {
 	Timeouts Timeouts
 	// MaxConnectionCount is the number of connections at which a new one replaces one without a request, or is closed.
 	MaxConnectionCount int
-	// Limiter, unless it is nil, paces new connections during a backlog.
-	Limiter *admission.Limiter
-	Logger  *slog.Logger
+	// Limiter, unless it is nil, paces new connections during a backlog. Those that it refuses get status 503 with SlowDownDocument.
+	Limiter          *admission.Limiter
+	SlowDownDocument string
+	// GuessLabel, unless it is nil, orders a waiting connection by its first header. It must not block.
+	GuessLabel func(method, host, path string) (label admission.Label, found bool)
+	Logger     *slog.Logger
 }
 
 // Server serves HTTP/1.1 with one goroutine per connection.
@@ -55,6 +58,8 @@ type Server struct {
 	options    Options
 	isStopping atomic.Bool
 	unfinished unfinishedHeaders
+	// startingCount counts the goroutines of new connections that have not run yet.
+	startingCount atomic.Int64
 
 	mutex       sync.Mutex
 	listeners   []net.Listener
@@ -73,6 +78,9 @@ func New(options Options) *Server {
 	}
 	if options.MaxConnectionCount == 0 {
 		options.MaxConnectionCount = DefaultMaxConnectionCount
+	}
+	if options.Limiter == nil {
+		options.Limiter = admission.NewLimiter(1, nil)
 	}
 	s := &Server{options: options, connections: map[*connection]struct{}{}}
 	s.allEnded.L, s.unfinished.maxSize = &s.mutex, maxUnfinishedSize
@@ -93,9 +101,7 @@ func (s *Server) Serve(listener net.Listener) error {
 			disconnects.stopWatcher()
 		}()
 	}()
-	intake := &intakeQueue{limiter: s.options.Limiter, maxLength: s.options.MaxConnectionCount}
-	intake.start = func(socket net.Conn) { s.startConnection(newConnection(s, socket), disconnects) }
-	intake.probe = func(socket net.Conn) { s.probeAcceptedSocket(socket, disconnects) }
+	intake := newIntake(s, listener, disconnects)
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
@@ -103,17 +109,22 @@ func (s *Server) Serve(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			intake.addSocket(socket)
+			s.startConnection(newConnection(s, socket), disconnects)
+			intake.serveBacklog()
 		case s.isStopping.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:
-			// The usual cause is the limit on open files, which passes as connections end.
-			s.options.Logger.Warn("cannot accept a connection", "address", listener.Addr().String(), "error", err)
+			s.logAcceptError(listener, err)
 			time.Sleep(acceptRetryDelay)
 		}
 	}
 	return nil
+}
+
+// logAcceptError usually reports the limit on open files, which passes as connections end.
+func (s *Server) logAcceptError(listener net.Listener, err error) {
+	s.options.Logger.Warn("cannot accept a connection", "address", listener.Addr().String(), "error", err)
 }
 
 func (s *Server) startConnection(c *connection, disconnects *disconnectWatcher) {
@@ -126,7 +137,9 @@ func (s *Server) startConnection(c *connection, disconnects *disconnectWatcher) 
 	s.connections[c] = struct{}{}
 	s.runningCount++
 	c.startUnfinishedHeader()
+	s.startingCount.Add(1)
 	go func() {
+		s.startingCount.Add(-1)
 		id := disconnects.addSocket(c.socket, c.scheduleProbe)
 		c.serveRequests()
 		disconnects.removeSocket(id)

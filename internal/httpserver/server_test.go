@@ -68,13 +68,15 @@ func startServer(t *testing.T, options Options) (*Server, func() *testClient) {
 		require.NoError(t, server.Shutdown(context.Background()))
 		require.NoError(t, <-result)
 	})
-	return server, func() *testClient {
-		socket, err := net.Dial("tcp", listener.Addr().String())
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = socket.Close() })
-		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
-		return &testClient{t, socket, bufio.NewReader(socket)}
-	}
+	return server, func() *testClient { return connectClient(t, listener) }
+}
+
+func connectClient(t *testing.T, listener net.Listener) *testClient {
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	return &testClient{t, socket, bufio.NewReader(socket)}
 }
 
 func (c *testClient) sendText(text string) {

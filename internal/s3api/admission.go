@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/auth"
@@ -13,6 +14,25 @@ import (
 
 // maxManifestSize is the largest conditional write that counts as a manifest update.
 const maxManifestSize = 1 << 20
+
+const slowDownDocument = xmlDeclaration +
+	"<Error><Code>SlowDown</Code><Message>The gateway has more new connections than it can serve in time.</Message></Error>"
+
+// guessLabel returns the probable label of a request that is not authenticated yet.
+func (s *Server) guessLabel(method, host, path string) (label admission.Label, found bool) {
+	bucket := s.findHostBucket(host)
+	if bucket == "" {
+		bucket, _, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	}
+	tenant, found := s.gateway.GuessTenant(bucket)
+	label = admission.Label{Tenant: admission.GetTenant(tenant), Class: admission.ClassBulk}
+	if isRead(method) {
+		label.Class = admission.ClassInteractive
+	}
+	return label, found
+}
+
+func isRead(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 
 // admitRequest labels an authorized request, so that nobody can use up the share of a tenant without
 // a grant on one of its buckets. The gateway then admits each call that the request makes. A request of many calls
@@ -61,7 +81,7 @@ func (c *call) resolveTenant() (string, error) {
 func (c *call) getClass() admission.Class {
 	isConditional := c.Header.Has("if-match") || c.Header.Has("if-none-match")
 	switch size := c.identity.Payload.Size; {
-	case c.Method == http.MethodGet || c.Method == http.MethodHead:
+	case isRead(c.Method):
 		return admission.ClassInteractive
 	case c.key == "" && c.Method != http.MethodPost:
 		// A change of the bucket's configuration.

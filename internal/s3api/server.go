@@ -105,7 +105,7 @@ func NewServer(options Options) (*Server, error) {
 	}
 	s.router = newRouter(s.metrics)
 	httpOptions := httpserver.Options{Handler: s.serveRequest, RefuseRequest: s.refuseRequest, Timeouts: options.Timeouts,
-		Limiter: s.limiter, Logger: s.logger}
+		Limiter: s.limiter, GuessLabel: s.guessLabel, SlowDownDocument: slowDownDocument, Logger: s.logger}
 	if options.CertificateFile != "" || options.KeyFile != "" {
 		certificate, err := loadCertificate(options.CertificateFile, options.KeyFile, s.logger)
 		if err != nil {

@@ -41,8 +41,8 @@ const (
 
 // Meter measures one process. It is safe for concurrent use.
 type Meter struct {
-	startedAt          time.Time
-	delay, medianDelay atomic.Int64
+	startedAt time.Time
+	delay     atomic.Int64
 
 	mutex       sync.Mutex
 	samples     [windowSize]time.Duration
@@ -82,7 +82,6 @@ func (m *Meter) RecordDelay(delay time.Duration) {
 	sorted := m.samples
 	slices.Sort(sorted[:])
 	m.delay.Store(int64(sorted[windowSize-2]))
-	m.medianDelay.Store(int64(sorted[windowSize/2]))
 }
 
 // computeResponsiveTime stops at an overdue sample, so starvation counts before it has been measured.
@@ -97,9 +96,6 @@ func (m *Meter) GetDelay() time.Duration {
 	}
 	return time.Duration(m.delay.Load())
 }
-
-// GetMedianDelay differs from GetDelay in that it ignores bursts. m must not be nil.
-func (m *Meter) GetMedianDelay() time.Duration { return time.Duration(m.medianDelay.Load()) }
 
 // IsStarved reports whether timeouts are extended.
 func (m *Meter) IsStarved() bool { return m.GetDelay() > toleratedDelay }

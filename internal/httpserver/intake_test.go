@@ -1,0 +1,96 @@
+package httpserver
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/admission"
+)
+
+// newTestIntake returns an intake that does not run, and a function that sends a request and accepts its socket.
+func newTestIntake(t *testing.T, options Options) (*intake, func(request string) (*testClient, int)) {
+	server, _ := startServer(t, options)
+	disconnects, err := startDisconnectWatcher()
+	require.NoError(t, err)
+	t.Cleanup(disconnects.stopWatcher)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	i := newIntake(server, listener, disconnects)
+	i.setAcceptDeferral(int(testTimeout.Seconds()))
+	return i, func(request string) (*testClient, int) {
+		client := connectClient(t, listener)
+		client.sendText(request)
+		for deadline := time.Now().Add(testTimeout); i.queue.IsEmpty(); i.acceptSockets() {
+			require.Positive(t, time.Until(deadline))
+		}
+		return client, i.queue.TakeOldest()
+	}
+}
+
+func TestIntakeServesHalfClosedSocketButNotClosedOne(t *testing.T) {
+	paths := make(chan string, 3)
+	i, sendRequest := newTestIntake(t, Options{Handler: func(response ResponseWriter, request *Request) {
+		paths <- request.Path
+		handleTestRequest(response, request)
+	}})
+	startClient := func(path string, closeSocket func(*net.TCPConn) error) *testClient {
+		client, descriptor := sendRequest(formatPut(path, 2, "") + "ab")
+		require.NoError(t, closeSocket(client.socket.(*net.TCPConn)))
+		require.Eventually(t, func() bool { return hasInputEnded(descriptor) }, testTimeout, time.Millisecond)
+		i.startSocket(descriptor)
+		return client
+	}
+	startClient("/closed", (*net.TCPConn).Close)
+	startClient("/reset", func(socket *net.TCPConn) error {
+		require.NoError(t, socket.SetLinger(0))
+		return socket.Close()
+	})
+	time.Sleep(2 * probeInterval)
+	require.Equal(t, "ab", startClient("/half-closed", (*net.TCPConn).CloseWrite).readResponse(http.MethodPut).body)
+	require.Equal(t, "/half-closed", <-paths)
+	require.Empty(t, paths)
+}
+
+func TestIntakeLabelsAndRefusesASocketWithoutTheHandler(t *testing.T) {
+	var targets [][3]string
+	i, sendRequest := newTestIntake(t, Options{SlowDownDocument: "slow down", GuessLabel: func(method, host, path string) (admission.Label, bool) {
+		targets = append(targets, [3]string{method, host, path})
+		return admission.Label{}, false
+	}})
+	for _, request := range []string{formatPut("/bucket/key?partNumber=1", 2, "") + "ab", "GET / HTTP/1.1\r\nA: b\r\nHOST: b.c:1\r\n\r\n", "PU"} {
+		client, descriptor := sendRequest(request)
+		i.refuseSocket(descriptor)
+		response := client.readResponse(http.MethodPut)
+		require.Equal(t, http.StatusServiceUnavailable, response.status)
+		require.Equal(t, "slow down", response.body)
+		require.True(t, response.closesConnection)
+		_, err := client.reader.ReadByte()
+		require.Equal(t, io.EOF, err, "the connection ends without a reset")
+	}
+	require.Equal(t, [][3]string{{"PUT", "h", "/bucket/key"}, {"GET", "b.c:1", "/"}, {"PU", "", ""}}, targets)
+}
+
+func TestBurstOfConnectionsWaitsInTheIntake(t *testing.T) {
+	labeled := make(chan string, 1)
+	server, connect := startServer(t, Options{GuessLabel: func(_, _, path string) (admission.Label, bool) {
+		labeled <- path
+		return admission.Label{}, true
+	}})
+	const startingCount = 1 << 20
+	server.startingCount.Add(startingCount)
+	clients := []*testClient{connect(), connect()}
+	for _, client := range clients {
+		client.sendText(formatPut("/", 2, "") + "ab")
+	}
+	require.Eventually(t, func() bool { return len(labeled) == 1 }, testTimeout, time.Millisecond)
+	server.startingCount.Add(-startingCount)
+	for _, client := range clients {
+		require.Equal(t, "ab", client.readResponse(http.MethodPut).body)
+	}
+}
