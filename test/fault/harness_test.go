@@ -165,8 +165,10 @@ func (s *scenario) startTasks(tasks ...func(context.Context)) (stopTasks func())
 }
 
 // waitForWrites waits until each workload has had another write acknowledged.
-func (s *scenario) waitForWrites() {
-	for _, current := range s.workloads {
+func (s *scenario) waitForWrites() { s.waitForSelectedWrites(s.workloads) }
+
+func (s *scenario) waitForSelectedWrites(workloads []workload.Workload) {
+	for _, current := range workloads {
 		initialCount := current.GetClient().GetWriteCount()
 		require.NoError(s, s.cluster.WaitUntil(func() error {
 			require.NoError(s, current.GetClient().GetError())

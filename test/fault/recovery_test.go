@@ -79,10 +79,11 @@ func (s *scenario) runDisasters(injectFailure func(*disaster)) {
 func (d *disaster) runUnderLoad(injectFailure func(*disaster)) {
 	require.NoError(d, d.sequences.Setup())
 	d.workloads = append(d.workloads, d.sequences)
+	running := append(slices.Clip(d.losslessWorkloads), d.sequences)
 	d.splitBucket()
 	stopSequences := d.startTasks(d.sequences.Run)
 	d.startSelectedWorkloads(d.losslessWorkloads)
-	d.waitForWrites()
+	d.waitForSelectedWrites(running)
 	time.Sleep(selectSize(2*time.Second, 20*time.Second))
 	d.stopLoad()
 	random := rand.New(rand.NewPCG(d.random.Uint64(), 0))
@@ -90,7 +91,7 @@ func (d *disaster) runUnderLoad(injectFailure func(*disaster)) {
 	time.Sleep(checker.MaxArchiveLag)
 
 	injectFailure(d)
-	d.waitForWrites()
+	d.waitForSelectedWrites(running)
 	require.NoError(d, d.cluster.WaitUntilHealthy())
 	d.holdFault()
 	if violations := d.sequences.Check().OmitIncomplete(); len(violations) > 0 {
@@ -98,7 +99,7 @@ func (d *disaster) runUnderLoad(injectFailure func(*disaster)) {
 	}
 	require.NoError(d, d.cluster.WaitUntil(func() error { return d.tryAdminCommand([]string{"verify", d.sequences.GetBucket()}) }))
 	d.resumeDeletions()
-	d.waitForWrites()
+	d.waitForSelectedWrites(running)
 	// The sweeper examines the chunks from before the failure once the commit floor has passed them.
 	time.Sleep(selectSize(commitFloor, 3*commitFloor))
 	stopSequences()
