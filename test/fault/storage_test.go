@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -27,6 +26,8 @@ const (
 	parityCount    = 3
 	shardsPerChunk = 4 + parityCount
 	patternSize    = 24
+	// sizeStep exceeds what encryption adds to a chunk.
+	sizeStep = 8 << 10
 )
 
 // At 4+3, three storage nodes lose their disks at once, repeatedly, and bits flip on three others.
@@ -67,25 +68,30 @@ func (s *scenario) readWithoutCache(objects *workload.Objects) {
 
 // sampleCodedShards returns stored bytes of acknowledged objects. Each sequence is on one disk only, so its return proves
 // a repair. Objects with more shards than their chunks need are left out: the shards of an abandoned attempt, and
-// the deleted ones of a retry, are not repaired. The two chunks of one object differ in size, and two attempts of one chunk do not.
+// the deleted ones of a retry, are not repaired. Keys are encrypted, so an object is identified by the random size of its last chunk.
 func (s *scenario) sampleCodedShards() (patterns [][]byte) {
-	const sampleCount, minShardSize = 40, 32 << 10
-	keyPattern, samplesByKey := regexp.MustCompile(`object-\d+`), map[string][][]byte{}
-	shardSizesByKey := map[string][]int{}
+	const sampleCount, minShardSize, fullChunkSize = 40, 32 << 10, 8 << 20
+	samplesByWrite, chunkSizesByWrite := map[string][][]byte{}, map[string][]int{}
 	for _, node := range s.cluster.ListNodes(cluster.Storage) {
-		require.NoError(s, node.VisitShards(func(descriptor, payload []byte) {
-			if key := string(keyPattern.Find(descriptor)); key != "" && len(payload) >= minShardSize {
-				offset := s.random.IntN(len(payload) - patternSize)
-				samplesByKey[key] = append(samplesByKey[key], bytes.Clone(payload[offset:offset+patternSize]))
-				shardSizesByKey[key] = append(shardSizesByKey[key], len(payload))
+		require.NoError(s, node.VisitShards(func(shard cluster.Shard) {
+			chunkSizesByWrite[shard.WriteID] = append(chunkSizesByWrite[shard.WriteID], shard.ChunkSize)
+			if len(shard.Payload) >= minShardSize {
+				offset := s.random.IntN(len(shard.Payload) - patternSize)
+				samplesByWrite[shard.WriteID] = append(samplesByWrite[shard.WriteID], bytes.Clone(shard.Payload[offset:][:patternSize]))
 			}
 		}))
 	}
+	writeCounts := map[int]int{}
+	for _, sizes := range chunkSizesByWrite {
+		writeCounts[slices.Min(sizes)]++
+	}
 	var samples [][]byte
-	for _, key := range slices.Sorted(maps.Keys(samplesByKey)) {
-		chunkCount := len(slices.Compact(slices.Sorted(slices.Values(shardSizesByKey[key]))))
-		if len(samplesByKey[key]) == chunkCount*shardsPerChunk {
-			samples = append(samples, samplesByKey[key]...)
+	for _, writeID := range slices.Sorted(maps.Keys(samplesByWrite)) {
+		sizes := slices.Compact(slices.Sorted(slices.Values(chunkSizesByWrite[writeID])))
+		isOnlyWrite := sizes[0] < fullChunkSize && writeCounts[sizes[0]] == 1
+		largeChunkCount := len(slices.DeleteFunc(sizes, func(size int) bool { return size < (shardsPerChunk-parityCount)*minShardSize }))
+		if isOnlyWrite && len(samplesByWrite[writeID]) == largeChunkCount*shardsPerChunk {
+			samples = append(samples, samplesByWrite[writeID]...)
 		}
 	}
 	require.NotEmpty(s, samples, "no object is erasure-coded")
@@ -135,11 +141,12 @@ func (s *scenario) waitForRepair(corrupted [][]byte) {
 	}))
 }
 
-// listShardPatterns returns one byte sequence of each stored shard of key. Deallocated shards read as zeros, and are left out.
-func (s *scenario) listShardPatterns(key string) (patterns [][]byte) {
+// listShardPatterns returns one byte sequence of each stored shard of the object with the given size. Deallocated shards
+// read as zeros, and are left out.
+func (s *scenario) listShardPatterns(objectSize int) (patterns [][]byte) {
 	for _, node := range s.cluster.ListNodes(cluster.Storage) {
-		require.NoError(s, node.VisitShards(func(descriptor, payload []byte) {
-			if bytes.Contains(descriptor, []byte(key)) {
+		require.NoError(s, node.VisitShards(func(shard cluster.Shard) {
+			if payload := shard.Payload; shard.ChunkSize >= objectSize && shard.ChunkSize < objectSize+sizeStep {
 				if pattern := payload[len(payload)/2:][:patternSize]; !bytes.Equal(pattern, make([]byte, patternSize)) {
 					patterns = append(patterns, bytes.Clone(pattern))
 				}
@@ -169,10 +176,12 @@ func TestLiveCopyOfRetriedPutIsRepaired(t *testing.T) {
 	s.startWorkloads()
 	var write *history.Operation
 	var livePatterns [][]byte
+	objectSize := 512<<10 - sizeStep
 	require.NoError(t, s.cluster.WaitUntil(func() error {
-		write = objects.WriteObject(512 << 10)
+		objectSize += sizeStep
+		write = objects.WriteObject(objectSize)
 		require.True(t, write.Response.IsSuccess(), "%v", write)
-		if livePatterns = s.listShardPatterns(write.Request.Key); len(livePatterns) != shardsPerChunk {
+		if livePatterns = s.listShardPatterns(objectSize); len(livePatterns) != shardsPerChunk {
 			return fmt.Errorf("%s has %d shards, expected the %d of one attempt", write.Request.Key, len(livePatterns), shardsPerChunk)
 		}
 		return nil
@@ -183,7 +192,7 @@ func TestLiveCopyOfRetriedPutIsRepaired(t *testing.T) {
 		if response := objects.GetClient().ResendWrite(0, write); !response.IsSuccess() {
 			return fmt.Errorf("the retry returned %+v", response)
 		}
-		duplicatePatterns := slices.DeleteFunc(s.listShardPatterns(write.Request.Key), func(pattern []byte) bool {
+		duplicatePatterns := slices.DeleteFunc(s.listShardPatterns(objectSize), func(pattern []byte) bool {
 			return slices.ContainsFunc(livePatterns, func(live []byte) bool { return bytes.Equal(live, pattern) })
 		})
 		if len(s.corruptPatterns(nodes, duplicatePatterns)) == 0 {
