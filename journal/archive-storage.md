@@ -62,6 +62,13 @@ the replicated volumes that both share. If only two nodes have space, blobs get 
 
 An archive write is urgent on its disk, and has 64 MiB of queue beyond the clients' limit. It does not count as client activity, or repair would always run at its reduced rate.
 
+One run on a busy shared host, with 3 metadata and 8 storage nodes and 2,000 agents that upload 1 KiB parts. The lag is the highest of the samples of `status`.
+
+| Phase | Idle | Load | The fullest archive holder paused for 25 s | Two more holders killed |
+|---|---|---|---|---|
+| Lag | 1.2 s | 1.5 s | 1.8 s | 1.7 s |
+| Archive volumes | 3 | 3 | 6 | 8 |
+
 ## Reads
 
 The gateway's read path takes one member per slot, and trusts a shard whose checksum is right. Without records a slot can have several members, so blobs have their own reader.

@@ -188,7 +188,9 @@ func (p *listingPass) countMembers(ctx context.Context, volumeID uint64, listedS
 }
 
 // listMember takes the inventory from one of the caches if it can, and adds it to current.
-func (p *listingPass) listMember(ctx context.Context, source member, previous, current inventoryCache) (_ []*pb.ShardInfo, isDamaged bool, err error) {
+func (p *listingPass) listMember(
+	ctx context.Context, source member, previous, current inventoryCache,
+) (_ []*pb.ShardInfo, isDamaged bool, err error) {
 	if _, isStalled := p.stalledDisks.Load(source.diskID); isStalled {
 		return nil, false, context.DeadlineExceeded
 	}

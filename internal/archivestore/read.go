@@ -190,7 +190,8 @@ func (r *blobRead) decodeShards(chosen []shardAnswer) bool {
 
 // describeFailure is ErrUnreadable unless the members that have not answered could make the blob readable.
 func (r *blobRead) describeFailure(locations *memberLocations) error {
-	causes := []string{fmt.Sprintf("volume %d returned %d shards, and %d must authenticate", r.blob.Address.VolumeId, len(r.shards), r.code.DataCount)}
+	causes := []string{fmt.Sprintf("volume %d returned %d shards, and %d must authenticate",
+		r.blob.Address.VolumeId, len(r.shards), r.code.DataCount)}
 	var knownSlots slotset.Set
 	for _, source := range locations.members[r.blob.Address.VolumeId] {
 		knownSlots |= 1 << source.slot

@@ -95,7 +95,8 @@ func (r *DiskReader) requireKey() (*clusterkey.Key, error) {
 }
 
 func validateAddress(blob Blob) error {
-	if id := blob.Address.GetVolumeId(); !object.IsArchiveVolume(id) || getCode(id).DataCount == 0 || len(blob.Address.WriteId) != object.IDSize {
+	id := blob.Address.GetVolumeId()
+	if !object.IsArchiveVolume(id) || getCode(id).DataCount == 0 || len(blob.Address.WriteId) != object.IDSize {
 		return object.NewError(object.InvalidArgument, "blob %q has volume ID %d and write ID %x, expected an address in an archive volume",
 			blob.Name, id, blob.Address.GetWriteId())
 	}

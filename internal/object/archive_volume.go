@@ -13,7 +13,8 @@ func IsArchiveVolume(volumeID uint64) bool { return volumeID>>62 == 1 }
 
 // NewArchiveVolumeID returns a random ID for an archive volume. Both counts must be below 64.
 func NewArchiveVolumeID(dataCount, parityCount uint32) uint64 {
-	return FirstArchiveVolumeID | uint64(dataCount)<<archiveDataShift | uint64(parityCount)<<archiveParityShift | rand.Uint64N(1<<archiveParityShift)
+	return FirstArchiveVolumeID | uint64(dataCount)<<archiveDataShift | uint64(parityCount)<<archiveParityShift |
+		rand.Uint64N(1<<archiveParityShift)
 }
 
 // GetArchiveCode returns the arguments of NewArchiveVolumeID.

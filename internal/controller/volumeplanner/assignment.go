@@ -104,7 +104,9 @@ func (p *Planner) selectAvoidedNodes(kind poolKind, request *pb.GetOpenVolumes) 
 }
 
 // addReducedVolumes completes the answer to a writer that has no volume in its replicated pool, or returns nil if it must wait.
-func (p *Planner) addReducedVolumes(volumes *pb.OpenVolumes, kind poolKind, request *pb.GetOpenVolumes, avoided map[*node]bool) *pb.OpenVolumes {
+func (p *Planner) addReducedVolumes(
+	volumes *pb.OpenVolumes, kind poolKind, request *pb.GetOpenVolumes, avoided map[*node]bool,
+) *pb.OpenVolumes {
 	if p.openOnDemand(kind, avoided) || p.shouldAwaitStarvedNodes(request.NodeName, avoided) {
 		return nil
 	}
