@@ -32,7 +32,8 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		if len(result.Ranges) == 0 {
 			fmt.Println("The cluster serves, and no range needs to be rebuilt.")
 			if result.HeldRangeCount > 0 {
-				fmt.Printf("%d ranges hold deletions since an earlier recovery; see `rangestore status`.\n", result.HeldRangeCount)
+				fmt.Printf("%d ranges hold deletions since an earlier recovery; see `rangestore status`. "+
+					"Its audit records state what they may have lost.\n", result.HeldRangeCount)
 			}
 			return
 		}

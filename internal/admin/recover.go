@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -50,6 +51,8 @@ type recovery struct {
 	nodes nodeSet
 	tier  tierSurvey
 	spans []assessedSpan
+	// learnedAddresses are those that surveyCluster has added to the join addresses.
+	learnedAddresses []string
 
 	rebuilt        []rebuiltRange
 	failedSources  []*pb.RebuildSource
@@ -121,8 +124,38 @@ func (r *recovery) runRounds(ctx context.Context) error {
 	}
 }
 
-func (r *recovery) surveyCluster(ctx context.Context) (err error) {
-	if r.nodes, err = r.discoverCluster(ctx); err != nil {
+// surveyCluster also asks the metadata nodes that only a descriptor or the controller names: contacts omit the dead ones.
+func (r *recovery) surveyCluster(ctx context.Context) error {
+	if err := r.surveyKnownNodes(ctx); err != nil {
+		return err
+	}
+	named := map[string]bool{}
+	for _, surveyed := range r.tier.listRanges() {
+		for _, voter := range listVoters(surveyed.descriptor) {
+			named[voter.Address] = true
+		}
+	}
+	if systemSpan := r.spans[0]; systemSpan.state == spanServing {
+		if status, err := r.getStatus(ctx); err == nil {
+			for _, node := range status.Cluster.Nodes {
+				if node.Report.Role == pb.NodeRole_NODE_ROLE_METADATA && node.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
+					named[node.Report.Address] = true
+				}
+			}
+		}
+	}
+	for _, address := range slices.Concat(r.nodes.listAddresses(), r.learnedAddresses) {
+		delete(named, address)
+	}
+	if len(named) == 0 {
+		return nil
+	}
+	r.learnedAddresses = slices.AppendSeq(r.learnedAddresses, maps.Keys(named))
+	return r.surveyCluster(ctx)
+}
+
+func (r *recovery) surveyKnownNodes(ctx context.Context) (err error) {
+	if r.nodes, err = r.discoverCluster(ctx, slices.Concat(r.joinAddresses, r.learnedAddresses)); err != nil {
 		return err
 	}
 	r.tier = tierSurvey{stores: map[string]*pb.StoreSurvey{}}

@@ -55,8 +55,8 @@ func (s nodeSet) String() string {
 	return strings.Join(names, ", ")
 }
 
-// findNodes asks the join addresses, which may be of either tier, and then every node that an answer names.
-func (c *Client) findNodes(ctx context.Context) nodeSet {
+// findNodes asks seedAddresses, which may be of either tier, and then every node that an answer names.
+func (c *Client) findNodes(ctx context.Context, seedAddresses []string) nodeSet {
 	found, isAsked := map[string]foundNode{}, map[string]bool{}
 	var pending []*pb.NodeDescription
 	addNode := func(role pb.NodeRole, name, address string) {
@@ -66,7 +66,7 @@ func (c *Client) findNodes(ctx context.Context) nodeSet {
 			isAsked[address], pending = true, append(pending, &pb.NodeDescription{Role: role, Name: name, Address: address})
 		}
 	}
-	for _, address := range c.joinAddresses {
+	for _, address := range seedAddresses {
 		addNode(pb.NodeRole_NODE_ROLE_METADATA, "", address)
 	}
 	for len(pending) > 0 {
@@ -91,9 +91,9 @@ func (c *Client) findNodes(ctx context.Context) nodeSet {
 }
 
 // discoverCluster returns once a metadata node answers, and fails if the nodes belong to different clusters.
-func (c *Client) discoverCluster(ctx context.Context) (nodeSet, error) {
+func (c *Client) discoverCluster(ctx context.Context, seedAddresses []string) (nodeSet, error) {
 	for deadline := time.Now().Add(connectTimeout); ; {
-		nodes := c.findNodes(ctx)
+		nodes := c.findNodes(ctx, seedAddresses)
 		if len(nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, true)) > 0 {
 			return nodes, nodes.checkClusterIDs()
 		}

@@ -290,3 +290,36 @@ func TestRecoverRefusesWithoutEnoughStorageNodes(t *testing.T) {
 	d.runRecover()
 	d.requireRecovered()
 }
+
+func TestRecoverRefusesWhereOnlyItsHostIsCutOff(t *testing.T) {
+	o, closedAddress := startOutage(t), fmt.Sprint("127.0.0.1:", reservePorts(t))
+	flags := append(o.makeJoinFlags(o.getAddress("metadata-2")), "--skip-absent-nodes", "--accept-loss")
+	for _, name := range metadataNames[:2] {
+		flags = append(flags, "--address-map", o.getAddress(name)+"="+closedAddress)
+	}
+	o.requireRefusal("this host cannot reach", flags...)
+}
+
+// The controller outlives the nodes, and so removes them from the contacts.
+func TestRecoverNamesNodesThatLeftAServingCluster(t *testing.T) {
+	d := startDisaster(t, devtest.Options{MetadataNodeCount: 5})
+	systemNames := runJSON[[]admin.Range](t, d.cluster, "range", "list")[0].Replicas
+	var addresses []string
+	for _, node := range d.cluster.Nodes {
+		if node.Role == "metadata" && !slices.Contains(systemNames, node.Name) {
+			node.Kill()
+			addresses = append(addresses, d.getAddress(node.Name))
+		}
+	}
+	// No `join` names them either.
+	for _, name := range slices.Concat(systemNames, storageNames) {
+		arguments := d.cluster.GetNode(name).Arguments
+		arguments[slices.Index(arguments, "--join")+1] = d.getAddress(systemNames[0])
+		killNodes(d.cluster, name)
+		startNodes(t, d.cluster, name)
+	}
+	flags := d.makeJoinFlags(d.getAddress(systemNames[0]))
+	d.requireRefusal("do not answer: "+strings.Join(addresses, ", "), flags...)
+	require.Equal(t, addresses, d.runRecover(append(flags, "--skip-absent-nodes")...).AbsentNodes)
+	d.requireRecovered()
+}
