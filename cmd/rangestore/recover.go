@@ -13,8 +13,8 @@ import (
 )
 
 type recoverCommand struct {
-	SkipAbsentNodes bool `env:"-" help:"Also rebuild ranges that wait for metadata nodes that do not answer. Their unarchived writes are lost."`
-	AcceptLoss      bool `env:"-" help:"Use the newest state that remains if a part of the archive is gone for good. All later writes are lost."`
+	SkipAbsentNodes bool `env:"-" help:"Do not wait for metadata nodes that do not answer. Their unarchived writes are lost."`
+	AcceptLoss      bool `env:"-" help:"Use the newest state that remains of an incomplete archive. All later writes are lost."`
 	adminFlags      `embed:""`
 }
 

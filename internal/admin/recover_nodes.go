@@ -17,8 +17,8 @@ import (
 // discoveryTimeout bounds the wait for the first heartbeat of a storage node.
 const discoveryTimeout = 10 * time.Second
 
-var errNoMetadataNode = errors.New("no metadata node answers. Check --join and --secret-file, and start the metadata nodes, " +
-	"with empty directories if their disks are lost")
+var errNoMetadataNode = errors.New("no metadata node of this release answers. Check --join and --secret-file, and start " +
+	"the metadata nodes, with empty directories if their disks are lost")
 
 // foundNode is one node's answer to describeNode. After an error, the description has what other nodes know of it.
 type foundNode struct {
@@ -128,8 +128,8 @@ func (s nodeSet) checkClusterIDs() error {
 		if first.GetClusterId() == 0 {
 			first = node
 		} else if node.hasCluster() && node.ClusterId != first.ClusterId {
-			return fmt.Errorf("%s belongs to cluster %016x, and %s to cluster %016x. If `rangestore init` has created a second cluster on erased "+
-				"metadata nodes, restart them with empty directories; otherwise correct `join`",
+			return fmt.Errorf("%s belongs to cluster %016x, and %s to cluster %016x. If `rangestore init` has created a second cluster "+
+				"on erased metadata nodes, restart them with empty directories; otherwise correct `join`",
 				nodeSet{first}, first.ClusterId, nodeSet{node}, node.ClusterId)
 		}
 	}

@@ -32,7 +32,8 @@ func (o *outage) deleteBlobs(isSelected func(archive.Name) bool) {
 	require.NoError(o, err)
 	key, err := client.Credentials.UnwrapKey(tier.WrappedKeys[0])
 	require.NoError(o, err)
-	reader := archivestore.NewReader(archivestore.ReaderOptions{Client: client.Transport, Key: key, Addresses: addresses, Logger: slog.Default()})
+	reader := archivestore.NewReader(archivestore.ReaderOptions{Client: client.Transport, Key: key,
+		Addresses: addresses, Logger: slog.Default()})
 	listing, err := reader.ListBlobs(o.Context())
 	require.NoError(o, err)
 	chunks := map[uint64][]*pb.ChunkID{}
@@ -47,7 +48,8 @@ func (o *outage) deleteBlobs(isSelected func(archive.Name) bool) {
 	for _, node := range tier.Nodes {
 		for _, disk := range node.Disks {
 			for _, member := range disk.Members {
-				request := &pb.DeleteShardsRequest{Member: &pb.MemberID{DiskId: disk.DiskId, VolumeId: member.VolumeId}, Chunks: chunks[member.VolumeId]}
+				request := &pb.DeleteShardsRequest{Member: &pb.MemberID{DiskId: disk.DiskId, VolumeId: member.VolumeId},
+					Chunks: chunks[member.VolumeId]}
 				_, err := rpc.DeleteShards.Call(o.Context(), client.Transport, node.Address, request)
 				require.NoError(o, err)
 			}

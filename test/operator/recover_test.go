@@ -57,7 +57,8 @@ func (d *disaster) requireRecovered() {
 	requireObject(d.T, d.client, "old", "old")
 	requireObject(d.T, d.client, "locked", "locked")
 	require.Equal(d, d.locked.ObjectLockRetainUntilDate, d.headLockedVersion(d.locked.VersionId).ObjectLockRetainUntilDate)
-	_, err := d.client.DeleteObject(d.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("locked"), VersionId: d.locked.VersionId})
+	_, err := d.client.DeleteObject(d.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("locked"),
+		VersionId: d.locked.VersionId})
 	require.ErrorContains(d, err, "AccessDenied")
 	_, err = d.client.CompleteMultipartUpload(d.Context(), &s3.CompleteMultipartUploadInput{Bucket: new(bucket), Key: new("upload"),
 		UploadId: d.uploadID, MultipartUpload: &types.CompletedMultipartUpload{
@@ -193,9 +194,10 @@ func TestRecoverRebuildsOnlyRangesWithoutAQuorum(t *testing.T) {
 			requireObject(t, d.client, "a write just before", "a write just before")
 			require.Less(t, len(rebuilt), len(ranges))
 			for index, current := range runJSON[[]admin.Range](t, d.cluster, "range", "list") {
-				isRebuilt := slices.ContainsFunc(rebuilt, func(recovered admin.RecoveredRange) bool { return recovered.StartKey == current.StartKey })
+				isRebuilt := slices.ContainsFunc(rebuilt, func(entry admin.RecoveredRange) bool { return entry.StartKey == current.StartKey })
 				require.Equal(t, isRebuilt, current.RangeID != ranges[index].RangeID, current.StartKey)
-				require.Equal(t, isRebuilt, slices.Contains(ranges[index].Replicas, erased[0]) && slices.Contains(ranges[index].Replicas, erased[1]))
+				holders := ranges[index].Replicas
+				require.Equal(t, isRebuilt, slices.Contains(holders, erased[0]) && slices.Contains(holders, erased[1]))
 			}
 			d.cluster.WaitUntilHealthy(t)
 		})
