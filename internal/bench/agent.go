@@ -65,11 +65,7 @@ func (w *workload) runAgent(ctx context.Context, c *client, random *rand.Rand, h
 	c.link.rate = w.options.UploadRate
 	for sequence := 0; time.Now().Before(w.deadline) && ctx.Err() == nil; sequence++ {
 		partCount := min(1+random.IntN(2*w.options.PartsPerImage-1), object.MaxPartCount)
-		upload := imageUpload{workload: w, client: c, host: host, image: image{
-			key:         fmt.Sprintf("%s%09d.img", host.prefix, sequence),
-			contentSeed: random.Uint64(),
-			retainUntil: time.Now().Add(w.options.Retention + time.Second).Truncate(time.Second),
-		}}
+		upload := w.newImageUpload(c, host, fmt.Sprintf("%s%09d.img", host.prefix, sequence), random)
 		if !upload.uploadImage(ctx, partCount, random.IntN(100) < abortPercent) {
 			sleepFor(ctx, failureDelay)
 		}
@@ -87,7 +83,14 @@ type imageUpload struct {
 	query    string
 	partMD5s []byte
 	// timelyPartCount counts the parts acknowledged before the deadline.
-	timelyPartCount int64
+	timelyPartCount   int64
+	completionLatency time.Duration
+}
+
+func (w *workload) newImageUpload(c *client, host *agent, key string, random *rand.Rand) *imageUpload {
+	return &imageUpload{workload: w, client: c, host: host, image: image{
+		key: key, contentSeed: random.Uint64(), retainUntil: time.Now().Add(w.options.Retention + time.Second).Truncate(time.Second),
+	}}
 }
 
 func (u *imageUpload) sendRequest(ctx context.Context, r *request) (response, error) {
@@ -189,6 +192,7 @@ func (u *imageUpload) completeUpload(ctx context.Context) bool {
 		}
 		return false
 	}
+	u.completionLatency = time.Since(answer.sentAt)
 	var result struct{ ETag string }
 	u.image.versionID = answer.header.Get("X-Amz-Version-Id")
 	if xml.Unmarshal(answer.body, &result) != nil || strings.Trim(result.ETag, `"`) != u.image.etag || u.image.versionID == "" {

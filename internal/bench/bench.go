@@ -5,9 +5,12 @@
 // optionally whole downloads and a second tenant. Every answer is compared with what was acknowledged
 // before its request began. A failed request is counted and retried on the next endpoint; it is never
 // a wrong answer. No agent has a buffer of the size of a part or a download.
+//
+// Options.Load selects a measurement of single operations instead, with the same client and checks.
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -30,7 +33,7 @@ const (
 	restoresPerSecond = 100
 	// readerCount workers share each of those rates, so one slow request delays few others.
 	readerCount = 8
-	// setupConcurrency applies to creating and to verifying buckets.
+	// setupConcurrency applies to creating and to verifying the buckets of LoadBackup. Other loads use Options.Agents.
 	setupConcurrency = 8
 )
 
@@ -59,11 +62,15 @@ type workload struct {
 // Run executes the workload in new buckets or in Options.Bucket, leaves its data behind, and reports its progress on
 // progress. An error means that the run could not be set up or verified; see Result.Check for its outcome.
 func Run(ctx context.Context, options Options, progress io.Writer) (*Result, error) {
+	options.Load = cmp.Or(options.Load, LoadBackup)
 	w, err := newWorkload(options)
 	if err != nil {
 		return nil, err
 	}
 	display := newDisplay(progress)
+	if options.Load != LoadBackup {
+		return w.runOperationLoad(ctx, display)
+	}
 	if err := w.setUpBuckets(ctx, display); err != nil {
 		return nil, err
 	}
@@ -157,14 +164,18 @@ func (w *workload) visitCustomers(ctx context.Context, visit func(context.Contex
 	})
 }
 
-// visitIndexes calls visit for each index below count on setupConcurrency clients, and stops at the first error.
+// visitIndexes calls visit for each index below count concurrently, and stops at the first error.
 func (w *workload) visitIndexes(ctx context.Context, count int, visit func(context.Context, *client, int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for firstIndex := range min(count, setupConcurrency) {
+	concurrency := setupConcurrency
+	if w.options.Load != LoadBackup {
+		concurrency = w.options.Agents
+	}
+	for firstIndex := range min(count, concurrency) {
 		group.Go(func() (err error) {
 			c := w.newClient()
 			defer c.closeConnection()
-			for index := firstIndex; index < count && err == nil; index += setupConcurrency {
+			for index := firstIndex; index < count && err == nil; index += concurrency {
 				err = visit(ctx, c, index)
 			}
 			return err
@@ -174,9 +185,9 @@ func (w *workload) visitIndexes(ctx context.Context, count int, visit func(conte
 }
 
 func (w *workload) createBucket(ctx context.Context, c *client, owner *customer) error {
-	create := &request{
-		operation: "CreateBucket", method: http.MethodPut, bucket: owner.bucket,
-		headers: []header{{"x-amz-bucket-object-lock-enabled", "true"}},
+	create := &request{operation: "CreateBucket", method: http.MethodPut, bucket: owner.bucket}
+	if w.options.Load != LoadObjects {
+		create.headers = []header{{"x-amz-bucket-object-lock-enabled", "true"}}
 	}
 	if w.options.Region != "us-east-1" {
 		create.body = fmt.Appendf(nil, "<CreateBucketConfiguration><LocationConstraint>%s</LocationConstraint></CreateBucketConfiguration>", w.options.Region)

@@ -65,6 +65,12 @@ func changeLastByte(pathPart string) responseChange {
 	}
 }
 
+func requireWrongAnswer(t *testing.T, result *Result, expectedKind string) {
+	t.Helper()
+	hasKind := func(event EventCount) bool { return event.Kind == expectedKind }
+	require.True(t, slices.ContainsFunc(result.WrongAnswers, hasKind), "%+v", result.WrongAnswers)
+}
+
 func TestWorkloadAgainstCluster(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{})
 
@@ -164,7 +170,7 @@ func TestWorkloadAgainstCluster(t *testing.T) {
 			result, err := Run(t.Context(), options, io.Discard)
 			require.NoError(t, err)
 			require.Error(t, result.Check())
-			require.True(t, slices.ContainsFunc(result.WrongAnswers, func(event EventCount) bool { return event.Kind == expectedKind }), "%+v", result.WrongAnswers)
+			requireWrongAnswer(t, result, expectedKind)
 		})
 	}
 }
@@ -179,6 +185,8 @@ func TestFlagsParseAndBadOptionsNameTheirCause(t *testing.T) {
 	require.ErrorContains(t, err, `endpoint "127.0.0.1:2"`)
 	options.PartsPerImage = 10_001
 	require.ErrorContains(t, options.validateValues(), "parts per image (10001)")
+	options.Load, options.Bucket = LoadManifest, "existing"
+	require.ErrorContains(t, options.validateValues(), `load "manifest"`)
 }
 
 func TestHistogramQuantilesAreWithinOneBucket(t *testing.T) {

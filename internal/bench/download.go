@@ -31,20 +31,35 @@ func (w *workload) putObject(ctx context.Context, c *client, bucket, key string,
 	return stored, nil
 }
 
-// downloadObject compares each slice of the body with stored as it arrives, and reports a difference as wrongKind.
+// expectedObject describes the correct answer to a GET.
+type expectedObject struct {
+	key, etag    string
+	size         int64
+	matchesRange func(offset int64, data []byte) bool
+}
+
+func (s *storedObject) matchesRange(offset int64, data []byte) bool {
+	return bytes.HasPrefix(s.content[min(offset, int64(len(s.content))):], data)
+}
+
 func (w *workload) downloadObject(ctx context.Context, c *client, bucket string, stored *storedObject, wrongKind string) error {
+	return w.checkDownload(ctx, c, bucket, expectedObject{stored.key, stored.etag, int64(len(stored.content)), stored.matchesRange}, wrongKind)
+}
+
+// checkDownload compares each slice of the body with expected as it arrives, and reports a difference as wrongKind.
+func (w *workload) checkDownload(ctx context.Context, c *client, bucket string, expected expectedObject, wrongKind string) error {
 	isCorrupt := false
 	answer, err := c.sendRequest(ctx, &request{
-		operation: "DownloadObject", method: http.MethodGet, bucket: bucket, key: stored.key,
+		operation: "DownloadObject", method: http.MethodGet, bucket: bucket, key: expected.key,
 		consumeBody: func(offset int64, data []byte) {
-			isCorrupt = isCorrupt || !bytes.HasPrefix(stored.content[min(offset, int64(len(stored.content))):], data)
+			isCorrupt = isCorrupt || !expected.matchesRange(offset, data)
 		},
 	})
 	if answer.status == http.StatusNotFound {
-		w.reportWrongAnswer("lost object", "%s in %s: %v", stored.key, bucket, err)
+		w.reportWrongAnswer("lost object", "%s in %s: %v", expected.key, bucket, err)
 	}
-	if isCorrupt || err == nil && (answer.streamedSize != int64(len(stored.content)) || answer.getETag() != stored.etag) {
-		w.reportWrongAnswer(wrongKind, "the bytes, size or ETag of %s in %s differ from the upload", stored.key, bucket)
+	if isCorrupt || err == nil && (answer.streamedSize != expected.size || answer.getETag() != expected.etag) {
+		w.reportWrongAnswer(wrongKind, "the bytes, size or ETag of %s in %s differ from the upload", expected.key, bucket)
 	}
 	return err
 }

@@ -138,6 +138,22 @@ func (w *workload) checkCoverage(owner *customer, startAfter string, listed, exp
 	return true
 }
 
+// checkExactPage reports a difference between the keys of a listing and expected as wrongKind.
+func (w *workload) checkExactPage(bucket string, body []byte, expected []storedObject, wrongKind string) {
+	var page listPage
+	if err := xml.Unmarshal(body, &page); err != nil || len(page.Contents) != len(expected) {
+		w.reportWrongAnswer(wrongKind, "%s lists %d keys, expected %d (XML error: %v)", bucket, len(page.Contents), len(expected), err)
+		return
+	}
+	for index, entry := range page.Contents {
+		stored := &expected[index]
+		if entry.Key != stored.key || entry.Size != int64(len(stored.content)) || strings.Trim(entry.ETag, `"`) != stored.etag {
+			w.reportWrongAnswer(wrongKind, "%s lists %+v, expected %s with ETag %q", bucket, entry, stored.key, stored.etag)
+			return
+		}
+	}
+}
+
 func compareImageKey(stored *image, key string) int { return strings.Compare(stored.key, key) }
 
 // getRequestedImages returns the images of the host with the prefix that may be visible by now.

@@ -22,16 +22,17 @@ type Options struct {
 	SecretKey      string        `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"Secret access key."`
 	Region         string        `default:"us-east-1" help:"Region to sign for."`
 	CAFile         string        `name:"ca-file" placeholder:"FILE" help:"PEM file of the CA that signed the endpoints' certificates."`
+	Load           Load          `default:"backup" enum:"backup,objects,manifest,dead-entries,complete" help:"What to measure: ${enum}."`
 	Agents         int           `default:"32" help:"Agents that upload concurrently."`
 	Customers      int           `default:"4" help:"Customers, each with one bucket and one manifest."`
-	PartSize       ByteSize      `default:"5MiB" help:"Size of a part; at least the server's minimum."`
-	PartsPerImage  int           `default:"16" help:"Mean number of parts in an image."`
+	PartSize       ByteSize      `default:"5MiB" help:"Size of a part, at least the server's minimum; or of an object, with --load objects."`
+	PartsPerImage  int           `default:"16" help:"Mean number of parts in an image; the exact number with --load complete."`
 	UploadRate     ByteRate      `placeholder:"RATE" help:"Link rate of each uploading agent, such as 200KB/s. Unlimited by default."`
 	DownloadAgents int           `placeholder:"COUNT" help:"Further agents that restore whole objects concurrently."`
 	DownloadSize   ByteSize      `default:"32MiB" help:"Size of the objects that --download-agents restore."`
 	DownloadRate   ByteRate      `placeholder:"RATE" help:"Link rate of each downloading agent. Unlimited by default."`
 	SecondTenant   bool          `help:"Measure listings, ranged GETs, small PUTs and If-Match updates in another new bucket, and report them separately."`
-	Duration       time.Duration `default:"30s" help:"Length of the backup window."`
+	Duration       time.Duration `default:"30s" help:"Length of the backup window, or of each measurement of another load."`
 	Retention      time.Duration `default:"1h" help:"COMPLIANCE retention of each image. Nothing can delete the images before it ends."`
 	Bucket         string        `help:"Existing bucket with object lock that all customers share, each under a new key prefix."`
 	KeyPrefixes    []string      `placeholder:"PREFIX" help:"Starts of the customers' key prefixes in --bucket, used in rotation. Only letters, digits and /._- are allowed."`
@@ -77,6 +78,10 @@ func (o *Options) validateValues() error {
 		return fmt.Errorf("agents (%d) must be between 0 and %d, and customers (%d) at least 1", o.Agents, maxAgentCount, o.Customers)
 	case o.DownloadAgents < 0 || o.DownloadAgents > maxAgentCount:
 		return fmt.Errorf("download agents (%d) must be between 0 and %d", o.DownloadAgents, maxAgentCount)
+	case o.Load != LoadBackup && operationLoads[o.Load] == nil:
+		return fmt.Errorf("load %q is unknown", o.Load)
+	case o.Load != LoadBackup && (o.Agents == 0 || o.DownloadAgents > 0 || o.SecondTenant || o.UploadRate > 0 || o.Bucket != ""):
+		return fmt.Errorf("load %q needs at least 1 agent, and takes no download agents, second tenant, upload rate or bucket", o.Load)
 	case o.Agents == 0 && o.DownloadAgents == 0 && !o.SecondTenant:
 		return errors.New("agents is 0, and neither download agents nor a second tenant is given")
 	case o.DownloadAgents > 0 && (o.DownloadSize < 1 || o.DownloadSize > object.MaxPartSize):

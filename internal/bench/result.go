@@ -38,12 +38,22 @@ type Result struct {
 	Uploads      Transfers     `json:"uploads"`
 	Downloads    Transfers     `json:"downloads"`
 	SecondTenant *TenantResult `json:"second_tenant,omitempty"`
+	// Operations is the result of a load other than LoadBackup.
+	Operations []Operation `json:"operations,omitempty"`
 
 	// SlowDownCount is the number of RequestErrors with the code SlowDown.
 	SlowDownCount int64 `json:"slow_down_count"`
 	// RequestErrors counts failed attempts by operation and error code.
 	RequestErrors []EventCount `json:"request_errors"`
 	WrongAnswers  []EventCount `json:"wrong_answers"`
+}
+
+// Operation summarizes the successful operations of one measurement. Its rates cover the time until the last one ended.
+type Operation struct {
+	Name           string  `json:"name"`
+	PerSecond      float64 `json:"per_second"`
+	BytesPerSecond float64 `json:"bytes_per_second,omitempty"`
+	Latency
 }
 
 // Transfers summarizes the parts or the downloads of all agents.
@@ -85,12 +95,17 @@ type EventCount struct {
 	Example string `json:"example"`
 }
 
-// Check returns an error if an answer was wrong or if agents committed no image or completed no download.
+// Check returns an error if an answer was wrong, an operation never succeeded, or agents committed no image or completed no download.
 func (r *Result) Check() error {
 	if len(r.WrongAnswers) > 0 {
 		return fmt.Errorf("%d wrong answers, such as: %s", sumCounts(r.WrongAnswers), r.WrongAnswers[0].Example)
 	}
-	if r.AgentCount > 0 && r.CommittedImageCount == 0 {
+	for _, operation := range r.Operations {
+		if operation.Count == 0 {
+			return fmt.Errorf("operation %q never succeeded", operation.Name)
+		}
+	}
+	if len(r.Operations) == 0 && r.AgentCount > 0 && r.CommittedImageCount == 0 {
 		return errors.New("no image was committed")
 	}
 	if r.Downloads.AgentCount > 0 && r.Downloads.CompletedCount == 0 {
@@ -109,22 +124,10 @@ func sumCounts(events []EventCount) (total int64) {
 // WriteText prints the result for a person.
 func (r *Result) WriteText(writer io.Writer) error {
 	var text report
-	fmt.Fprintf(&text, "\nNightly backup: %s agents, parts of %s, %g s\n\n",
-		humanize.Comma(int64(r.AgentCount)), humanize.IBytes(r.PartSize), r.DurationSeconds)
-	if r.Uploads.OfferedBytesPerSecond > 0 {
-		text.addTransfers("Uploads", r.Uploads)
-	}
-	if r.Downloads.AgentCount > 0 {
-		text.addTransfers("Downloads", r.Downloads)
-	}
-	if r.AgentCount > 0 {
-		text.addBackup(r)
-	}
-	if r.Downloads.AgentCount > 0 {
-		if r.AgentCount == 0 {
-			text.addLatencyHeader()
-		}
-		text.addLatency("Download", r.Download)
+	if len(r.Operations) > 0 {
+		text.addOperations(r.Operations)
+	} else {
+		text.addAgents(r)
 	}
 	text.WriteByte('\n')
 	text.addRow("SlowDown", "%s", humanize.Comma(r.SlowDownCount))
@@ -150,6 +153,42 @@ type report struct{ strings.Builder }
 
 func (t *report) addRow(label, format string, arguments ...any) {
 	fmt.Fprintf(t, "  %-16s%s\n", label, fmt.Sprintf(format, arguments...))
+}
+
+func (t *report) addOperations(operations []Operation) {
+	t.WriteByte('\n')
+	for _, operation := range operations {
+		rate := humanize.CommafWithDigits(operation.PerSecond, 1) + "/s"
+		if operation.BytesPerSecond > 0 {
+			rate += fmt.Sprintf(" (%s MiB/s)", humanize.CommafWithDigits(operation.BytesPerSecond/(1<<20), 1))
+		}
+		t.addRow(operation.Name, "%s", rate)
+	}
+	t.WriteByte('\n')
+	t.addLatencyHeader()
+	for _, operation := range operations {
+		t.addLatency(operation.Name, operation.Latency)
+	}
+}
+
+func (t *report) addAgents(r *Result) {
+	fmt.Fprintf(t, "\nNightly backup: %s agents, parts of %s, %g s\n\n",
+		humanize.Comma(int64(r.AgentCount)), humanize.IBytes(r.PartSize), r.DurationSeconds)
+	if r.Uploads.OfferedBytesPerSecond > 0 {
+		t.addTransfers("Uploads", r.Uploads)
+	}
+	if r.Downloads.AgentCount > 0 {
+		t.addTransfers("Downloads", r.Downloads)
+	}
+	if r.AgentCount > 0 {
+		t.addBackup(r)
+	}
+	if r.Downloads.AgentCount > 0 {
+		if r.AgentCount == 0 {
+			t.addLatencyHeader()
+		}
+		t.addLatency("Download", r.Download)
+	}
 }
 
 func (t *report) addBackup(r *Result) {

@@ -3,12 +3,10 @@ package bench
 import (
 	"bytes"
 	"context"
-	"encoding/xml"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"strings"
 	"sync"
 	"time"
 )
@@ -99,20 +97,8 @@ func (t *secondTenant) listKeys(ctx context.Context, c *client, _ *rand.Rand) {
 		query: url.Values{"list-type": {"2"}, "prefix": {listedPrefix}}.Encode(),
 	})
 	t.listingLatency.AddSample(time.Since(answer.sentAt))
-	if err != nil {
-		return
-	}
-	var page listPage
-	if err := xml.Unmarshal(answer.body, &page); err != nil || len(page.Contents) != len(t.listed) {
-		t.workload.reportWrongAnswer("tenant listing", "%s lists %d keys, expected %d (XML error: %v)",
-			t.bucket, len(page.Contents), len(t.listed), err)
-		return
-	}
-	for index, entry := range page.Contents {
-		if stored := &t.listed[index]; entry.Key != stored.key || entry.Size != listedObjectSize || strings.Trim(entry.ETag, `"`) != stored.etag {
-			t.workload.reportWrongAnswer("tenant listing", "%s lists %+v, expected %s with ETag %q", t.bucket, entry, stored.key, stored.etag)
-			return
-		}
+	if err == nil {
+		t.workload.checkExactPage(t.bucket, answer.body, t.listed, "tenant listing")
 	}
 }
 
