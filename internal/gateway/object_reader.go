@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/buffer"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -262,7 +263,7 @@ func (r *ObjectReader) startFetches() error {
 		}
 		r.fetches, r.fetchOffset, r.hasFetched = append(r.fetches, next), r.fetchOffset+int64(next.length), true
 		if len(r.fetches) == 1 && r.fetchOffset == limit {
-			next.runFetch(r.ctx, r.gateway.volumes)
+			next.runFetch(r.ctx, r.gateway)
 			return nil
 		}
 		if r.cancel == nil {
@@ -270,7 +271,7 @@ func (r *ObjectReader) startFetches() error {
 		}
 		next.done = make(chan struct{})
 		go func(ctx context.Context) {
-			next.runFetch(ctx, r.gateway.volumes)
+			next.runFetch(ctx, r.gateway)
 			close(next.done)
 		}(r.ctx)
 	}
@@ -311,17 +312,20 @@ func (r *ObjectReader) reserveMemory(pool *memoryPool, request memoryRequest) (m
 }
 
 // runFetch reads and decrypts the bytes. Decryption authenticates them, so a large chunk needs TLS only after a failure.
-func (f *fetch) runFetch(ctx context.Context, volumes Volumes) {
-	if f.codec.aead == nil || object.IsSmallChunk(f.address.Size) || !f.tryRead(volume.WithUnverifiedReads(ctx), volumes) {
-		f.tryRead(ctx, volumes)
+func (f *fetch) runFetch(ctx context.Context, g *Gateway) {
+	if f.codec.aead == nil || object.IsSmallChunk(f.address.Size) || !f.tryRead(volume.WithUnverifiedReads(ctx), g) {
+		f.tryRead(ctx, g)
 	}
 	f.memory.shrinkReservation(f.memory.size / 2)
 }
 
 // tryRead returns false if the bytes arrive, but fail authentication.
-func (f *fetch) tryRead(ctx context.Context, volumes Volumes) bool {
+func (f *fetch) tryRead(ctx context.Context, g *Gateway) bool {
 	storedOffset, storedLength := f.codec.mapRange(f.offset, f.length)
-	if f.slices, f.err = volumes.ReadChunk(ctx, f.address, storedOffset, storedLength); f.err != nil {
+	f.slices, f.err = runAdmitted(ctx, g.calls, admission.OperationChunkRead, storedLength, func() ([]buffer.Slice, error) {
+		return g.volumes.ReadChunk(ctx, f.address, storedOffset, storedLength)
+	})
+	if f.err != nil {
 		return true
 	}
 	f.slices, f.err = f.codec.decodeRange(f.slices, f.offset, f.length)

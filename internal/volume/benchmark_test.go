@@ -89,7 +89,8 @@ func BenchmarkWriteChunk(b *testing.B) {
 			_, _ = rand.NewChaCha8([32]byte{}).Read(data.Bytes)
 			w.measureOperation(b, w.startClients(b), func(client *volume.Client) error {
 				chunk := testChunk{address: volume.ChunkAddress{WriteID: object.NewWriteID(time.Now().UnixMicro() % 1e12)}}
-				_, err := client.WriteChunk(context.Background(), chunk.getReference(), data)
+				header := &pb.ShardHeader{Chunk: chunk.getReference(), ChunkSize: uint32(len(data.Bytes))}
+				_, err := client.WriteChunks(context.Background(), []*pb.ShardHeader{header}, data)
 				return err
 			})
 		})

@@ -180,7 +180,8 @@ func tryWriteChunk(ctx context.Context, client *volume.Client, size int) (chunk 
 	defer data.Release()
 	_, _ = rand.NewChaCha8([32]byte(slices.Repeat(chunk.address.WriteID[:], 2))).Read(data.Bytes)
 	chunk.content = slices.Clone(data.Bytes)
-	chunk.address.VolumeID, err = client.WriteChunk(ctx, chunk.getReference(), data)
+	header := &pb.ShardHeader{Chunk: chunk.getReference(), ChunkSize: uint32(len(data.Bytes))}
+	chunk.address.VolumeID, err = client.WriteChunks(ctx, []*pb.ShardHeader{header}, data)
 	return chunk, err
 }
 

@@ -483,7 +483,8 @@ func (r *rollback) writeOrphan(size int) int64 {
 	writeID, data := object.NewWriteID(uptime), buffer.Get(size)
 	defer data.Release()
 	chunk := &pb.ChunkReference{Owner: &pb.ChunkOwner{RangeKey: key, ContentId: writeID[:], PartNumber: 1}, WriteId: writeID[:]}
-	_, err = volumes.WriteChunk(r.Context(), chunk, data)
+	header := &pb.ShardHeader{Chunk: chunk, ChunkSize: uint32(len(data.Bytes))}
+	_, err = volumes.WriteChunks(r.Context(), []*pb.ShardHeader{header}, data)
 	require.NoError(r, err)
 	return uptime
 }

@@ -348,7 +348,8 @@ func (c *cluster) writeChunk(ctx context.Context, chunk *testChunk) (err error) 
 	data := buffer.Get(len(chunk.content))
 	defer data.Release()
 	copy(data.Bytes, chunk.content)
-	chunk.volumeID, err = c.gateway.WriteChunk(ctx, chunk.reference, data)
+	header := &pb.ShardHeader{Chunk: chunk.reference, ChunkSize: uint32(len(data.Bytes))}
+	chunk.volumeID, err = c.gateway.WriteChunks(ctx, []*pb.ShardHeader{header}, data)
 	return err
 }
 
