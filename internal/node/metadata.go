@@ -22,6 +22,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const handOverTimeout = 3 * time.Second
@@ -48,6 +49,21 @@ func StartMetadata(options Options, metadataOptions MetadataOptions) (*Node, err
 	return startNode(options, pb.NodeRole_NODE_ROLE_METADATA, func(n *Node) error { return n.startMetadata(metadataOptions) })
 }
 
+// metadataComponents are the parts of a metadata node that refer to each other.
+type metadataComponents struct {
+	keyCopy         *keyFile
+	store           *replica.Store
+	archiver        *archive.Writer
+	maintainer      *maintenance.Worker
+	witnessed       *continuity.Worker
+	historyChanges  wakeup.Signal
+	archiveRequests chan struct{}
+	// control is nil at first, because the store reports leadership changes from the moment that it opens.
+	control atomic.Pointer[controller.Controller]
+	// disk is the report of the last heartbeat.
+	disk atomic.Pointer[pb.DiskReport]
+}
+
 func (n *Node) startMetadata(options MetadataOptions) error {
 	fileSystem := cmp.Or(options.FS, vfs.Default)
 	keyCopy := &keyFile{metadataFile: metadataFile{fileSystem, options.Directory, keyFileName}}
@@ -57,18 +73,53 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	if err := n.options.MountGuard.AdmitDirectory(options.Directory); err != nil {
 		return fmt.Errorf("open data directory %q: %w", options.Directory, err)
 	}
-	logger := n.options.Logger
-	// The store reports leadership changes from the moment that it opens.
-	var startedController atomic.Pointer[controller.Controller]
-	historyChanges, archiveRequests := continuity.NewSignal(), make(chan struct{}, 1)
+	m := &metadataComponents{keyCopy: keyCopy, historyChanges: wakeup.NewSignal(), archiveRequests: make(chan struct{}, 1)}
+	if err := n.openMetadataStore(m, options); err != nil {
+		return err
+	}
+	store, logger := m.store, n.options.Logger
+	n.joinAsMetadataNode(m)
+	n.startBlobClient()
+	m.archiver = archive.NewWriter(archive.Options{Store: store, Blobs: n.blobs, Cluster: n.member,
+		Requests: m.archiveRequests, Logger: logger})
+	m.maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
+		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
+	m.witnessed := continuity.New(continuity.Options{Store: store, Changes: m.historyChanges, Server: n.server, Client: n.client,
+		Controller: n.metadata, Cluster: n.member, Logger: logger})
+	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
+		Meter: n.meter, AnnounceContacts: n.announceContacts, Keyring: n.keyring, CheckWitness: m.witnessed.CheckWitness})
+	m.control.Store(control)
+	control.NotifyLeadershipChange()
+	n.registerMetadataServices(m)
+	rebuilder := rebuild.NewService(rebuild.Options{Store: store, Server: n.server, Client: n.client, Credentials: n.credentials,
+		Controller: n.metadata, FailureDomain: n.options.FailureDomain, OpenArchive: n.openArchive, Logger: logger,
+		AuditLogger: auditlog.DeriveLogger(logger)})
+	n.startWorker(rebuilder.Run)
+	n.startWorker(m.witnessed.Run)
+	n.startWorker(control.Run)
+	n.startWorker(n.member.Run)
+	n.startContactExchange(func() *pb.RangeLocation {
+		location, _ := store.LocateRange(keys.MakeSystemKey())
+		return location
+	})
+	n.startContactsFile(metadataFile{fileSystem, options.Directory, contactsFileName})
+	n.startWorker(m.maintainer.Run)
+	n.startWorker(func(ctx context.Context) { n.runSecretPurges(ctx, store, m.keyCopy) })
+	n.startWorker(m.archiver.Run)
+	n.startWorker(func(ctx context.Context) { n.pruneQuarantines(ctx, store) })
+	return nil
+}
+
+// openMetadataStore sets m.store.
+func (n *Node) openMetadataStore(m *metadataComponents, options MetadataOptions) error {
 	store, err := replica.Open(replica.Options{
 		Admission: n.admission,
 		Directory: options.Directory, FS: options.FS, Address: n.address, Server: n.server, Client: n.client, Clock: n.options.Clock,
-		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: logger, OnFatal: n.reportFailure,
-		OnHistoryChange: historyChanges.NotifyWaiter, Meter: n.meter, BeforeMigration: n.waitForUpgrade,
-		OpenMarkPage: options.openMarkPage, CheckpointRequests: archiveRequests,
+		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: n.options.Logger, OnFatal: n.reportFailure,
+		OnHistoryChange: m.historyChanges.NotifyWaiter, Meter: n.meter, BeforeMigration: n.waitForUpgrade,
+		OpenMarkPage: options.openMarkPage, CheckpointRequests: m.archiveRequests,
 		OnLeadershipChange: func(span keys.Span, _ bool) {
-			if control := startedController.Load(); control != nil && span.Start.GetSpace() == keys.SpaceSystem {
+			if control := m.control.Load(); control != nil && span.Start.GetSpace() == keys.SpaceSystem {
 				control.NotifyLeadershipChange()
 			}
 		},
@@ -76,6 +127,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	if err != nil {
 		return err
 	}
+	m.store = store
 	n.stopSteps = append(n.stopSteps, store.Close)
 	n.metrics.MustRegister(store.ListCollectors()...)
 	// No handler may outlive the store.
@@ -95,10 +147,12 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	n.slowNodes.AddListener(store.SetExclusions)
 	identity := store.GetIdentity()
 	n.credentials.SetClusterID(identity.ClusterId)
+	return nil
+}
 
-	var maintainer *maintenance.Worker
-	var archiver *archive.Writer
-	var disk atomic.Pointer[pb.DiskReport]
+// joinAsMetadataNode creates n.member, which must not run until m is complete.
+func (n *Node) joinAsMetadataNode(m *metadataComponents) {
+	store, identity := m.store, m.store.GetIdentity()
 	n.joinCluster(membership.Options{
 		ListRanges: store.ListReplicas, OnNewerRanges: store.LearnDescriptors,
 		OnConfig: func(config *pb.ClusterConfig) {
@@ -107,26 +161,19 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 			store.SetScrubInterval(time.Duration(config.Settings.ScrubIntervalUs) * time.Microsecond)
 		},
 	}, func(report *pb.NodeReport) {
-		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), maintainer.GetReclaimBacklog()
+		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), m.maintainer.GetReclaimBacklog()
 		report.Disks, report.Integrity = []*pb.DiskReport{store.DescribeDisk()}, store.DescribeIntegrity()
 		report.BootObstacle = store.GetBoot().GetObstacle()
-		report.RecoveredRanges = maintainer.GetRecoveredRanges()
-		report.Secret.HasSupersededKey = !keyCopy.isPurged(n.config.Load())
-		report.Archive = archiver.GetStatus()
-		disk.Store(report.Disks[0])
+		report.RecoveredRanges = m.maintainer.GetRecoveredRanges()
+		report.Secret.HasSupersededKey = !m.keyCopy.isPurged(n.config.Load())
+		report.Archive = m.archiver.GetStatus()
+		m.disk.Store(report.Disks[0])
 	}, store.SetClusterID)
-	n.startBlobClient()
-	archiver = archive.NewWriter(archive.Options{Store: store, Blobs: n.blobs, Cluster: n.member, Requests: archiveRequests, Logger: logger})
-	maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
-		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
-	witnessed := continuity.New(continuity.Options{Store: store, Changes: historyChanges, Server: n.server, Client: n.client,
-		Controller: n.metadata, Cluster: n.member, Logger: logger})
-	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
-		Meter: n.meter, AnnounceContacts: n.announceContacts, Keyring: n.keyring, CheckWitness: witnessed.CheckWitness})
-	startedController.Store(control)
-	control.NotifyLeadershipChange()
+}
+
+func (n *Node) registerMetadataServices(m *metadataComponents) {
 	handleControl := func(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
-		response, err := control.HandleRequest(ctx, request)
+		response, err := m.control.Load().HandleRequest(ctx, request)
 		if err != nil {
 			n.heartbeats.RecordHeartbeat(request.GetHeartbeat())
 		}
@@ -134,31 +181,15 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	}
 	// No recovery reads what a range archives after its fence.
 	waitUntilArchived := func(ctx context.Context, descriptor *pb.RangeDescriptor) error {
-		if err := archiver.WaitUntilArchived(ctx, descriptor); err != nil {
+		if err := m.archiver.WaitUntilArchived(ctx, descriptor); err != nil {
 			return err
 		}
-		return witnessed.CheckFence(ctx, descriptor)
+		return m.witnessed.CheckFence(ctx, descriptor)
 	}
-	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: logger, Admission: n.admission,
-		Credentials: n.credentials, Store: store, FailureDomain: n.options.FailureDomain, WaitUntilArchived: waitUntilArchived,
-		AuditLogger: auditlog.DeriveLogger(logger), HandleControl: handleControl, GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: disk.Load})
+	metadata.RegisterService(metadata.Options{Server: n.server, Client: n.client, Logger: n.options.Logger, Admission: n.admission,
+		Credentials: n.credentials, Store: m.store, FailureDomain: n.options.FailureDomain, WaitUntilArchived: waitUntilArchived,
+		AuditLogger: auditlog.DeriveLogger(n.options.Logger), HandleControl: handleControl,
+		GetSystemLocation: n.metadata.GetSystemLocation, GetDisk: m.disk.Load})
 	admin.RegisterService(admin.ServiceOptions{Server: n.server, Credentials: n.credentials, Metadata: n.metadata,
-		NodeName: n.options.Name, Store: store, GetBootObstacle: store.GetBoot().GetObstacle})
-	rebuilder := rebuild.NewService(rebuild.Options{Store: store, Server: n.server, Client: n.client, Credentials: n.credentials,
-		Controller: n.metadata, FailureDomain: n.options.FailureDomain, OpenArchive: n.openArchive, Logger: logger,
-		AuditLogger: auditlog.DeriveLogger(logger)})
-	n.startWorker(rebuilder.Run)
-	n.startWorker(witnessed.Run)
-	n.startWorker(control.Run)
-	n.startWorker(n.member.Run)
-	n.startContactExchange(func() *pb.RangeLocation {
-		location, _ := store.LocateRange(keys.MakeSystemKey())
-		return location
-	})
-	n.startContactsFile(metadataFile{fileSystem, options.Directory, contactsFileName})
-	n.startWorker(maintainer.Run)
-	n.startWorker(func(ctx context.Context) { n.runSecretPurges(ctx, store, keyCopy) })
-	n.startWorker(archiver.Run)
-	n.startWorker(func(ctx context.Context) { n.pruneQuarantines(ctx, store) })
-	return nil
+		NodeName: n.options.Name, Store: m.store, GetBootObstacle: m.store.GetBoot().GetObstacle})
 }

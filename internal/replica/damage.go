@@ -15,6 +15,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 
 // damagedFiles is the set of an engine's files in which a read has failed.
 type damagedFiles struct {
-	wakeup signal
+	wakeup wakeup.Signal
 
 	mutex  sync.Mutex
 	causes map[string]error
@@ -42,7 +43,7 @@ func (d *damagedFiles) addFile(name string, cause error) {
 	if d.causes[name] == nil {
 		d.causes[name] = cause
 		d.version++
-		d.wakeup.notifyWaiter()
+		d.wakeup.NotifyWaiter()
 	}
 }
 

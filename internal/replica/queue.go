@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/rangestore/rangestore/internal/admission"
-	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 // workQueue is served by a pool of goroutines, in FIFO order among items of one label. Its producers bound its length.
@@ -73,10 +72,3 @@ func (q *workQueue[Item]) closeQueue() {
 	q.mutex.Unlock()
 	q.nonEmpty.Broadcast()
 }
-
-// signal wakes one goroutine. Notifications coalesce while it is busy.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notifyWaiter() { wakeup.NotifyWaiter(s) }

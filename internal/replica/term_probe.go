@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
 // A read that Raft confirms takes a replica's worker and mutex three times, behind appends and apply. A term probe takes
@@ -75,7 +76,7 @@ func (r *replica) canProbe() bool {
 // termProber sends the probes of all ranges, in one batch per peer.
 type termProber struct {
 	store  *Store
-	wakeup signal
+	wakeup wakeup.Signal
 	// lastRoundID belongs to sendProbes. It starts at the boot ID, so that no answer to an earlier boot matches.
 	lastRoundID uint64
 
@@ -104,7 +105,7 @@ func (p *termProber) scheduleProbe(r *replica) {
 	p.mutex.Lock()
 	p.due = append(p.due, r)
 	p.mutex.Unlock()
-	p.wakeup.notifyWaiter()
+	p.wakeup.NotifyWaiter()
 }
 
 // sendProbes reports whether any range was due.

@@ -8,3 +8,12 @@ func NotifyWaiter(channel chan<- struct{}) {
 	default:
 	}
 }
+
+// Signal is a channel of capacity 1 on which one goroutine waits.
+type Signal chan struct{}
+
+// NewSignal returns a Signal without a pending notification.
+func NewSignal() Signal { return make(Signal, 1) }
+
+// NotifyWaiter calls the function NotifyWaiter with s.
+func (s Signal) NotifyWaiter() { NotifyWaiter(s) }

@@ -21,7 +21,7 @@ const (
 // runBootRounds checks and registers the store's boot at the witnesses, and again whenever they change.
 func (w *Worker) runBootRounds(ctx context.Context) {
 	boot := w.Store.GetBoot()
-	for interval := time.Duration(0); w.bootWakeup.waitForNotification(ctx, interval); {
+	for interval := time.Duration(0); waitForNotification(ctx, w.bootWakeup, interval); {
 		round, err := boot.PlanRound()
 		if err != nil {
 			return // The store has stopped.

@@ -81,7 +81,7 @@ func (w *Worker) refreshWitnesses(ctx context.Context) {
 func (p *publisher) runPublisher(ctx context.Context) {
 	p.claims = map[uint64]*listedClaim{}
 	throttle := witness.Throttle{Interval: publishInterval}
-	for p.Changes.waitForNotification(ctx, listInterval) && throttle.WaitForRateLimit(ctx) == nil {
+	for waitForNotification(ctx, p.Changes, listInterval) && throttle.WaitForRateLimit(ctx) == nil {
 		p.round++
 		p.collectClaims()
 		targets, promptCount := map[targetKey]*target{}, 0

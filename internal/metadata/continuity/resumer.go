@@ -16,6 +16,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/systemstate"
+	"github.com/rangestore/rangestore/internal/wakeup"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -35,7 +36,7 @@ const (
 type resumer struct {
 	*Worker
 	isSystem bool
-	wakeup   Signal
+	wakeup   wakeup.Signal
 	loggedAt time.Time
 	// checkedAt is when checkTier first ran in the Raft term checkedTerm.
 	checkedTerm uint64
@@ -52,7 +53,7 @@ type answerSet struct {
 }
 
 func (r *resumer) runResumer(ctx context.Context) {
-	for r.wakeup.waitForNotification(ctx, time.Hour) {
+	for waitForNotification(ctx, r.wakeup, time.Hour) {
 		for waiting := r.listWaitingRanges(); len(waiting) > 0 && ctx.Err() == nil; waiting = r.listWaitingRanges() {
 			if err := r.resumeRanges(ctx, waiting); err != nil && ctx.Err() == nil && time.Since(r.loggedAt) > logInterval {
 				r.loggedAt = time.Now()

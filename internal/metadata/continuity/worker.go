@@ -52,7 +52,7 @@ type Controller interface {
 type Options struct {
 	Store *replica.Store
 	// Changes is signaled by replica.Options.OnHistoryChange.
-	Changes    Signal
+	Changes    wakeup.Signal
 	Server     *rpc.Server
 	Client     *rpc.Client
 	Controller Controller
@@ -60,19 +60,10 @@ type Options struct {
 	Logger     *slog.Logger
 }
 
-// Signal wakes one goroutine, and coalesces the notifications that it has not consumed.
-type Signal chan struct{}
-
-// NewSignal returns a Signal without a notification.
-func NewSignal() Signal { return make(Signal, 1) }
-
-// NotifyWaiter never blocks.
-func (s Signal) NotifyWaiter() { wakeup.NotifyWaiter(s) }
-
 // waitForNotification also returns after timeout. It returns false once ctx has ended.
-func (s Signal) waitForNotification(ctx context.Context, timeout time.Duration) bool {
+func waitForNotification(ctx context.Context, signal wakeup.Signal, timeout time.Duration) bool {
 	select {
-	case <-s:
+	case <-signal:
 	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
@@ -85,15 +76,15 @@ type Worker struct {
 	witnesses atomic.Pointer[pb.WitnessList]
 	// The system range has its own resumer, because the other ranges wait for its controller.
 	systemResumer, resumer resumer
-	bootWakeup             Signal
+	bootWakeup             wakeup.Signal
 	tasks                  sync.WaitGroup
 }
 
 // New registers the handler of a Worker, which otherwise does nothing until Run.
 func New(options Options) *Worker {
-	w := &Worker{Options: options, bootWakeup: NewSignal()}
-	w.systemResumer = resumer{Worker: w, isSystem: true, wakeup: NewSignal()}
-	w.resumer = resumer{Worker: w, wakeup: NewSignal()}
+	w := &Worker{Options: options, bootWakeup: wakeup.NewSignal()}
+	w.systemResumer = resumer{Worker: w, isSystem: true, wakeup: wakeup.NewSignal()}
+	w.resumer = resumer{Worker: w, wakeup: wakeup.NewSignal()}
 	checkRanges.Handle(options.Server, w.checkLocalRanges)
 	return w
 }
