@@ -117,10 +117,11 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	if err != nil {
 		return nil, err
 	}
+	needsRepeat := false
 	if admission.isLatest {
 		t.directory.mergeReports(heartbeat.ChangedRanges, heartbeat.Node.StoreId)
+		needsRepeat = t.recordClockReport(heartbeat)
 	}
-	needsRepeat := admission.isLatest && t.recordClockReport(heartbeat)
 	if err := t.storeRegistration(admission); err != nil {
 		return nil, err
 	}

@@ -224,8 +224,10 @@ func (r *ObjectReader) reloadMovedParts() bool {
 	page, err := r.gateway.listParts(r.ctx, r.key, scan, len(r.parts))
 	isSameWrite := func(left, right *pb.Part) bool { return bytes.Equal(left.WriteId, right.WriteId) }
 	hasSameVolumes := func(left, right *pb.Part) bool { return slices.Equal(left.VolumeIds, right.VolumeIds) }
-	return err == nil && slices.EqualFunc(page.Parts, r.parts, isSameWrite) && !slices.EqualFunc(page.Parts, r.parts, hasSameVolumes) &&
-		r.setParts(page.Parts, r.partsOffset) == nil
+	if err != nil || !slices.EqualFunc(page.Parts, r.parts, isSameWrite) || slices.EqualFunc(page.Parts, r.parts, hasSameVolumes) {
+		return false
+	}
+	return r.setParts(page.Parts, r.partsOffset) == nil
 }
 
 func (r *ObjectReader) discardBytes(count int) {

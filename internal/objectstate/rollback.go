@@ -32,7 +32,10 @@ func (t *transaction) rollBackKey(bucket *pb.BucketConfig, key keys.RangeKey, ac
 	h := t.getHead(key)
 	isUnchanged := h.current.sequence == action.CurrentSequence && !t.hasTraceAfter(key, action.PlanSequence)
 	if action.SourceSequence == 0 {
-		return !h.hasObject() || isUnchanged && t.addVersion(bucket, &h, &version{summary: summary{isDeleteMarker: true}}, false) == nil
+		if !h.hasObject() || !isUnchanged {
+			return !h.hasObject()
+		}
+		return t.addVersion(bucket, &h, &version{summary: summary{isDeleteMarker: true}}, false) == nil
 	}
 	v := t.getVersion(key, action.SourceSequence)
 	if v == nil || v.isDeleteMarker {

@@ -275,8 +275,11 @@ func (r *replica) replaceFromSnapshot(transfer *incomingSnapshot, batch *pebble.
 	r.detachRaftNode()
 
 	err = s.commitSnapshot(transfer, batch, applied, state)
-	if pebble.IsCorruptionError(err) && r.resetRaftNode(r.record, r.applied, r.log.logState) == nil {
-		return err // The ingestion could not read a table, and has changed nothing.
+	if pebble.IsCorruptionError(err) {
+		// The ingestion could not read a table, and has changed nothing.
+		if resetErr := r.resetRaftNode(r.record, r.applied, r.log.logState); resetErr == nil {
+			return err
+		}
 	} else if err == nil {
 		r.recordReplacement()
 		err = errors.Join(r.resetRaftNode(transfer.header.Record, applied, state), s.deleteObsoleteEntries(r.rangeID, oldLow, oldHigh))

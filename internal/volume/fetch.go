@@ -162,9 +162,11 @@ func (f *shardFetch) getColumnSize() int64 { return int64(f.columnEnd - f.column
 
 // admitHedge charges the hedge budget for a large read that may only be queued behind others.
 func (f *shardFetch) admitHedge(waited time.Duration) bool {
-	return object.IsSmallChunk(f.getColumnSize()) || waited >= repairHedgeDelay ||
-		slices.ContainsFunc(f.calls, func(call *shardCall) bool { return !call.isAnswered && f.record.disks[call.slot].isNodeStalled() }) ||
-		f.client.readHedges.takeTokens(f.getColumnSize()*int64(f.record.Code.DataCount))
+	if object.IsSmallChunk(f.getColumnSize()) || waited >= repairHedgeDelay ||
+		slices.ContainsFunc(f.calls, func(call *shardCall) bool { return !call.isAnswered && f.record.disks[call.slot].isNodeStalled() }) {
+		return true
+	}
+	return f.client.readHedges.takeTokens(f.getColumnSize() * int64(f.record.Code.DataCount))
 }
 
 func (f *shardFetch) getHedgeDelay() time.Duration {

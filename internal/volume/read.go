@@ -90,7 +90,10 @@ func (c *Client) readRange(ctx context.Context, key readKey) ([]buffer.Slice, er
 		return nil, err
 	}
 	chunk := &pb.ChunkID{WriteId: key.address.WriteID[:], Index: key.address.Index}
-	prefersLocal := object.IsSmallChunk(key.address.Size) || record.Code.DataCount == 1 && c.recordLargeRead(key)
+	prefersLocal := object.IsSmallChunk(key.address.Size)
+	if !prefersLocal && record.Code.DataCount == 1 {
+		prefersLocal = c.recordLargeRead(key)
+	}
 	for startedAt := time.Now(); ; {
 		fetch := c.newFetch(record, chunk, false)
 		fetch.prefersLocal, fetch.isSequential, fetch.isUnverified = prefersLocal, ctx.Value(sequentialKey{}) != nil, key.isUnverified

@@ -59,7 +59,11 @@ func (w *Worker) refreshWitnesses(ctx context.Context) {
 	var bootList *pb.WitnessList
 	for interval := time.Duration(0); clock.WaitForDuration(ctx, interval) == nil; {
 		list, err := w.fetchWitnesses(ctx, witness.MaxCount)
-		hasChanged := err == nil && !w.witnesses.Swap(list).EqualVT(list)
+		hasChanged := false
+		if err == nil {
+			previous := w.witnesses.Swap(list)
+			hasChanged = !previous.EqualVT(list)
+		}
 		if hasChanged {
 			w.Changes.NotifyWaiter()
 		}
