@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadataclient"
+	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -146,6 +147,21 @@ func TestEntryWritesOneUsageRecordForAllBuckets(t *testing.T) {
 	for _, usage := range sums.Buckets {
 		require.EqualValues(t, 2, usage.UploadCount)
 	}
+}
+
+func TestEncodeStatePanicsWithUnstoredUsageChanges(t *testing.T) {
+	store := objectstatetest.NewStore(t)
+	require.Nil(t, store.ConfigureBucket(1, &pb.BucketConfig{Generation: 1}))
+	machine, err := objectstate.NewMachine(keys.SpaceObject.GetSpan(), nil)
+	require.NoError(t, err)
+	batch := store.DB.NewIndexedBatch()
+	defer batch.Close()
+	request := objectstatetest.NewRequest(t, keys.MakeObjectKey(1, "a"), objectstatetest.NewCreateUpload(makeTime(0), nil))
+	_, err = machine.Apply(batch, request.Key, request.Command, false)
+	require.NoError(t, err)
+	require.Panics(t, func() { machine.EncodeState() })
+	require.NoError(t, machine.FinishEntry(batch))
+	require.NotEmpty(t, machine.EncodeState())
 }
 
 func listAllEntries(t testing.TB, store *objectstatetest.Store, bucketID uint64, kind pb.ListKind) (entries []*pb.ListEntry) {

@@ -106,9 +106,12 @@ func encodeShards(t testing.TB, shards []testShard) (ShardHeaders, buffer.Slice)
 	return encoded, buffer.Slice{Bytes: payload}
 }
 
+// writeEncodedShards overwrites its copy of headers before the write has finished, as an RPC server does.
 func writeEncodedShards(member *Member, headers ShardHeaders, payload buffer.Slice) error {
 	result := make(chan error, 1)
+	headers = append(ShardHeaders(nil), headers...)
 	member.WriteShards(headers, payload, false, func(err error) { result <- err })
+	clear(headers)
 	return <-result
 }
 
