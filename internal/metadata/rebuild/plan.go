@@ -16,11 +16,13 @@ import (
 // maxArchiveLag is the promised lag. Within it, the tail of a right side may precede the tail that has its split.
 const maxArchiveLag = 10 * time.Second
 
+const defectDiverged = "two copies of the range have accepted different writes, and those of one are lost"
+
 // trust orders the candidates of one epoch before their progress does.
 type trust int
 
 const (
-	// trustDiverged: another candidate has a different continuation of the history, and the witnesses know that one.
+	// trustDiverged: another candidate has a different continuation of the history, and getTrust prefers that one.
 	trustDiverged trust = iota
 	// trustUnconfirmed: the replica may lack records.
 	trustUnconfirmed
@@ -138,8 +140,13 @@ func (p *planner) getTrust(c *candidate, span keys.Span, candidates []*candidate
 	isWitnessedAlternative := func(other *candidate) bool {
 		return c.hasDivergedFrom(other.makeMark()) && !slices.ContainsFunc(marks, other.hasDivergedFrom)
 	}
-	switch {
-	case slices.ContainsFunc(marks, c.hasDivergedFrom) && slices.ContainsFunc(candidates, isWitnessedAlternative):
+	// The disks have the volumes of the history that has served last, and the controller adopts any others.
+	hasServedLater := func(other *candidate) bool {
+		return c.hasDivergedFrom(other.makeMark()) && other.wallUs > c.getArchiveTime(candidates)
+	}
+	switch isVolumeSpan := span.Start.GetSpace() == keys.SpaceVolume; {
+	case isVolumeSpan && slices.ContainsFunc(candidates, hasServedLater),
+		!isVolumeSpan && slices.ContainsFunc(marks, c.hasDivergedFrom) && slices.ContainsFunc(candidates, isWitnessedAlternative):
 		return trustDiverged
 	case c.isUnconfirmed:
 		return trustUnconfirmed
@@ -150,6 +157,22 @@ func (p *planner) getTrust(c *candidate, span keys.Span, candidates []*candidate
 
 func (c *candidate) hasDivergedFrom(mark *pb.Mark) bool {
 	return mark.Epoch == c.history.GetEpoch() && witness.HasDiverged(c.history, c.committedProgress, mark)
+}
+
+// getArchiveTime returns the latest time at which the archive has a state of c's history.
+func (c *candidate) getArchiveTime(candidates []*candidate) (wallUs int64) {
+	for _, other := range candidates {
+		if !c.hasDivergedFrom(other.makeMark()) {
+			wallUs = max(wallUs, other.wallUs)
+		}
+	}
+	return wallUs
+}
+
+// contradictsMark is hasDivergedFrom for a mark without eras, which may be nil.
+func (c *candidate) contradictsMark(span keys.Span, mark *pb.Mark) bool {
+	return mark != nil && mark.Epoch == c.history.GetEpoch() && mark.Progress <= c.committedProgress &&
+		witness.IsConflict(&pb.Claim{StartKey: span.Start, EndKey: span.End, History: c.history, Progress: c.committedProgress}, mark)
 }
 
 func (c *candidate) makeMark() *pb.Mark {
@@ -191,13 +214,12 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 	}
 	plan.EndKey, plan.Source, plan.Size, plan.Progress = span.End, chosen.source, chosen.size, chosen.lastProgress
 	epoch, marks := chosen.history.GetEpoch(), p.marks.ListOverlapping(span)
-	isWitnessed, archivedAtUs := len(marks) > 0, int64(0)
+	isWitnessed, archivedAtUs := len(marks) > 0, chosen.getArchiveTime(candidates)
 	for _, c := range candidates {
-		if !chosen.hasDivergedFrom(c.makeMark()) {
-			archivedAtUs = max(archivedAtUs, c.wallUs)
+		// The mark that has suspended a range need not be the highest one.
+		if chosen.contradictsMark(span, c.history.GetForgottenMark()) {
+			addDefect(defectDiverged)
 		}
-	}
-	for _, c := range candidates {
 		// An archived history that ended before the witnessed one was lost in an earlier restart.
 		isAbandoned := isWitnessed && c.source.Position != nil && c.wallUs <= archivedAtUs && chosen.hasDivergedFrom(c.makeMark())
 		if !isAbandoned {
@@ -208,10 +230,14 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 		plan.ArchivedAtUs = archivedAtUs
 	}
 	for _, mark := range marks {
+		commonProgress := plan.Progress
+		if mark.Epoch > epoch && len(mark.Eras) > 0 {
+			commonProgress = min(commonProgress, mark.Eras[0].StartProgress)
+		}
 		if chosen.hasDivergedFrom(mark) {
-			addDefect("two copies of the range have accepted different writes, and those of one are lost")
-		} else if mark.Epoch >= epoch && mark.Progress > plan.Progress {
-			if plan.LostEntryCount = max(plan.LostEntryCount, mark.Progress-plan.Progress); mark.Epoch > epoch {
+			addDefect(defectDiverged)
+		} else if mark.Epoch >= epoch && mark.Progress > commonProgress {
+			if plan.LostEntryCount = max(plan.LostEntryCount, mark.Progress-commonProgress); mark.Epoch > epoch {
 				addDefect("no source has the writes since an earlier recovery")
 			}
 		}

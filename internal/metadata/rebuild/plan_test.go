@@ -169,9 +169,23 @@ func TestPlanRanges(t *testing.T) {
 		}, []string{"am archive 20", "mz archive 20 defects=1"}},
 		"a later epoch without a base is a defect": {func(in *planInput) {
 			in.addState("az", 20)
-			in.addMark("az", 21, 2).Epoch = firstEpoch
+			mark := in.addMark("az", 21, 2)
+			mark.Epoch, mark.Eras = firstEpoch, []*pb.Era{{Id: 3, StartProgress: 20}}
 			in.addGap("az", firstEpoch, 21, 0)
 		}, []string{"az archive 20 lost=1 defects=2"}},
+		"a later epoch without a base is a defect although an old disk has more progress": {func(in *planInput) {
+			in.addSurvivor("x", "az", 50, 50, 5)
+			mark := in.addMark("az", 25, 2)
+			mark.Epoch, mark.Eras = firstEpoch, []*pb.Era{{Id: 3, StartProgress: 20}}
+		}, []string{"az x 50 lost=5 defects=1"}},
+		"the shorter history of a late witness is a defect": {func(in *planInput) {
+			in.addState("az", 12).WallUs--
+			in.addState("az", 15).History.Eras = forkedEras
+			in.addSurvivor("x", "az", 15, 15, 5).History = &pb.History{Eras: forkedEras,
+				ForgottenMark: &pb.Mark{StartKey: parseSpan("az").Start, EndKey: parseSpan("az").End, EraId: 1, Progress: 12}}
+			in.addMark("az", 12, 4)
+			in.addMark("az", 15, 5).Eras = forkedEras
+		}, []string{"az x 15 defects=1"}},
 		"an unreadable tail is a defect unless the witnesses know nothing later": {func(in *planInput) {
 			in.cover.Defects = []string{"unreadable"}
 			in.addState("af", 20)
@@ -199,4 +213,17 @@ func TestPlanWithoutSourcesSeparatesKeySpaces(t *testing.T) {
 		actual = append(actual, witness.GetSpan(plan))
 	}
 	require.Equal(t, []keys.Span{keys.SpaceSystem.GetSpan(), keys.SpaceVolume.GetSpan(), keys.SpaceObject.GetSpan()}, actual)
+}
+
+// The longer history has volumes whose members no disk has, because most disks were restored too.
+func TestVolumeRangeKeepsTheHistoryThatServedLast(t *testing.T) {
+	span := keys.SpaceVolume.GetSpan()
+	in := &planInput{request: pb.PlanRequest{Spans: []*pb.Mark{witness.MakeFence(span, 0)}}}
+	abandoned, current, mark := in.addState("az", 28), in.addState("az", 13), in.addMark("az", 28, 5)
+	abandoned.Span, current.Span, mark.StartKey, mark.EndKey = span, span, span.Start, span.End
+	current.History.Eras, current.WallUs = forkedEras, testWallUs+1
+	plans := planRanges(&in.request, &in.cover, in.marks)
+	require.Len(t, plans, 1)
+	require.Equal(t, current.Progress, plans[0].Progress)
+	require.Len(t, plans[0].Defects, 1)
 }
