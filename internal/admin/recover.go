@@ -53,6 +53,8 @@ type recovery struct {
 	spans []assessedSpan
 	// learnedAddresses are those that surveyCluster has added to the join addresses.
 	learnedAddresses []string
+	// wasEmpty is set, by address, if the last answer of a metadata node had no replica that has served.
+	wasEmpty map[string]bool
 
 	rebuilt        []rebuiltRange
 	failedSources  []*pb.RebuildSource
@@ -66,7 +68,7 @@ type refusalError struct{ error }
 // RecoverRanges rebuilds every range that has lost its quorum or refuses for good, and returns nil once the cluster serves. It keeps
 // no state outside the nodes, so a later call continues an interrupted one. The result is valid after an error too.
 func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Recovery, error) {
-	r := &recovery{Client: c, RecoverOptions: options}
+	r := &recovery{Client: c, RecoverOptions: options, wasEmpty: map[string]bool{}}
 	err := r.surveyCluster(ctx)
 	if err == nil {
 		answering := slices.DeleteFunc(slices.Clone(r.nodes), foundNode.isAbsent)
@@ -173,9 +175,12 @@ func (r *recovery) surveyKnownNodes(ctx context.Context) (err error) {
 		node := &r.nodes[index]
 		if node.err = received.err; received.store != nil {
 			r.tier.stores[node.Address] = received.store
+			r.wasEmpty[node.Address] = !slices.ContainsFunc(received.store.Replicas, hasServed)
 		} else if node.Role == pb.NodeRole_NODE_ROLE_METADATA {
 			r.tier.absentCount++
-			r.tier.hasAbsentJoinNode = r.tier.hasAbsentJoinNode || slices.Contains(r.joinAddresses, node.Address)
+			if r.wasEmpty[node.Address] {
+				r.tier.absentEmptyAddress = node.Address
+			}
 		}
 	}
 	r.spans = r.tier.assessSpans()
@@ -204,7 +209,8 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 		case len(lost) > 0 && !r.nodes.hasStorageData():
 			r.reportProgress("Waiting for the storage nodes to contact the metadata nodes.")
 			timeout = discoveryTimeout
-		case countSpans(r.spans, spanRefusing) > 0 || len(lost) > 0 && slices.ContainsFunc(r.nodes, foundNode.isAbsent):
+		case countSpans(r.spans, spanRefusing) > 0 || len(lost) > 0 && slices.ContainsFunc(r.nodes, foundNode.isAbsent),
+			r.spans[0].needsRebuild() && r.nodes.hasController():
 			r.reportProgress("Waiting %s for nodes and ranges that may be restarting.", refusalDelay)
 			timeout = refusalDelay
 		case len(lost) > 0:
@@ -224,7 +230,7 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 		if len(lost) == 0 {
 			return nil, r.describeOutage(ctx)
 		}
-		return lost, r.checkAbsentMetadataNodes(ctx)
+		return lost, nil
 	}
 }
 
@@ -264,19 +270,20 @@ func (r *recovery) describeOutage(ctx context.Context) error {
 // checkAbsentMetadataNodes fails if a rebuild could needlessly lose the writes of nodes that do not answer.
 func (r *recovery) checkAbsentMetadataNodes(ctx context.Context) error {
 	absent := r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, false)
-	if len(absent) > 0 && slices.ContainsFunc(r.nodes, func(node foundNode) bool { return node.HasController }) {
+	if r.nodes.hasController() {
 		status, err := r.getStatus(ctx)
-		if err != nil || slices.ContainsFunc(status.Cluster.Nodes, func(node *pb.NodeStatus) bool {
-			return node.IsLive && node.HasReported && slices.Contains(absent.listAddresses(), node.Report.Address)
+		isInContact := r.spans[0].needsRebuild() || err != nil && len(absent) > 0
+		if isInContact || err == nil && slices.ContainsFunc(status.Cluster.Nodes, func(node *pb.NodeStatus) bool {
+			return node.IsLive && node.HasReported && node.Report.Role == pb.NodeRole_NODE_ROLE_METADATA && r.tier.stores[node.Report.Address] == nil
 		}) {
 			return fmt.Errorf("the cluster is in contact with metadata nodes that this host cannot reach: %s. "+
-				"Run the command on a host that reaches all nodes", absent)
+				"Run the command on a host that reaches all nodes", cmp.Or(absent.String(), "other nodes answer at their addresses"))
 		}
 	}
 	if countSpans(r.spans, spanUnreachable) > 0 && !r.SkipsAbsentNodes {
 		return fmt.Errorf("ranges wait for metadata nodes that do not answer: %s\nStart them, with their disks or else with empty "+
-			"directories, and repeat the command. If they cannot return, add --skip-absent-nodes: the last writes that only they hold, "+
-			"normally those of a few seconds, are then lost", absent)
+			"directories, and repeat the command. If they cannot return, make sure that they are stopped, and add --skip-absent-nodes: "+
+			"the last writes that only they hold, normally those of a few seconds, are then lost", absent)
 	}
 	return nil
 }

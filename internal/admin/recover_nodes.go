@@ -113,6 +113,10 @@ func (s nodeSet) hasStorageMajority() bool {
 	return len(s.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true)) > len(s.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, false))
 }
 
+func (s nodeSet) hasController() bool {
+	return slices.ContainsFunc(s, func(node foundNode) bool { return node.HasController })
+}
+
 func (n foundNode) hasCluster() bool { return n.ClusterId != 0 }
 
 func (s nodeSet) hasStorageData() bool {

@@ -40,6 +40,9 @@ func isSystemPlan(plan *pb.RangePlan) bool {
 // runRound changes nothing unless a preview shows that all of spans can be rebuilt.
 func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
 	storageAddresses, err := r.listFenceHolders()
+	if err == nil {
+		err = r.checkAbsentMetadataNodes(ctx)
+	}
 	if err != nil {
 		return refusalError{err}
 	}

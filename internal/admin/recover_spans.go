@@ -21,7 +21,7 @@ const (
 	spanLost
 	// spanRefusing has no usable quorum although every voter answers. A restart or a split can look so for a moment.
 	spanRefusing
-	// spanUnreachable may resume by itself when nodes return that do not answer.
+	// spanUnreachable may resume by itself, or have a newer source, when nodes return that do not answer.
 	spanUnreachable
 )
 
@@ -49,9 +49,10 @@ type surveyedRange struct {
 type tierSurvey struct {
 	// stores is keyed by address.
 	stores map[string]*pb.StoreSurvey
-	// absentCount is the number of known metadata nodes that do not answer, and hasAbsentJoinNode is set if --join lists one.
-	absentCount       int
-	hasAbsentJoinNode bool
+	// absentCount is the number of known metadata nodes that do not answer.
+	absentCount int
+	// absentEmptyAddress is one of them whose last answer to this run had no replica that has served, or "".
+	absentEmptyAddress string
 }
 
 // hasServed is false for a rebuilt replica that has not begun an era.
@@ -113,14 +114,10 @@ func (s *tierSurvey) assessSpans() (spans []assessedSpan) {
 	return spans
 }
 
-// assessGaps returns the state of the keys of which no store that answers has a replica.
+// assessGaps returns the state of the keys that have no quorum according to the stores that answer. An absent node may have their
+// newest replica, and two may have their quorum.
 func (s *tierSurvey) assessGaps() spanState {
-	// An operator who lists only empty nodes states that they replace the tier.
-	isReplacement := !s.hasAbsentJoinNode
-	for _, store := range s.stores {
-		isReplacement = isReplacement && !slices.ContainsFunc(store.Replicas, hasServed)
-	}
-	if s.absentCount < minQuorumSize || isReplacement {
+	if s.absentCount == 0 || s.absentCount < minQuorumSize && s.absentEmptyAddress != "" {
 		return spanLost
 	}
 	return spanUnreachable
@@ -134,7 +131,7 @@ func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) sp
 		store, report, replica := s.stores[voter.Address], surveyed.reports[voter.StoreId], surveyed.replicas[voter.StoreId]
 		switch {
 		case store == nil:
-			hasAbsentVoter = true
+			hasAbsentVoter = hasAbsentVoter || gapState == spanUnreachable || voter.Address != s.absentEmptyAddress
 		case store.Identity.StoreId != voter.StoreId || replica.GetIsFenced():
 			continue
 		case report == nil:
@@ -155,7 +152,7 @@ func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) sp
 		leader.GetSuspension() == pb.Suspension_SUSPENSION_UNCONFIRMED && leader.IsDiverged
 	switch {
 	case !hasMajority(surveyed.descriptor, mayExist):
-		return spanLost
+		return gapState
 	case isRefusing && hasAbsentVoter:
 		return spanUnreachable
 	case isRefusing:

@@ -70,9 +70,8 @@ func TestAssessSpans(t *testing.T) {
 			"checksums are compared": func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_UNCONFIRMED, false) },
 		},
 		spanLost: {
-			"a majority is erased":            func(s *tierSurvey) { s.eraseNodes("2", "3") },
-			"the only other replica is down":  func(s *tierSurvey) { s.eraseNodes("2", "3"); s.stopNodes("1") },
-			"--join lists only the new nodes": func(s *tierSurvey) { s.stopNodes("1", "2", "3") },
+			"a majority is erased":               func(s *tierSurvey) { s.eraseNodes("2", "3") },
+			"an empty node stops during the run": func(s *tierSurvey) { s.eraseNodes("2", "3"); s.stopNodes("4"); s.absentEmptyAddress = "4" },
 			"a majority is fenced": func(s *tierSurvey) {
 				for _, address := range []string{"2", "3"} {
 					s.stores[address].Reports, s.stores[address].Replicas[0].IsFenced = nil, true
@@ -90,9 +89,11 @@ func TestAssessSpans(t *testing.T) {
 			},
 		},
 		spanUnreachable: {
-			"a majority is down":               func(s *tierSurvey) { s.stopNodes("2", "3") },
-			"one is erased and one is down":    func(s *tierSurvey) { s.eraseNodes("2"); s.stopNodes("3") },
-			"--join lists a node that is down": func(s *tierSurvey) { s.stopNodes("1", "2", "3"); s.hasAbsentJoinNode = true },
+			"a majority is down":                              func(s *tierSurvey) { s.stopNodes("2", "3") },
+			"one is erased and one is down":                   func(s *tierSurvey) { s.eraseNodes("2"); s.stopNodes("3") },
+			"the only other replica is down":                  func(s *tierSurvey) { s.eraseNodes("2", "3"); s.stopNodes("1") },
+			"only empty nodes answer":                         func(s *tierSurvey) { s.eraseNodes("1"); s.stopNodes("2", "3") },
+			"the range may have moved to nodes that are down": func(s *tierSurvey) { s.eraseNodes("2", "3"); s.stopNodes("4", "5") },
 			"only a removed replica answers": func(s *tierSurvey) {
 				for _, address := range []string{"2", "3"} {
 					s.stores[address].Reports, s.stores[address].Replicas = nil, nil

@@ -47,17 +47,20 @@ func omitStorageNodes(contacts *pb.Contacts) *pb.Contacts {
 	return &pb.Contacts{ClusterId: contacts.ClusterId, SystemLocation: contacts.SystemLocation, MetadataAddresses: contacts.MetadataAddresses}
 }
 
-// listStorageNodes returns the registered storage nodes according to the last controller that the node has reached, in any boot.
-func (n *Node) listStorageNodes() []*pb.NamedAddress {
-	return cmp.Or(n.member.GetContacts(), n.storedContacts.Load()).GetStorageNodes()
+// getLastContacts returns those of the last controller that the node has reached, in any boot, or nil.
+func (n *Node) getLastContacts() *pb.Contacts {
+	return cmp.Or(n.member.GetContacts(), n.storedContacts.Load())
 }
+
+func (n *Node) listStorageNodes() []*pb.NamedAddress { return n.getLastContacts().GetStorageNodes() }
 
 // describeNode needs no controller. It requires that the node has read its cluster ID from its disks.
 func (n *Node) describeNode() *pb.NodeDescription {
 	return &pb.NodeDescription{Name: n.options.Name, Role: n.role, Address: n.address,
 		ClusterId: n.credentials.GetClusterID(), HasController: n.member.IsReady(),
-		MetadataAddresses: slices.Concat(n.options.JoinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts())),
-		StorageNodes:      slices.Concat(n.listStorageNodes(), n.heartbeats.ListNodes())}
+		MetadataAddresses: slices.Concat(n.options.JoinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts()),
+			n.getLastContacts().GetDeadMetadataAddresses()),
+		StorageNodes: slices.Concat(n.listStorageNodes(), n.heartbeats.ListNodes())}
 }
 
 // announceContacts is how the controller reaches a node that sends no heartbeats.

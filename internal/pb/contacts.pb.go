@@ -32,9 +32,11 @@ type Contacts struct {
 	// The advertised addresses of the live metadata nodes.
 	MetadataAddresses []string `protobuf:"bytes,3,rep,name=metadata_addresses,json=metadataAddresses,proto3" json:"metadata_addresses,omitempty"`
 	// Only in heartbeat responses and contacts files, from cluster version 3: the storage nodes that may hold the metadata archive.
-	StorageNodes  []*NamedAddress `protobuf:"bytes,4,rep,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StorageNodes []*NamedAddress `protobuf:"bytes,4,rep,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`
+	// Likewise: the other metadata nodes that are not decommissioned, which may hold replicas that a recovery needs.
+	DeadMetadataAddresses []string `protobuf:"bytes,5,rep,name=dead_metadata_addresses,json=deadMetadataAddresses,proto3" json:"dead_metadata_addresses,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Contacts) Reset() {
@@ -91,6 +93,13 @@ func (x *Contacts) GetMetadataAddresses() []string {
 func (x *Contacts) GetStorageNodes() []*NamedAddress {
 	if x != nil {
 		return x.StorageNodes
+	}
+	return nil
+}
+
+func (x *Contacts) GetDeadMetadataAddresses() []string {
+	if x != nil {
+		return x.DeadMetadataAddresses
 	}
 	return nil
 }
@@ -152,13 +161,14 @@ var File_contacts_proto protoreflect.FileDescriptor
 const file_contacts_proto_rawDesc = "" +
 	"\n" +
 	"\x0econtacts.proto\x12\n" +
-	"rangestore\x1a\vrange.proto\"\xdb\x01\n" +
+	"rangestore\x1a\vrange.proto\"\x93\x02\n" +
 	"\bContacts\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12B\n" +
 	"\x0fsystem_location\x18\x02 \x01(\v2\x19.rangestore.RangeLocationR\x0esystemLocation\x12-\n" +
 	"\x12metadata_addresses\x18\x03 \x03(\tR\x11metadataAddresses\x12=\n" +
-	"\rstorage_nodes\x18\x04 \x03(\v2\x18.rangestore.NamedAddressR\fstorageNodes\"<\n" +
+	"\rstorage_nodes\x18\x04 \x03(\v2\x18.rangestore.NamedAddressR\fstorageNodes\x126\n" +
+	"\x17dead_metadata_addresses\x18\x05 \x03(\tR\x15deadMetadataAddresses\"<\n" +
 	"\fNamedAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddressB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"

@@ -39,6 +39,11 @@ func (m *Contacts) CloneVT() *Contacts {
 		}
 		r.StorageNodes = tmpContainer
 	}
+	if rhs := m.DeadMetadataAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DeadMetadataAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -106,6 +111,15 @@ func (this *Contacts) EqualVT(that *Contacts) bool {
 			}
 		}
 	}
+	if len(this.DeadMetadataAddresses) != len(that.DeadMetadataAddresses) {
+		return false
+	}
+	for i, vx := range this.DeadMetadataAddresses {
+		vy := that.DeadMetadataAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -167,6 +181,15 @@ func (m *Contacts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DeadMetadataAddresses) > 0 {
+		for iNdEx := len(m.DeadMetadataAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DeadMetadataAddresses[iNdEx])
+			copy(dAtA[i:], m.DeadMetadataAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeadMetadataAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.StorageNodes) > 0 {
 		for iNdEx := len(m.StorageNodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -277,6 +300,12 @@ func (m *Contacts) SizeVT() (n int) {
 	if len(m.StorageNodes) > 0 {
 		for _, e := range m.StorageNodes {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DeadMetadataAddresses) > 0 {
+		for _, s := range m.DeadMetadataAddresses {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -442,6 +471,38 @@ func (m *Contacts) UnmarshalVT(dAtA []byte) error {
 			if err := m.StorageNodes[len(m.StorageNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadMetadataAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeadMetadataAddresses = append(m.DeadMetadataAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -166,7 +166,9 @@ func TestRecoverOntoFewerNodesAtOtherAddresses(t *testing.T) {
 	killNodes(d.cluster, metadataNames...)
 	addresses := []string{d.addReplacementNode("metadata-0"), d.addReplacementNode("metadata-1")}
 	d.requireRefusal("add that of a storage node to --join", d.makeJoinFlags(addresses...)...)
-	require.Len(t, d.runRecover(d.makeJoinFlags(append(addresses, d.getAddress("storage-1"))...)...).AbsentNodes, len(metadataNames))
+	flags := d.makeJoinFlags(append(addresses, d.getAddress("storage-1"))...)
+	d.requireRefusal("--skip-absent-nodes", flags...)
+	require.Len(t, d.runRecover(append(flags, "--skip-absent-nodes")...).AbsentNodes, len(metadataNames))
 	d.requireRecovered()
 
 	// The former tier returns with its disks.
@@ -302,11 +304,9 @@ func TestRecoverRefusesWhereOnlyItsHostIsCutOff(t *testing.T) {
 	o.requireRefusal("this host cannot reach", flags...)
 }
 
-// The controller outlives the nodes, and so removes them from the contacts.
-func TestRecoverNamesNodesThatLeftAServingCluster(t *testing.T) {
-	d := startDisaster(t, devtest.Options{MetadataNodeCount: 5})
-	systemNames := runJSON[[]admin.Range](t, d.cluster, "range", "list")[0].Replicas
-	var addresses []string
+// killNodesOutsideSystemRange returns the addresses of the killed nodes. The controller outlives them, and removes them from the contacts.
+func (d *disaster) killNodesOutsideSystemRange() (systemNames, addresses []string) {
+	systemNames = runJSON[[]admin.Range](d.T, d.cluster, "range", "list")[0].Replicas
 	for _, node := range d.cluster.Nodes {
 		if node.Role == "metadata" && !slices.Contains(systemNames, node.Name) {
 			node.Kill()
@@ -318,8 +318,14 @@ func TestRecoverNamesNodesThatLeftAServingCluster(t *testing.T) {
 		arguments := d.cluster.GetNode(name).Arguments
 		arguments[slices.Index(arguments, "--join")+1] = d.getAddress(systemNames[0])
 		killNodes(d.cluster, name)
-		startNodes(t, d.cluster, name)
+		startNodes(d.T, d.cluster, name)
 	}
+	return systemNames, addresses
+}
+
+func TestRecoverNamesNodesThatLeftAServingCluster(t *testing.T) {
+	d := startDisaster(t, devtest.Options{MetadataNodeCount: 5})
+	systemNames, addresses := d.killNodesOutsideSystemRange()
 	flags := d.makeJoinFlags(d.getAddress(systemNames[0]))
 	d.requireRefusal("do not answer: "+strings.Join(addresses, ", "), flags...)
 	require.Equal(t, addresses, d.runRecover(append(flags, "--skip-absent-nodes")...).AbsentNodes)

@@ -1,0 +1,48 @@
+package operator
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+)
+
+func TestRecoverThroughAnErasedNodeKeepsAStoppedQuorum(t *testing.T) {
+	d := startDisaster(t, devtest.Options{})
+	d.putObject("unarchived")
+	killNodes(d.cluster, metadataNames...)
+	eraseNodes(t, d.cluster, "metadata-0")
+	d.requireRefusal("--skip-absent-nodes", d.makeJoinFlags(d.getAddress("metadata-0"))...)
+	startNodes(t, d.cluster, "metadata-1", "metadata-2")
+	d.requireService("old", "unarchived")
+}
+
+func TestRecoverWaitsForTheOnlySurvivingReplica(t *testing.T) {
+	d := startDisaster(t, devtest.Options{})
+	killNodes(d.cluster, "metadata-0")
+	d.putObject("unarchived")
+	killNodes(d.cluster, "metadata-1", "metadata-2")
+	eraseNodes(t, d.cluster, "metadata-0", "metadata-1")
+	d.requireRefusal("--skip-absent-nodes")
+	startNodes(t, d.cluster, "metadata-2")
+	d.runRecover()
+	requireObject(t, d.client, "unarchived", "unarchived")
+}
+
+func TestRecoverNamesNodesThatLeftBeforeTheOthersWereErased(t *testing.T) {
+	d := startDisaster(t, devtest.Options{MetadataNodeCount: 5})
+	systemNames, addresses := d.killNodesOutsideSystemRange()
+	expectedMessage, flags := "do not answer: "+strings.Join(addresses, ", "), d.makeJoinFlags(d.getAddress(systemNames[0]))
+	d.requireRefusal(expectedMessage, flags...)
+	eraseNodes(t, d.cluster, systemNames...)
+	d.requireRefusal(expectedMessage, flags...)
+}
+
+func TestRecoverRefusesWhereSeveralAddressesReachOneNode(t *testing.T) {
+	o := startOutage(t)
+	flags := append(o.makeJoinFlags(o.getAddress("metadata-2")), "--skip-absent-nodes", "--accept-loss")
+	for _, name := range metadataNames[:2] {
+		flags = append(flags, "--address-map", o.getAddress(name)+"="+o.getAddress("metadata-2"))
+	}
+	o.requireRefusal("this host cannot reach", flags...)
+}
