@@ -1,7 +1,9 @@
 package operator
 
 import (
+	"errors"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -18,8 +20,14 @@ func TestRestoredDiskDoesNotFormAMajorityWithALaggingOne(t *testing.T) {
 	const name = "metadata-1"
 	for history, restore := range map[string]func(*outage){
 		"under the running process": func(o *outage) {
+			node := o.cluster.GetNode(name)
+			require.NoError(o, os.CopyFS(node.DataDirectory+".image", os.DirFS(node.DataDirectory+".copy")))
 			o.swapDisks(name)
 			o.stopCleanly(name)
+			// A process that notices the swap before it exits flushes into the image, which would then be quarantined and not stale.
+			if strings.Contains(string(readFile(o.T, node.LogFile)), "a metadata file is damaged") {
+				require.NoError(o, errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(node.DataDirectory+".image", node.DataDirectory)))
+			}
 		},
 		"on another host": func(o *outage) {
 			killNodes(o.cluster, name)
