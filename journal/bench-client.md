@@ -44,3 +44,14 @@ One run each, on a shared machine under other load, with 7 nodes on 3 cores and 
 |---|---|---|---|
 | 250 agents, 8 MiB parts at 200 KB/s, second tenant | 99.7% | 19 s in 45 s | 168 MiB |
 | 1,000 downloads of 8 MiB at 300 KB/s, second tenant | 97.3% | 22 s in 31 s | 296 MiB |
+
+## Loads for single operations
+
+Several figures in the manual had no command in the repository. No Go benchmark measures them through S3, so `--load` adds them on
+the same client. It reuses `--agents`, `--part-size` and `--parts-per-image`; subcommands would have needed a flag set each.
+
+- **The contended manifest needs no history.** Each update increments a generation. Two ETags for one generation are two winners, and a read
+  below the highest generation known at its start is stale. A `412` raises that bound too, because it proves that a successor exists.
+- **Rates** divide by the time until the last operation ends. With 32 MiB objects and 3 s, a third of the PUTs can be in flight at the deadline.
+- **The published figures came from a separate generator.** Sizes, counts and concurrency are the same. This client retries, spreads keys
+  and noncurrent versions evenly, and repeats Complete. The two were not compared on a quiet host.
