@@ -29,7 +29,8 @@ func printVerificationProgress(progress admin.Verification, ending string) {
 		fraction = float64(progress.CheckedBytes) / float64(progress.TotalBytes)
 	}
 	fmt.Fprintf(os.Stderr, "[%-*s] %3.0f%%  %s of %s, %d versions, %d damaged  %s", progressBarWidth, strings.Repeat("#", int(fraction*progressBarWidth)),
-		100*fraction, humanize.IBytes(uint64(progress.CheckedBytes)), humanize.IBytes(uint64(progress.TotalBytes)), progress.VersionCount, progress.FailureCount, ending)
+		100*fraction, humanize.IBytes(uint64(progress.CheckedBytes)), humanize.IBytes(uint64(progress.TotalBytes)), progress.VersionCount,
+		progress.FailureCount, ending)
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {

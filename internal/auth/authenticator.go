@@ -135,5 +135,6 @@ func moveQueryHeaders(request *Request) {
 }
 
 func newSignatureError() error {
-	return object.NewError(SignatureDoesNotMatch, "The signature does not match the request. Check the secret key, and that no proxy changes the host, path or signed headers.")
+	return object.NewError(SignatureDoesNotMatch,
+		"The signature does not match the request. Check the secret key, and that no proxy changes the host, path or signed headers.")
 }

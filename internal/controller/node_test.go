@@ -157,7 +157,8 @@ func TestStatusAndStopSafetyNameTheCause(t *testing.T) {
 
 		wiped := c.makeNode(c.nodes[2].report.CloneVT())
 		wiped.report.StoreId = 99
-		wiped.report.Disks = []*pb.DiskReport{{IsFailed: true}, {CapacityBytes: 100 << 30, AvailableBytes: 10 << 30}, {CapacityBytes: 100 << 30, AvailableBytes: 5 << 30}}
+		wiped.report.Disks = []*pb.DiskReport{{IsFailed: true}, {CapacityBytes: 100 << 30, AvailableBytes: 10 << 30},
+			{CapacityBytes: 100 << 30, AvailableBytes: 5 << 30}}
 		wiped.startMember(nil)
 		require.NoError(t, wiped.WaitUntilReady(c.ctx))
 		status = c.getStatus()

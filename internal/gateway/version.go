@@ -161,7 +161,8 @@ func (g *Gateway) PutTags(ctx context.Context, caller Caller, name VersionName, 
 }
 
 // updateVersion parses the version ID into versionField, a field of command, and proposes command.
-func (g *Gateway) updateVersion(ctx context.Context, caller *Caller, name VersionName, versionField **pb.VersionID, command *pb.Command) (result VersionResult, err error) {
+func (g *Gateway) updateVersion(ctx context.Context, caller *Caller, name VersionName, versionField **pb.VersionID,
+	command *pb.Command) (result VersionResult, err error) {
 	if *versionField, err = parseVersionID(name.VersionID); err != nil {
 		return VersionResult{}, err
 	}

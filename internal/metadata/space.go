@@ -22,7 +22,8 @@ func (s *service) checkSpace(key keys.RangeKey, body []byte) error {
 	// Apply rejects a command that cannot be decoded.
 	if command := new(pb.Command); command.UnmarshalVT(body) == nil &&
 		(command.GetPutObject() != nil || command.GetCreateUpload() != nil || command.GetCommitPart() != nil) {
-		return object.NewError(object.StorageFull, "the metadata disk of %s has %d of %d bytes available", s.Server.GetAddress(), disk.AvailableBytes, disk.CapacityBytes)
+		return object.NewError(object.StorageFull, "the metadata disk of %s has %d of %d bytes available",
+			s.Server.GetAddress(), disk.AvailableBytes, disk.CapacityBytes)
 	}
 	return nil
 }

@@ -26,7 +26,8 @@ func (r *reader) isBehindFloor(writeID object.WriteID) bool {
 // checkFloor reports an unknown outcome, because the fence of a committed write may have expired.
 func (r *reader) checkFloor(writeID object.WriteID) error {
 	if r.isBehindFloor(writeID) {
-		return object.NewError(object.ServiceUnavailable, "the write began at uptime %d µs, before the commit floor at %d µs", writeID.GetStartUptime(), r.state.FloorUptimeUs)
+		return object.NewError(object.ServiceUnavailable, "the write began at uptime %d µs, before the commit floor at %d µs",
+			writeID.GetStartUptime(), r.state.FloorUptimeUs)
 	}
 	return r.checkReconciled() // A recovered floor may be too low.
 }

@@ -100,7 +100,8 @@ func TestChunkThatCommitsAfterTheViewIsNotReclaimable(t *testing.T) {
 	applySuccessfully(t, store, "key", objectstatetest.NewPut(makeTime(hour), part, nil))
 	advanceFloors(t, store, makeTime(13*hour), 12*hour)
 
-	query, err := (&pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: &pb.CheckChunks{VolumeId: testVolumeID, Chunks: []*pb.ChunkReference{chunk}}}}).MarshalVT()
+	query, err := (&pb.Query{Operation: &pb.Query_CheckChunks{CheckChunks: &pb.CheckChunks{VolumeId: testVolumeID,
+		Chunks: []*pb.ChunkReference{chunk}}}}).MarshalVT()
 	require.NoError(t, err)
 	encoded, err := objectstate.RunQuery(view, key, query)
 	require.NoError(t, err)

@@ -437,7 +437,8 @@ func (s *simulation) reclaimChunks() {
 	}
 	// This loop is the sweeper.
 	for _, chunk := range s.chunks {
-		if !s.reclaimed[string(chunk.WriteId)] && !s.isVacated[makeAddress(testVolumeID, chunk)] && getChunkState(s.store, testVolumeID, chunk) == pb.ChunkState_CHUNK_STATE_RECLAIMABLE {
+		if !s.reclaimed[string(chunk.WriteId)] && !s.isVacated[makeAddress(testVolumeID, chunk)] &&
+			getChunkState(s.store, testVolumeID, chunk) == pb.ChunkState_CHUNK_STATE_RECLAIMABLE {
 			s.reclaimed[string(chunk.WriteId)] = true
 			isCommitted := slices.ContainsFunc(s.attempts, func(a *attempt) bool {
 				return a.outcome != nil && string(getPart(a.command).GetWriteId()) == string(chunk.WriteId)

@@ -61,7 +61,8 @@ func (t *transaction) findOwnToken(token *pb.RequestToken, bodyMD5 []byte) (*pb.
 func evaluateToken(token *pb.RequestToken, record *pb.OutcomeRecord, bodyMD5 []byte, uptime int64) (*pb.OutcomeRecord, error) {
 	if record == nil || record.ExpiryUptimeUs < uptime {
 		if getCommitDeadline(token) < uptime {
-			return nil, object.NewError(object.ServiceUnavailable, "the request is older than the window of its request token, %s", time.Duration(token.WindowUs)*time.Microsecond)
+			return nil, object.NewError(object.ServiceUnavailable, "the request is older than the window of its request token, %s",
+				time.Duration(token.WindowUs)*time.Microsecond)
 		}
 		return nil, nil
 	}
@@ -87,7 +88,8 @@ func (t *transaction) recordToken(token *pb.RequestToken, bodyMD5 []byte, outcom
 
 // executeOnce checks the request token and the bucket state, calls execute, and records its outcome.
 // isFinal is false if the bucket state refused the command, which writes no record.
-func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte, execute func(*pb.BucketConfig) (*pb.Outcome, error)) (outcome *pb.Outcome, isFinal bool) {
+func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte,
+	execute func(*pb.BucketConfig) (*pb.Outcome, error)) (outcome *pb.Outcome, isFinal bool) {
 	record, err := t.findOwnToken(token, bodyMD5)
 	if record != nil && record.ExpiryUptimeUs < getCommitDeadline(token) {
 		// Otherwise a duplicate of this late retry could execute after the record has expired.

@@ -194,7 +194,8 @@ func (r *replica) continueChange(change *rangeChange) (isFinished bool, err erro
 	}
 	target := r.chooseSuccessor(request.TransferToStoreId)
 	if change.hasTriedTransfer || target == nil || target.peer.storeID != request.TransferToStoreId {
-		return true, object.NewError(object.ServiceUnavailable, "store %x has not applied the log of range %x, so it cannot lead", request.TransferToStoreId, r.rangeID)
+		return true, object.NewError(object.ServiceUnavailable, "store %x has not applied the log of range %x, so it cannot lead",
+			request.TransferToStoreId, r.rangeID)
 	}
 	change.hasTriedTransfer = true
 	r.beginTransfer(target)

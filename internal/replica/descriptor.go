@@ -155,7 +155,8 @@ func planMembershipStep(current *pb.RangeRecord, voters []*pb.ReplicaDescriptor,
 	}
 	for _, voter := range voters {
 		if findStoreReplica(next, voter.StoreId) == nil {
-			next.Replicas = append(next.Replicas, &pb.ReplicaDescriptor{ReplicaId: next.NextReplicaId, StoreId: voter.StoreId, Address: voter.Address, Role: roleLearner})
+			next.Replicas = append(next.Replicas, &pb.ReplicaDescriptor{ReplicaId: next.NextReplicaId, StoreId: voter.StoreId,
+				Address: voter.Address, Role: roleLearner})
 			next.NextReplicaId++
 			record.CreationBootIds = append(record.CreationBootIds, getBootID(voter))
 			return record

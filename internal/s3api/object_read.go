@@ -123,7 +123,8 @@ func (c *call) describeReadError(result gateway.ObjectResult, err error) error {
 	case errors.Is(err, object.InvalidRange) && result.Version != nil:
 		c.response.AddHeader("Content-Range", fmt.Sprintf("bytes */%d", result.Version.Size))
 	case errors.Is(err, object.InvalidPartNumber):
-		return object.NewError(object.InvalidPart, "The object has %d parts, so part %s does not exist.", max(result.Version.GetPartCount(), 1), c.Query.Get("partNumber"))
+		return object.NewError(object.InvalidPart, "The object has %d parts, so part %s does not exist.",
+			max(result.Version.GetPartCount(), 1), c.Query.Get("partNumber"))
 	}
 	return err
 }

@@ -119,7 +119,7 @@ func (d *disk) saveClusterKey(current *clusterKeyState) error {
 	return errors.Join(err, fileSystem.SyncDirectory(d.directory))
 }
 
-// hasSupersededKey searches a file that was set aside, and so may be damaged around its key, for a predecessor of current.
+// hasSupersededKey searches a file that was quarantined, and so may be damaged around its key, for a predecessor of current.
 func hasSupersededKey(fileSystem volumefile.FS, path string, current []byte) bool {
 	file, err := fileSystem.OpenFile(path)
 	if err != nil {
@@ -152,7 +152,7 @@ func (d *disk) preserveOtherClusterKey(current *clusterKeyState) error {
 	if err := d.options.FS.RenameFile(path, formerPath); err != nil {
 		return err
 	}
-	d.options.Logger.Warn("set aside a cluster key that is damaged or not that of the cluster", "path", formerPath)
+	d.options.Logger.Warn("quarantined a cluster key that is damaged or not that of the cluster", "path", formerPath)
 	return d.options.FS.SyncDirectory(d.directory)
 }
 

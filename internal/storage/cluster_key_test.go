@@ -25,7 +25,7 @@ func TestRewrappedKeyRemovesOnlyItsPredecessors(t *testing.T) {
 	waitUntil(t, node.Service.IsClusterKeySaved)
 	expectedPaths, err := filepath.Glob(path + "*")
 	require.NoError(t, err)
-	require.Len(t, expectedPaths, 2, "the unrelated first key was not set aside")
+	require.Len(t, expectedPaths, 2, "the unrelated first key was not quarantined")
 
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)

@@ -37,7 +37,8 @@ func TestChunkSizeSelectsTheCode(t *testing.T) {
 		require.Equal(t, replicated.Id, writeChunk(t, cluster.newClient(0), 1<<20).address.VolumeID, "no coded volume is offered")
 		coded := cluster.openVolume(4, 0, 1, 2, 3, 4, 5, 6)
 		client := cluster.newClient(0)
-		for size, expected := range map[int]uint64{0: replicated.Id, 1: replicated.Id, 128<<10 - 1: replicated.Id, 128 << 10: coded.Id, 1<<20 + 1: coded.Id, object.MaxStoredChunkSize: coded.Id} {
+		for size, expected := range map[int]uint64{0: replicated.Id, 1: replicated.Id, 128<<10 - 1: replicated.Id, 128 << 10: coded.Id,
+			1<<20 + 1: coded.Id, object.MaxStoredChunkSize: coded.Id} {
 			chunk := writeChunk(t, client, size)
 			require.Equal(t, expected, chunk.address.VolumeID)
 			requireReadable(t, client, chunk)

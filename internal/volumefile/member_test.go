@@ -33,7 +33,8 @@ func runOnEachFS(t *testing.T, test func(*testing.T, Options)) {
 func TestRangesOfEverySizeReadBackOpenSealedAndReopened(t *testing.T) {
 	runOnEachFS(t, func(t *testing.T, options Options) {
 		var shards []testShard
-		for number, size := range []int{0, 1, 4096, checksumBlockSize, checksumBlockSize + 1, alignedPayloadSize - 1, alignedPayloadSize, 1<<20 + 5, object.MaxStoredChunkSize} {
+		for number, size := range []int{0, 1, 4096, checksumBlockSize, checksumBlockSize + 1, alignedPayloadSize - 1, alignedPayloadSize,
+			1<<20 + 5, object.MaxStoredChunkSize} {
 			shards = append(shards, testShard{number, size})
 		}
 		random := rand.New(rand.NewPCG(1, 1))

@@ -364,7 +364,8 @@ func FuzzRecordHeader(f *testing.F) {
 		options := newTestOptions(NewMemoryFS())
 		member := (&Store{options: options}).newMember(testVolumeID, 0, true)
 		var records batch
-		records.addRecord(recordKind(kind), ChunkID{}, descriptor[:min(len(descriptor), maxDescriptorSize)], appendChecksums(nil, payload), buffer.Slice{Bytes: payload})
+		records.addRecord(recordKind(kind), ChunkID{}, descriptor[:min(len(descriptor), maxDescriptorSize)], appendChecksums(nil, payload),
+			buffer.Slice{Bytes: payload})
 		segments, _ := records.encodeSegments(member.seed, BlockSize, &trailer{batchStart: BlockSize, footerOffset: BlockSize})
 		overwriteFile(t, options.FS, member.path, slices.Concat(encodeFileHeader(formatVersion), slices.Concat(segments...)))
 		listed, err := reopenMember(t, options).ListShards(nil, 10)

@@ -60,7 +60,8 @@ func TestTagsAndACLLeaveTheObjectUnchanged(t *testing.T) {
 	require.Equal(t, "OK", getErrorCode(client.PutObjectAcl(ctx, &s3.PutObjectAclInput{Bucket: bucket, Key: key, ACL: "private"})))
 	require.Equal(t, "NotImplemented", getErrorCode(client.PutObjectAcl(ctx, &s3.PutObjectAclInput{Bucket: bucket, Key: key, ACL: "public-read"})))
 
-	attributes, err := client.GetObjectAttributes(ctx, &s3.GetObjectAttributesInput{Bucket: bucket, Key: key, ObjectAttributes: types.ObjectAttributes("").Values()})
+	attributes, err := client.GetObjectAttributes(ctx,
+		&s3.GetObjectAttributesInput{Bucket: bucket, Key: key, ObjectAttributes: types.ObjectAttributes("").Values()})
 	require.NoError(t, err)
 	require.Equal(t, []any{*version.VersionId, strings.Trim(*version.ETag, `"`), int64(7), *version.ChecksumCRC32},
 		[]any{*attributes.VersionId, *attributes.ETag, *attributes.ObjectSize, *attributes.Checksum.ChecksumCRC32})

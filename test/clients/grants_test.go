@@ -126,12 +126,14 @@ func (f grantFixture) listCalls(t *testing.T) map[auth.Action][]grantCall {
 					Retention: &types.ObjectLockRetention{Mode: types.ObjectLockRetentionModeCompliance, RetainUntilDate: retainUntil}})
 			}},
 			{auth.Write, func(c *s3.Client) (any, error) {
-				return c.PutObject(ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: f.key, ObjectLockMode: types.ObjectLockModeCompliance, ObjectLockRetainUntilDate: retainUntil})
+				return c.PutObject(ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: f.key, ObjectLockMode: types.ObjectLockModeCompliance,
+					ObjectLockRetainUntilDate: retainUntil})
 			}},
 		},
 		auth.SetLegalHold: {
 			{"", func(c *s3.Client) (any, error) {
-				return c.PutObjectLegalHold(ctx, &s3.PutObjectLegalHoldInput{Bucket: f.bucket, Key: f.key, LegalHold: &types.ObjectLockLegalHold{Status: types.ObjectLockLegalHoldStatusOff}})
+				return c.PutObjectLegalHold(ctx, &s3.PutObjectLegalHoldInput{Bucket: f.bucket, Key: f.key,
+					LegalHold: &types.ObjectLockLegalHold{Status: types.ObjectLockLegalHoldStatusOff}})
 			}},
 			{auth.Write, func(c *s3.Client) (any, error) {
 				return c.PutObject(ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: f.key, ObjectLockLegalHoldStatus: types.ObjectLockLegalHoldStatusOn})
@@ -139,8 +141,9 @@ func (f grantFixture) listCalls(t *testing.T) map[auth.Action][]grantCall {
 		},
 		auth.BypassGovernance: {
 			{auth.SetRetention, func(c *s3.Client) (any, error) {
-				return c.PutObjectRetention(ctx, &s3.PutObjectRetentionInput{Bucket: f.bucket, Key: f.key, VersionId: f.lockedVersionID, BypassGovernanceRetention: new(true),
-					Retention: &types.ObjectLockRetention{Mode: types.ObjectLockRetentionModeGovernance, RetainUntilDate: new(retainUntil.Add(-time.Minute))}})
+				return c.PutObjectRetention(ctx, &s3.PutObjectRetentionInput{Bucket: f.bucket, Key: f.key, VersionId: f.lockedVersionID,
+					BypassGovernanceRetention: new(true),
+					Retention:                 &types.ObjectLockRetention{Mode: types.ObjectLockRetentionModeGovernance, RetainUntilDate: new(retainUntil.Add(-time.Minute))}})
 			}},
 			{auth.DeleteVersion, func(c *s3.Client) (any, error) {
 				return c.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: f.key, VersionId: f.lockedVersionID, BypassGovernanceRetention: new(true)})
@@ -215,7 +218,8 @@ func TestPrefixConfinesAKey(t *testing.T) {
 	require.Empty(t, listing.Contents)
 	upload, err := root.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: new("theirs/upload")})
 	require.NoError(t, err)
-	require.Equal(t, "NoSuchUpload", getErrorCode(client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: bucket, Key: new("mine/file"), UploadId: upload.UploadId})))
+	require.Equal(t, "NoSuchUpload", getErrorCode(client.AbortMultipartUpload(ctx,
+		&s3.AbortMultipartUploadInput{Bucket: bucket, Key: new("mine/file"), UploadId: upload.UploadId})))
 
 	deletion, err := client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: bucket, Delete: &types.Delete{
 		Objects: []types.ObjectIdentifier{{Key: new("theirs/secret")}, {Key: new("mine/file")}},
@@ -262,7 +266,8 @@ func TestUploadOnlyAgent(t *testing.T) {
 		Bucket: bucket, Key: key, ObjectLockMode: types.ObjectLockModeCompliance, ObjectLockRetainUntilDate: new(time.Now().AddDate(7, 0, 0)),
 	})
 	require.NoError(t, err)
-	part, err := agent.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader("disk")})
+	part, err := agent.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: key, UploadId: upload.UploadId,
+		PartNumber: new(int32(1)), Body: strings.NewReader("disk")})
 	require.NoError(t, err)
 	require.Equal(t, "OK", getErrorCode(agent.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: bucket, Key: key, UploadId: upload.UploadId,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}}})))

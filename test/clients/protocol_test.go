@@ -84,7 +84,8 @@ func TestKeysSurviveEveryEncoding(t *testing.T) {
 		})
 		require.NoError(t, err)
 		hasMore := index < len(keys)-1
-		require.Equal(t, []any{key, key, hasMore, hasMore}, []any{*decodeKey(objects.Contents[0].Key), *decodeKey(versions.Versions[0].Key), *objects.IsTruncated, *versions.IsTruncated})
+		require.Equal(t, []any{key, key, hasMore, hasMore},
+			[]any{*decodeKey(objects.Contents[0].Key), *decodeKey(versions.Versions[0].Key), *objects.IsTruncated, *versions.IsTruncated})
 		if hasMore {
 			objectMarker, keyMarker, versionMarker = decodeKey(objects.NextMarker), decodeKey(versions.NextKeyMarker), versions.NextVersionIdMarker
 		}
@@ -97,12 +98,15 @@ func TestResponseHeaders(t *testing.T) {
 	bucket, key, retainUntil := createLockedBucket(t, client), new("report"), time.Now().Add(time.Hour).Truncate(time.Millisecond).UTC()
 	stored, err := client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: bucket, Key: key, Body: strings.NewReader("0123456789"), ContentType: new("text/plain"), ContentEncoding: new("aws-chunked, br"),
-		ChecksumAlgorithm: "CRC32", CacheControl: new("no-store"), Tagging: new("b=2&a=x%20y"), ObjectLockMode: types.ObjectLockModeGovernance, ObjectLockRetainUntilDate: &retainUntil,
+		ChecksumAlgorithm: "CRC32", CacheControl: new("no-store"), Tagging: new("b=2&a=x%20y"),
+		ObjectLockMode: types.ObjectLockModeGovernance, ObjectLockRetainUntilDate: &retainUntil,
 	})
 	require.NoError(t, err)
-	text, output := readText(t, client, &s3.GetObjectInput{Bucket: bucket, Key: key, Range: new("bytes=-3"), ChecksumMode: "ENABLED", ResponseContentType: new("text/csv")})
+	text, output := readText(t, client, &s3.GetObjectInput{Bucket: bucket, Key: key, Range: new("bytes=-3"), ChecksumMode: "ENABLED",
+		ResponseContentType: new("text/csv")})
 	require.Equal(t, []any{"789", "bytes 7-9/10", "text/csv", "br", "no-store", int32(2), retainUntil, *stored.VersionId},
-		[]any{text, *output.ContentRange, *output.ContentType, *output.ContentEncoding, *output.CacheControl, *output.TagCount, *output.ObjectLockRetainUntilDate, *output.VersionId})
+		[]any{text, *output.ContentRange, *output.ContentType, *output.ContentEncoding, *output.CacheControl, *output.TagCount,
+			*output.ObjectLockRetainUntilDate, *output.VersionId})
 	require.NotNil(t, stored.ChecksumCRC32)
 	require.Nil(t, output.ChecksumCRC32, "the checksum of the whole object does not describe a range")
 
@@ -146,12 +150,15 @@ func TestMultipartUploadHasFullObjectChecksumAndDefaultRetention(t *testing.T) {
 	require.NoError(t, err)
 	head, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: bucket, Key: key, ChecksumMode: types.ChecksumModeEnabled})
 	require.NoError(t, err)
-	require.Equal(t, []any{"6kicW+ugDI8=", types.ChecksumTypeFullObject, types.ObjectLockModeCompliance}, []any{*head.ChecksumCRC64NVME, head.ChecksumType, head.ObjectLockMode})
+	require.Equal(t, []any{"6kicW+ugDI8=", types.ChecksumTypeFullObject, types.ObjectLockModeCompliance},
+		[]any{*head.ChecksumCRC64NVME, head.ChecksumType, head.ObjectLockMode})
 	require.WithinDuration(t, time.Now().AddDate(0, 0, 1), *head.ObjectLockRetainUntilDate, 2*time.Hour)
 	_, second := readText(t, client, &s3.GetObjectInput{Bucket: bucket, Key: key, PartNumber: new(int32(2)), ChecksumMode: types.ChecksumModeEnabled})
 	require.Equal(t, []any{"/uwNWkFeE8g=", int32(2), "bytes 5242880-5243879/5243880"}, []any{*second.ChecksumCRC64NVME, *second.PartsCount, *second.ContentRange})
-	require.Equal(t, "NoSuchUpload", getErrorCode(client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: bucket, Key: key, UploadId: upload.UploadId})))
-	require.Equal(t, "AccessDenied", getErrorCode(client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: key, VersionId: completed.VersionId, BypassGovernanceRetention: new(true)})))
+	require.Equal(t, "NoSuchUpload", getErrorCode(client.AbortMultipartUpload(ctx,
+		&s3.AbortMultipartUploadInput{Bucket: bucket, Key: key, UploadId: upload.UploadId})))
+	require.Equal(t, "AccessDenied", getErrorCode(client.DeleteObject(ctx,
+		&s3.DeleteObjectInput{Bucket: bucket, Key: key, VersionId: completed.VersionId, BypassGovernanceRetention: new(true)})))
 }
 
 func TestRecreatingABucketNeverPretendsToLockIt(t *testing.T) {

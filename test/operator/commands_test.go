@@ -123,7 +123,8 @@ func TestCommands(t *testing.T) {
 		requireFailure(t, "different cluster secret", "key", "list", "--join", metadataAddress, "--secret-file", writeSecret(t, "the secret of another cluster"))
 	})
 	t.Run("refused deletion is audited with its request ID", func(t *testing.T) {
-		stored, err := root.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("held"), ObjectLockLegalHoldStatus: types.ObjectLockLegalHoldStatusOn})
+		stored, err := root.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("held"),
+			ObjectLockLegalHoldStatus: types.ObjectLockLegalHoldStatusOn})
 		require.NoError(t, err)
 		_, err = root.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("held"), VersionId: stored.VersionId})
 		var refusal *awshttp.ResponseError

@@ -93,7 +93,8 @@ func TestMultipartChecksums(t *testing.T) {
 func TestPartChecksumFollowsItsUpload(t *testing.T) {
 	f := newFixture(t, unversionedBucket)
 	upload := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("key"), ChecksumAlgorithm: types.ChecksumAlgorithmSha256}, []byte("a"))
-	part := &s3.UploadPartInput{Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c}
+	part := &s3.UploadPartInput{Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c}
 	f.expectError(400, "InvalidRequest")(f.writer.UploadPart(f.ctx, part))
 	upload.MultipartUpload.Parts[0].ChecksumSHA256 = new(computeChecksum(types.ChecksumAlgorithmSha256, []byte("b")))
 	f.expectError(400, "InvalidPart")(f.writer.CompleteMultipartUpload(f.ctx, upload))
@@ -110,7 +111,8 @@ func TestObjectAttributesPageThroughParts(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, strings.Trim(*completed.ETag, `"`), *output.ETag)
 	require.Equal(t, strings.TrimSuffix(*completed.ChecksumSHA256, "-3"), strings.TrimSuffix(*output.Checksum.ChecksumSHA256, "-3"))
-	require.Equal(t, []any{int64(3*minPartSize + 4), int32(3), true}, []any{*output.ObjectSize, *output.ObjectParts.TotalPartsCount, *output.ObjectParts.IsTruncated})
+	require.Equal(t, []any{int64(3*minPartSize + 4), int32(3), true},
+		[]any{*output.ObjectSize, *output.ObjectParts.TotalPartsCount, *output.ObjectParts.IsTruncated})
 	require.Equal(t, []types.ObjectPart{{
 		PartNumber: new(int32(2)), Size: new(int64(2 * minPartSize)), ChecksumSHA256: new(computeChecksum(types.ChecksumAlgorithmSha256, parts[1])),
 	}}, output.ObjectParts.Parts)

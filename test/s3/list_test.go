@@ -205,7 +205,8 @@ func TestVersionListingResumesAfterDeletedMarkerVersion(t *testing.T) {
 
 func TestUnusualKeysKeepTheirBytesAndOrder(t *testing.T) {
 	f := newFixture(t, unversionedBucket)
-	expected := []string{"\x01", " ", "%2B", "&<a>", "../a", "a\n", "a b", "a+b", "a//b", "a?b#c", strings.Repeat("k", object.MaxKeySize), "é", "\uff21", "\U0001f4be"}
+	expected := []string{"\x01", " ", "%2B", "&<a>", "../a", "a\n", "a b", "a+b", "a//b", "a?b#c",
+		strings.Repeat("k", object.MaxKeySize), "é", "\uff21", "\U0001f4be"}
 	for _, key := range expected {
 		f.putObject(key, key)
 	}

@@ -92,7 +92,8 @@ func TestLegalHoldBlocksDeletionUntilItIsLifted(t *testing.T) {
 	f := newFixture(t, lockedBucket)
 	versionID := f.putObject("key", "a").VersionId
 	setLegalHold := func(status types.ObjectLockLegalHoldStatus) {
-		f.requireSuccess(f.writer.PutObjectLegalHold(f.ctx, &s3.PutObjectLegalHoldInput{Bucket: f.bucket, Key: new("key"), LegalHold: &types.ObjectLockLegalHold{Status: status}}))
+		f.requireSuccess(f.writer.PutObjectLegalHold(f.ctx,
+			&s3.PutObjectLegalHoldInput{Bucket: f.bucket, Key: new("key"), LegalHold: &types.ObjectLockLegalHold{Status: status}}))
 		output, err := f.reader.GetObjectLegalHold(f.ctx, &s3.GetObjectLegalHoldInput{Bucket: f.bucket, Key: new("key")})
 		require.NoError(t, err)
 		require.Equal(t, status, output.LegalHold.Status)
@@ -147,7 +148,8 @@ func TestLockRequestsAreRefusedWithoutObjectLock(t *testing.T) {
 	put.ObjectLockMode, put.ObjectLockRetainUntilDate = types.ObjectLockModeCompliance, new(getFutureTime(time.Hour))
 	requireInvalid := f.expectError(400, "InvalidRequest")
 	requireInvalid(f.writer.PutObject(f.ctx, put))
-	requireInvalid(f.writer.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: put.Key, ObjectLockLegalHoldStatus: types.ObjectLockLegalHoldStatusOn}))
+	requireInvalid(f.writer.CreateMultipartUpload(f.ctx,
+		&s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: put.Key, ObjectLockLegalHoldStatus: types.ObjectLockLegalHoldStatusOn}))
 	requireInvalid(f.tryRetention(nil, compliance, getFutureTime(time.Hour), false))
 	requireInvalid(f.reader.GetObjectRetention(f.ctx, &s3.GetObjectRetentionInput{Bucket: f.bucket, Key: put.Key}))
 	f.expectError(409, "InvalidBucketState")(f.tryLockConfiguration(nil))

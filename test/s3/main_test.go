@@ -197,7 +197,8 @@ func (f *fixture) requireBytes(input *s3.GetObjectInput, expected []byte) *s3.Ge
 	f.Helper()
 	output, content, err := readObject(f.ctx, f.reader, input)
 	require.NoError(f, err)
-	require.True(f, bytes.Equal(expected, content), "key %q: expected %d bytes %.40q, read %d bytes %.40q", *input.Key, len(expected), expected, len(content), content)
+	require.True(f, bytes.Equal(expected, content), "key %q: expected %d bytes %.40q, read %d bytes %.40q",
+		*input.Key, len(expected), expected, len(content), content)
 	return output
 }
 

@@ -26,7 +26,8 @@ func computeMultipartETag(parts ...[]byte) string {
 }
 
 func (f *fixture) tryPart(upload *s3.CompleteMultipartUploadInput, number int32, data []byte) (*s3.UploadPartOutput, error) {
-	return f.writer.UploadPart(f.ctx, &s3.UploadPartInput{Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: &number, Body: bytes.NewReader(data)})
+	return f.writer.UploadPart(f.ctx, &s3.UploadPartInput{Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId,
+		PartNumber: &number, Body: bytes.NewReader(data)})
 }
 
 func TestCompleteUsesListedPartsAndLatestReplacement(t *testing.T) {
@@ -130,7 +131,8 @@ func TestUploadOfTenThousandParts(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, page.Parts, 1000)
 		for _, part := range page.Parts {
-			require.Equal(t, []any{int32(listedCount + 1), computeETag(parts[listedCount]), int64(len(parts[listedCount]))}, []any{*part.PartNumber, *part.ETag, *part.Size})
+			require.Equal(t, []any{int32(listedCount + 1), computeETag(parts[listedCount]), int64(len(parts[listedCount]))},
+				[]any{*part.PartNumber, *part.ETag, *part.Size})
 			listedCount++
 		}
 	}

@@ -38,7 +38,8 @@ func TestHeadersAreStoredAndOverridden(t *testing.T) {
 	f := newFixture(t, unversionedBucket)
 	put := f.makePut("key", "a")
 	put.ContentType, put.CacheControl, put.ContentEncoding, put.ContentLanguage = new("text/plain"), new("no-cache"), new("gzip"), new("de")
-	put.ContentDisposition, put.Metadata, put.ACL = new(`attachment; filename="a"`), map[string]string{"host": "<vm 1>&", "empty": ""}, types.ObjectCannedACLPrivate
+	put.ContentDisposition, put.Metadata, put.ACL = new(`attachment; filename="a"`), map[string]string{"host": "<vm 1>&", "empty": ""},
+		types.ObjectCannedACLPrivate
 	f.requireSuccess(f.writer.PutObject(f.ctx, put))
 	head := f.headObject("key")
 	require.Equal(t, []any{put.ContentType, put.CacheControl, put.ContentEncoding, put.ContentLanguage, put.ContentDisposition, put.Metadata},

@@ -98,7 +98,8 @@ func (l *backupLoad) writeVersion(ctx context.Context, client *s3.Client, versio
 	var parts []types.CompletedPart
 	for index, part := range [][]byte{data[:minPartSize], data[minPartSize:]} {
 		number := new(int32(index + 1))
-		output, err := client.UploadPart(ctx, &s3.UploadPartInput{Bucket: l.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(part)})
+		output, err := client.UploadPart(ctx, &s3.UploadPartInput{Bucket: l.bucket, Key: upload.Key, UploadId: upload.UploadId,
+			PartNumber: number, Body: bytes.NewReader(part)})
 		if err != nil {
 			return err
 		}
@@ -174,7 +175,8 @@ func TestBackupContinuesWithAnyOneProcessKilled(t *testing.T) {
 // This cluster also has HTTPS and enough storage nodes for erasure coding.
 func TestAcknowledgedVersionsSurviveKillOfAllProcesses(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devtest.Options{StorageNodeCount: 8, UsesTLS: true, ChangeSettings: func(settings *pb.Settings) { settings.RangeMaxSize = 1 << 20 }})
+	cluster := devtest.Start(t, devtest.Options{StorageNodeCount: 8, UsesTLS: true,
+		ChangeSettings: func(settings *pb.Settings) { settings.RangeMaxSize = 1 << 20 }})
 	checkPutChecksums(newFixtureIn(t, cluster, versionedBucket))
 	f := newFixtureIn(t, cluster, lockedBucket)
 	load := startBackupLoad(f)

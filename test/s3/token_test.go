@@ -43,7 +43,8 @@ func TestSDKRetryAfterLostResponseAppliesOnce(t *testing.T) {
 
 	created, err := f.writer.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("image")}, dropFirstResponse)
 	require.NoError(t, err)
-	f.requireSuccess(f.writer.AbortMultipartUpload(f.ctx, &s3.AbortMultipartUploadInput{Bucket: f.bucket, Key: created.Key, UploadId: created.UploadId}, dropFirstResponse))
+	f.requireSuccess(f.writer.AbortMultipartUpload(f.ctx,
+		&s3.AbortMultipartUploadInput{Bucket: f.bucket, Key: created.Key, UploadId: created.UploadId}, dropFirstResponse))
 	uploads, err := f.reader.ListMultipartUploads(f.ctx, &s3.ListMultipartUploadsInput{Bucket: f.bucket})
 	require.NoError(t, err)
 	require.Empty(t, uploads.Uploads)

@@ -79,7 +79,8 @@ func (c *bucketChecker) checkVersionPage(ctx context.Context, random *rand.Rand)
 	}
 	entryCount, remainingCount := len(page.Versions), (d.KeyCount-firstIndex)*d.VersionsPerKey
 	versions := slices.DeleteFunc(page.Versions, func(version types.ObjectVersion) bool { return isNightlyKey(*version.Key) })
-	if len(page.DeleteMarkers) > 0 || len(versions) > remainingCount || *page.IsTruncated && entryCount != pageSize || !*page.IsTruncated && len(versions) != remainingCount {
+	if len(page.DeleteMarkers) > 0 || len(versions) > remainingCount || *page.IsTruncated && entryCount != pageSize ||
+		!*page.IsTruncated && len(versions) != remainingCount {
 		return newWrongAnswer("page from %s has %d of the remaining %d versions and %d delete markers, and IsTruncated is %t",
 			FormatKey(firstIndex), len(versions), remainingCount, len(page.DeleteMarkers), *page.IsTruncated)
 	}
@@ -110,7 +111,8 @@ func (c *bucketChecker) checkVersion(ctx context.Context, keyIndex, versionIndex
 		return err
 	}
 	defer version.Body.Close()
-	if expected := c.dataset.getETag(keyIndex, versionIndex); *version.ETag != expected || aws.ToString(version.VersionId) != versionID || *version.ContentLength != 0 {
+	if expected := c.dataset.getETag(keyIndex, versionIndex); *version.ETag != expected ||
+		aws.ToString(version.VersionId) != versionID || *version.ContentLength != 0 {
 		return newWrongAnswer("version %s of %s has ID %s, ETag %s and size %d, expected ETag %s and size 0",
 			versionID, key, aws.ToString(version.VersionId), *version.ETag, *version.ContentLength, expected)
 	}

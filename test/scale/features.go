@@ -71,7 +71,8 @@ func (t *featureTimer) timeBurst(ctx context.Context, name string, requestCount,
 	}
 	timing := FeatureTiming{Name: name, ItemsPerSecond: float64(itemCount) / time.Since(start).Seconds(), Request: latency.SummarizeSamples()}
 	t.timings = append(t.timings, timing)
-	fmt.Fprintf(t.progress, "%-40s %9.0f items/s  p50 %7.1f ms  p99 %7.1f ms  max %7.1f ms\n", name, timing.ItemsPerSecond, timing.Request.P50, timing.Request.P99, timing.Request.Max)
+	fmt.Fprintf(t.progress, "%-40s %9.0f items/s  p50 %7.1f ms  p99 %7.1f ms  max %7.1f ms\n",
+		name, timing.ItemsPerSecond, timing.Request.P50, timing.Request.P99, timing.Request.Max)
 }
 
 func makeContent(seed, size int) []byte {
@@ -103,7 +104,8 @@ func (t *featureTimer) timeSmallObjects(ctx context.Context) {
 	}
 	formatCopyKey := func(index int) string { return fmt.Sprintf("copies/%016x", mixBits(uint64(index))) }
 	putObject := func(ctx context.Context, latency *bench.Histogram, key string, index int) (*s3.PutObjectOutput, error) {
-		return timeCall(ctx, latency, getClient().PutObject, &s3.PutObjectInput{Bucket: t.bucket, Key: &key, Body: bytes.NewReader(makeContent(index, smallObjectSize))})
+		return timeCall(ctx, latency, getClient().PutObject,
+			&s3.PutObjectInput{Bucket: t.bucket, Key: &key, Body: bytes.NewReader(makeContent(index, smallObjectSize))})
 	}
 
 	versionIDs := make([]*string, count)
@@ -176,7 +178,8 @@ func (t *featureTimer) deleteObjects(ctx context.Context, latency *bench.Histogr
 		}
 	}
 	if len(output.Errors) != len(lockedKeys) || len(output.Deleted) != len(request.Objects)-len(lockedKeys) {
-		return newWrongAnswer("%d of %d keys were deleted and %d refused, expected %d refusals", len(output.Deleted), len(request.Objects), len(output.Errors), len(lockedKeys))
+		return newWrongAnswer("%d of %d keys were deleted and %d refused, expected %d refusals",
+			len(output.Deleted), len(request.Objects), len(output.Errors), len(lockedKeys))
 	}
 	return nil
 }

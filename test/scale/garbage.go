@@ -96,7 +96,8 @@ func (l *deleteLog) beginListing() func(int) visibility {
 
 // DeleteKeys adds a delete marker to all but a few keys of a fully loaded bucket, while it splits
 // ranges and checks listings. It checks further listings as soon as the last delete is answered.
-func DeleteKeys(ctx context.Context, client *admin.Client, clients *S3Clients, dataset Dataset, options DeleteOptions, progress io.Writer) (result DeleteResult, err error) {
+func DeleteKeys(ctx context.Context, client *admin.Client, clients *S3Clients, dataset Dataset, options DeleteOptions,
+	progress io.Writer) (result DeleteResult, err error) {
 	w, err := newWriter(ctx, client, dataset)
 	if err != nil {
 		return result, err

@@ -90,7 +90,8 @@ func (s *stream) findResumePoint(ctx context.Context, lister *gateway.Gateway, f
 func (s *stream) visitVersions(ctx context.Context, lister *gateway.Gateway, first, end int, visit func(key string) bool) error {
 	// A listing within one directory does not run on through the empty ranges that follow.
 	for ; first < end; first += keysPerDirectory - first%keysPerDirectory {
-		request := &gateway.ListRequest{Bucket: s.dataset.Bucket, Prefix: string(appendDirectory(nil, first)), KeyMarker: formatMarker(first), MaxEntries: gateway.MaxPageSize}
+		request := &gateway.ListRequest{Bucket: s.dataset.Bucket, Prefix: string(appendDirectory(nil, first)),
+			KeyMarker: formatMarker(first), MaxEntries: gateway.MaxPageSize}
 		for lastKey, start := FormatKey(end-1), time.Now(); ; {
 			page, err := lister.ListVersions(ctx, request)
 			if (errors.Is(err, object.SlowDown) || errors.Is(err, object.ServiceUnavailable)) && ctx.Err() == nil && time.Since(start) < batchTimeout {
@@ -159,7 +160,8 @@ func MeasureUsage(ctx context.Context, client *admin.Client, bucketName string) 
 		return Usage{}, err
 	}
 	ranges, err := admin.ListRanges(ctx, client.Metadata, keys.GetBucketSpan(bucket.Id))
-	usage := Usage{RangeCount: len(ranges), RunningChangeCount: int(status.Cluster.RunningChangeCount), ReplicaCounts: map[string]int{}, LeaderCounts: map[string]int{}}
+	usage := Usage{RangeCount: len(ranges), RunningChangeCount: int(status.Cluster.RunningChangeCount), ReplicaCounts: map[string]int{},
+		LeaderCounts: map[string]int{}}
 	replicaCount := 0
 	for _, entry := range ranges {
 		usage.LeaderCounts[entry.Leader]++

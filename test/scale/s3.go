@@ -42,7 +42,8 @@ func NewS3Clients(endpoints Endpoints) (*S3Clients, error) {
 		result.clients = append(result.clients, s3.New(s3.Options{Region: endpoints.Region, BaseEndpoint: aws.String(url), UsePathStyle: true,
 			// A synthetic CRC is not that of the empty body.
 			ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
-			Credentials:                credentials.NewStaticCredentialsProvider(endpoints.AccessKey, endpoints.SecretKey, ""), HTTPClient: &http.Client{Transport: transport}}))
+			Credentials:                credentials.NewStaticCredentialsProvider(endpoints.AccessKey, endpoints.SecretKey, ""),
+			HTTPClient:                 &http.Client{Transport: transport}}))
 	}
 	return result, nil
 }

@@ -79,7 +79,8 @@ func TestShardedLoadResumesAndSurvivesCrashes(t *testing.T) {
 		group := new(errgroup.Group)
 		for shardIndex := range 2 {
 			group.Go(func() error {
-				_, err := LoadBucket(ctx, cluster.Admin, dataset, LoadOptions{WriteOptions: WriteOptions{StreamCount: 2, BatchSize: 70}, ShardIndex: shardIndex, ShardCount: 2}, io.Discard)
+				_, err := LoadBucket(ctx, cluster.Admin, dataset,
+					LoadOptions{WriteOptions: WriteOptions{StreamCount: 2, BatchSize: 70}, ShardIndex: shardIndex, ShardCount: 2}, io.Discard)
 				return err
 			})
 		}
@@ -100,7 +101,8 @@ func TestShardedLoadResumesAndSurvivesCrashes(t *testing.T) {
 	require.NoError(t, startShards(t.Context()).Wait())
 	require.Equal(t, dataset.KeyCount*dataset.VersionsPerKey, countVersions(t, clients, dataset.Bucket))
 
-	nightly, err := bench.Run(t.Context(), bench.Options{Endpoints: cluster.Endpoints, AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey, Region: cluster.Region,
+	nightly, err := bench.Run(t.Context(), bench.Options{Endpoints: cluster.Endpoints, AccessKey: cluster.AccessKey,
+		SecretKey: cluster.SecretKey, Region: cluster.Region,
 		Agents: 8, Customers: 4, PartSize: 1 << 10, PartsPerImage: 3, Duration: 2 * time.Second, Retention: time.Hour,
 		Bucket: dataset.Bucket, KeyPrefixes: dataset.GetNightlyPrefixes(4)}, io.Discard)
 	require.NoError(t, err)

@@ -191,7 +191,8 @@ func TestTooFewNodesGiveFewerCopiesButNeverOne(t *testing.T) {
 func TestGatewayGetsVolumesWithoutTheNodesThatItAvoids(t *testing.T) {
 	runSimulation(t, 6, 1, func(s *simulator) {
 		s.startPlanner()
-		for _, avoided := range [][]string{{"storage-1"}, {"storage-1", "storage-2", "storage-3"}, {"storage-0", "storage-4", "storage-5"}, {"storage-1", "storage-2", "storage-3", "storage-4"}} {
+		for _, avoided := range [][]string{{"storage-1"}, {"storage-1", "storage-2", "storage-3"}, {"storage-0", "storage-4", "storage-5"},
+			{"storage-1", "storage-2", "storage-3", "storage-4"}} {
 			records := s.getVolumes(0, avoided...).Replicated
 			require.NotEmpty(t, records)
 			for _, record := range records {

@@ -38,12 +38,12 @@ type simulatedNode struct {
 	address, domain string
 	bootID          uint64
 	isLive          bool
-	// isSilentInTerm means that the controller has only the registration of the node.
-	isSilentInTerm  bool
-	state           pb.NodeState
-	disks           map[uint64]*simulatedDisk
-	drainingDiskIDs []uint64
-	exclusions      []*pb.Exclusion
+	// isUnreportedInTerm means that the controller has only the registration of the node.
+	isUnreportedInTerm bool
+	state              pb.NodeState
+	disks              map[uint64]*simulatedDisk
+	drainingDiskIDs    []uint64
+	exclusions         []*pb.Exclusion
 	// openErr is the answer to every OpenMember request.
 	openErr error
 	// report is nil after a change, until the next heartbeat is built.
@@ -274,7 +274,7 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 				n.report.Disks = append(n.report.Disks, report)
 			}
 		}
-		hasReported := n.isLive || !n.isSilentInTerm
+		hasReported := n.isLive || !n.isUnreportedInTerm
 		statuses = append(statuses, &pb.NodeStatus{Report: n.report, State: n.state, DrainingDiskIds: n.drainingDiskIDs,
 			IsLive: n.isLive, HasReported: hasReported, Exclusions: n.exclusions})
 	}

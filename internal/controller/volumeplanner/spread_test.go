@@ -261,7 +261,7 @@ func TestOfflineNodeKeepsItsDomainAcrossControllerFailover(t *testing.T) {
 	runSimulation(t, 0, 1, func(s *simulator) {
 		s.addRacks(3, 1)
 		s.addSealedVolume(1, 0, 1, 2)
-		s.changeNode(0, func(n *simulatedNode) { n.isLive, n.isSilentInTerm = false, true })
+		s.changeNode(0, func(n *simulatedNode) { n.isLive, n.isUnreportedInTerm = false, true })
 		s.startPlanner()
 		advanceTime(2 * firstReportTimeout)
 		require.EqualValues(t, 1, s.planner.GetStatus().ExposedCount)

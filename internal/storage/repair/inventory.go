@@ -48,7 +48,8 @@ func holdsSlot(record *pb.Volume, slot int, info *pb.MemberInfo) bool {
 }
 
 // collectMemberStatuses calls method, SealMember or GetMember, on every member that is not in offline.
-func (w *Worker) collectMemberStatuses(ctx context.Context, record *pb.Volume, offline slotset.Set, method rpc.Method[*pb.MemberID, *pb.MemberInfo]) *memberStatusSet {
+func (w *Worker) collectMemberStatuses(ctx context.Context, record *pb.Volume, offline slotset.Set,
+	method rpc.Method[*pb.MemberID, *pb.MemberInfo]) *memberStatusSet {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	result := &memberStatusSet{record: record, infos: make([]*pb.MemberInfo, len(record.Members))}

@@ -206,7 +206,8 @@ func TestCheckListings(t *testing.T) {
 	initial := operations{newKeyPut(1, 2, "a", 1), newKeyPut(3, 4, "a", 2), newKeyPut(1, 2, "b/1", 3), newKeyPut(1, 2, "b/2", 4),
 		newKeyPut(9, 11, "c", 5), newKeyPut(13, 14, "e", 6), newKeyPut(1, 2, "d/1", 7),
 		newOperation(3, 4, history.Request{Kind: history.DeleteObject, Key: "d/1"}, history.Response{VersionID: "v8"})}
-	a, b1, b2, c := history.Entry{Key: "a", ETag: "e2"}, history.Entry{Key: "b/1", ETag: "e3"}, history.Entry{Key: "b/2", ETag: "e4"}, history.Entry{Key: "c", ETag: "e5"}
+	a, b1, b2, c := history.Entry{Key: "a", ETag: "e2"}, history.Entry{Key: "b/1", ETag: "e3"}, history.Entry{Key: "b/2", ETag: "e4"},
+		history.Entry{Key: "c", ETag: "e5"}
 	prefixB, prefixD := history.Entry{Key: "b/", IsPrefix: true}, history.Entry{Key: "d/", IsPrefix: true}
 	all, two, grouped := history.Listing{PageSize: 9}, history.Listing{PageSize: 2}, history.Listing{PageSize: 9, Delimiter: "/"}
 	const objects, versions = history.ListObjectsV2, history.ListVersions

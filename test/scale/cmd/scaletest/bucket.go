@@ -47,7 +47,8 @@ type nightlyCommand struct {
 }
 
 func (c *nightlyCommand) Run(ctx context.Context, endpoints scale.Endpoints, dataset scale.Dataset) error {
-	result, err := bench.Run(ctx, bench.Options{Endpoints: endpoints.URLs, AccessKey: endpoints.AccessKey, SecretKey: endpoints.SecretKey, Region: endpoints.Region,
+	result, err := bench.Run(ctx, bench.Options{Endpoints: endpoints.URLs, AccessKey: endpoints.AccessKey,
+		SecretKey: endpoints.SecretKey, Region: endpoints.Region,
 		Agents: c.Agents, Customers: c.Customers, PartSize: c.PartSize, PartsPerImage: c.PartsPerImage, Duration: c.Duration, Retention: time.Hour, Seed: 1,
 		Bucket: dataset.Bucket, KeyPrefixes: dataset.GetNightlyPrefixes(c.Customers)}, os.Stderr)
 	if err != nil {
