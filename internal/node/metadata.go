@@ -81,7 +81,8 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	n.joinAsMetadataNode(m)
 	n.startBlobClient()
 	m.archiver = archive.NewWriter(archive.Options{Store: store, Blobs: n.blobs, Cluster: n.member,
-		Requests: m.archiveRequests, Logger: logger})
+		Requests: m.archiveRequests, Logger: logger,
+		SendAudit: n.sendArchiveAudit})
 	m.maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
 		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
 	m.witnessed = continuity.New(continuity.Options{Store: store, Changes: m.historyChanges, Server: n.server, Client: n.client,
@@ -171,7 +172,12 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 	}, store.SetClusterID)
 }
 
+func (n *Node) sendArchiveAudit(ctx context.Context, request *pb.ArchiveAuditRequest) (*pb.ArchiveAuditResponse, error) {
+	return archive.AuditMethod.Call(ctx, n.client, n.metadata.GetLeaderAddress(keys.MakeSystemKey()), request)
+}
+
 func (n *Node) registerMetadataServices(m *metadataComponents) {
+	archive.AuditMethod.Handle(n.server, m.archiver.HandleAudit)
 	handleControl := func(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
 		response, err := m.control.Load().HandleRequest(ctx, request)
 		if err != nil {

@@ -23,6 +23,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ArchiveAuditResult int32
+
+const (
+	ArchiveAuditResult_ARCHIVE_AUDIT_RESULT_RESTORABLE ArchiveAuditResult = 0
+	// The checkpoint is restorable, but tail_progress is not.
+	ArchiveAuditResult_ARCHIVE_AUDIT_RESULT_TAIL_UNREADABLE ArchiveAuditResult = 1
+	// The checkpoint is not restorable, but storage nodes that did not answer may have the missing shards.
+	ArchiveAuditResult_ARCHIVE_AUDIT_RESULT_UNAVAILABLE ArchiveAuditResult = 2
+	ArchiveAuditResult_ARCHIVE_AUDIT_RESULT_LOST        ArchiveAuditResult = 3
+)
+
+// Enum value maps for ArchiveAuditResult.
+var (
+	ArchiveAuditResult_name = map[int32]string{
+		0: "ARCHIVE_AUDIT_RESULT_RESTORABLE",
+		1: "ARCHIVE_AUDIT_RESULT_TAIL_UNREADABLE",
+		2: "ARCHIVE_AUDIT_RESULT_UNAVAILABLE",
+		3: "ARCHIVE_AUDIT_RESULT_LOST",
+	}
+	ArchiveAuditResult_value = map[string]int32{
+		"ARCHIVE_AUDIT_RESULT_RESTORABLE":      0,
+		"ARCHIVE_AUDIT_RESULT_TAIL_UNREADABLE": 1,
+		"ARCHIVE_AUDIT_RESULT_UNAVAILABLE":     2,
+		"ARCHIVE_AUDIT_RESULT_LOST":            3,
+	}
+)
+
+func (x ArchiveAuditResult) Enum() *ArchiveAuditResult {
+	p := new(ArchiveAuditResult)
+	*p = x
+	return p
+}
+
+func (x ArchiveAuditResult) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ArchiveAuditResult) Descriptor() protoreflect.EnumDescriptor {
+	return file_archive_proto_enumTypes[0].Descriptor()
+}
+
+func (ArchiveAuditResult) Type() protoreflect.EnumType {
+	return &file_archive_proto_enumTypes[0]
+}
+
+func (x ArchiveAuditResult) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ArchiveAuditResult.Descriptor instead.
+func (ArchiveAuditResult) EnumDescriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{0}
+}
+
 // ArchivePosition identifies a state of a range.
 type ArchivePosition struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -716,6 +770,149 @@ func (x *ArchiveStatus) GetRangeCount() uint64 {
 	return 0
 }
 
+// ArchiveAuditRequest asks the collector what its next listing restores.
+type ArchiveAuditRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []*AuditedRange        `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveAuditRequest) Reset() {
+	*x = ArchiveAuditRequest{}
+	mi := &file_archive_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveAuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveAuditRequest) ProtoMessage() {}
+
+func (x *ArchiveAuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveAuditRequest.ProtoReflect.Descriptor instead.
+func (*ArchiveAuditRequest) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ArchiveAuditRequest) GetRanges() []*AuditedRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type AuditedRange struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint *ArchivePosition       `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The end of the range's steps in tails, in the era of the checkpoint.
+	TailProgress  uint64 `protobuf:"varint,2,opt,name=tail_progress,json=tailProgress,proto3" json:"tail_progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditedRange) Reset() {
+	*x = AuditedRange{}
+	mi := &file_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditedRange) ProtoMessage() {}
+
+func (x *AuditedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditedRange.ProtoReflect.Descriptor instead.
+func (*AuditedRange) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AuditedRange) GetCheckpoint() *ArchivePosition {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *AuditedRange) GetTailProgress() uint64 {
+	if x != nil {
+		return x.TailProgress
+	}
+	return 0
+}
+
+type ArchiveAuditResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each range of the request.
+	Results       []ArchiveAuditResult `protobuf:"varint,1,rep,packed,name=results,proto3,enum=rangestore.ArchiveAuditResult" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveAuditResponse) Reset() {
+	*x = ArchiveAuditResponse{}
+	mi := &file_archive_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveAuditResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveAuditResponse) ProtoMessage() {}
+
+func (x *ArchiveAuditResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveAuditResponse.ProtoReflect.Descriptor instead.
+func (*ArchiveAuditResponse) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ArchiveAuditResponse) GetResults() []ArchiveAuditResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
@@ -776,7 +973,21 @@ const file_archive_proto_rawDesc = "" +
 	"\x16incomplete_range_count\x18\x02 \x01(\x04R\x14incompleteRangeCount\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x1f\n" +
 	"\vrange_count\x18\x04 \x01(\x04R\n" +
-	"rangeCountB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"rangeCount\"G\n" +
+	"\x13ArchiveAuditRequest\x120\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x18.rangestore.AuditedRangeR\x06ranges\"p\n" +
+	"\fAuditedRange\x12;\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x1b.rangestore.ArchivePositionR\n" +
+	"checkpoint\x12#\n" +
+	"\rtail_progress\x18\x02 \x01(\x04R\ftailProgress\"P\n" +
+	"\x14ArchiveAuditResponse\x128\n" +
+	"\aresults\x18\x01 \x03(\x0e2\x1e.rangestore.ArchiveAuditResultR\aresults*\xa8\x01\n" +
+	"\x12ArchiveAuditResult\x12#\n" +
+	"\x1fARCHIVE_AUDIT_RESULT_RESTORABLE\x10\x00\x12(\n" +
+	"$ARCHIVE_AUDIT_RESULT_TAIL_UNREADABLE\x10\x01\x12$\n" +
+	" ARCHIVE_AUDIT_RESULT_UNAVAILABLE\x10\x02\x12\x1d\n" +
+	"\x19ARCHIVE_AUDIT_RESULT_LOST\x10\x03B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_archive_proto_rawDescOnce sync.Once
@@ -790,37 +1001,45 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_archive_proto_goTypes = []any{
-	(*ArchivePosition)(nil),   // 0: rangestore.ArchivePosition
-	(*ArchiveTime)(nil),       // 1: rangestore.ArchiveTime
-	(*ArchiveSegment)(nil),    // 2: rangestore.ArchiveSegment
-	(*ArchiveTail)(nil),       // 3: rangestore.ArchiveTail
-	(*ArchiveBase)(nil),       // 4: rangestore.ArchiveBase
-	(*ArchivePiece)(nil),      // 5: rangestore.ArchivePiece
-	(*ArchiveCursor)(nil),     // 6: rangestore.ArchiveCursor
-	(*ArchiveCheckpoint)(nil), // 7: rangestore.ArchiveCheckpoint
-	(*ArchiveStatus)(nil),     // 8: rangestore.ArchiveStatus
-	(*RangeDescriptor)(nil),   // 9: rangestore.RangeDescriptor
-	(*History)(nil),           // 10: rangestore.History
+	(ArchiveAuditResult)(0),      // 0: rangestore.ArchiveAuditResult
+	(*ArchivePosition)(nil),      // 1: rangestore.ArchivePosition
+	(*ArchiveTime)(nil),          // 2: rangestore.ArchiveTime
+	(*ArchiveSegment)(nil),       // 3: rangestore.ArchiveSegment
+	(*ArchiveTail)(nil),          // 4: rangestore.ArchiveTail
+	(*ArchiveBase)(nil),          // 5: rangestore.ArchiveBase
+	(*ArchivePiece)(nil),         // 6: rangestore.ArchivePiece
+	(*ArchiveCursor)(nil),        // 7: rangestore.ArchiveCursor
+	(*ArchiveCheckpoint)(nil),    // 8: rangestore.ArchiveCheckpoint
+	(*ArchiveStatus)(nil),        // 9: rangestore.ArchiveStatus
+	(*ArchiveAuditRequest)(nil),  // 10: rangestore.ArchiveAuditRequest
+	(*AuditedRange)(nil),         // 11: rangestore.AuditedRange
+	(*ArchiveAuditResponse)(nil), // 12: rangestore.ArchiveAuditResponse
+	(*RangeDescriptor)(nil),      // 13: rangestore.RangeDescriptor
+	(*History)(nil),              // 14: rangestore.History
 }
 var file_archive_proto_depIdxs = []int32{
-	0,  // 0: rangestore.ArchiveSegment.end:type_name -> rangestore.ArchivePosition
-	1,  // 1: rangestore.ArchiveSegment.time:type_name -> rangestore.ArchiveTime
-	2,  // 2: rangestore.ArchiveTail.segments:type_name -> rangestore.ArchiveSegment
-	0,  // 3: rangestore.ArchiveTail.idle_positions:type_name -> rangestore.ArchivePosition
-	1,  // 4: rangestore.ArchiveTail.time:type_name -> rangestore.ArchiveTime
-	9,  // 5: rangestore.ArchiveBase.range:type_name -> rangestore.RangeDescriptor
-	10, // 6: rangestore.ArchiveBase.history:type_name -> rangestore.History
-	1,  // 7: rangestore.ArchiveBase.time:type_name -> rangestore.ArchiveTime
-	5,  // 8: rangestore.ArchiveBase.pieces:type_name -> rangestore.ArchivePiece
-	0,  // 9: rangestore.ArchiveCursor.position:type_name -> rangestore.ArchivePosition
-	6,  // 10: rangestore.ArchiveCheckpoint.cursor:type_name -> rangestore.ArchiveCursor
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 0: rangestore.ArchiveSegment.end:type_name -> rangestore.ArchivePosition
+	2,  // 1: rangestore.ArchiveSegment.time:type_name -> rangestore.ArchiveTime
+	3,  // 2: rangestore.ArchiveTail.segments:type_name -> rangestore.ArchiveSegment
+	1,  // 3: rangestore.ArchiveTail.idle_positions:type_name -> rangestore.ArchivePosition
+	2,  // 4: rangestore.ArchiveTail.time:type_name -> rangestore.ArchiveTime
+	13, // 5: rangestore.ArchiveBase.range:type_name -> rangestore.RangeDescriptor
+	14, // 6: rangestore.ArchiveBase.history:type_name -> rangestore.History
+	2,  // 7: rangestore.ArchiveBase.time:type_name -> rangestore.ArchiveTime
+	6,  // 8: rangestore.ArchiveBase.pieces:type_name -> rangestore.ArchivePiece
+	1,  // 9: rangestore.ArchiveCursor.position:type_name -> rangestore.ArchivePosition
+	7,  // 10: rangestore.ArchiveCheckpoint.cursor:type_name -> rangestore.ArchiveCursor
+	11, // 11: rangestore.ArchiveAuditRequest.ranges:type_name -> rangestore.AuditedRange
+	1,  // 12: rangestore.AuditedRange.checkpoint:type_name -> rangestore.ArchivePosition
+	0,  // 13: rangestore.ArchiveAuditResponse.results:type_name -> rangestore.ArchiveAuditResult
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -835,13 +1054,14 @@ func file_archive_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   9,
+			NumEnums:      1,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_archive_proto_goTypes,
 		DependencyIndexes: file_archive_proto_depIdxs,
+		EnumInfos:         file_archive_proto_enumTypes,
 		MessageInfos:      file_archive_proto_msgTypes,
 	}.Build()
 	File_archive_proto = out.File

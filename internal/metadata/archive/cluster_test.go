@@ -21,6 +21,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
+	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/rpc/rpctest"
 )
 
@@ -174,9 +175,10 @@ func (c *testCluster) startNode(n *testNode) {
 		OnFatal: func(err error) { c.Errorf("the store failed: %v", err) }})
 	require.NoError(c, err)
 	n.store.Store(store)
-	n.writer = newWriter(Options{Store: store, Blobs: &c.blobs, Cluster: c, Requests: requests,
+	n.writer = newWriter(Options{Store: store, Blobs: &c.blobs, Cluster: c, Requests: requests, SendAudit: c.makeAuditSender(n.endpoint.Client),
 		Logger: slog.New(slog.NewTextHandler(c, nil))},
 		limits{segmentSize: 4 << 10, tailWindowSize: 32 << 10, minRenewalSize: 16 << 10, minRenewalInterval: 10 * time.Second})
+	AuditMethod.Handle(n.endpoint.Server, n.writer.HandleAudit)
 	var ctx context.Context
 	ctx, n.cancel = context.WithCancel(c.Context())
 	n.workers.Go(func() { n.writer.Run(ctx) })
@@ -187,6 +189,16 @@ func (c *testCluster) startNode(n *testNode) {
 			}
 		}
 	})
+}
+
+func (c *testCluster) makeAuditSender(client *rpc.Client) func(context.Context, *pb.ArchiveAuditRequest) (*pb.ArchiveAuditResponse, error) {
+	return func(ctx context.Context, request *pb.ArchiveAuditRequest) (*pb.ArchiveAuditResponse, error) {
+		leader, _ := c.findLeader(keys.MakeSystemKey())
+		if leader == nil {
+			return nil, &replica.RedirectError{}
+		}
+		return AuditMethod.Call(ctx, client, leader.store.Load().GetIdentity().Address, request)
+	}
 }
 
 func (c *testCluster) stopNode(n *testNode) {

@@ -142,7 +142,7 @@ func BenchmarkCollection(b *testing.B) {
 	require.NoError(b, err)
 	for b.Loop() {
 		blobs := newCatalog(listing)
-		c.auditRanges(nil, blobs)
 		require.NoError(b, c.collectBlobs(b.Context(), blobs, true))
+		c.answerAudits(nil, blobs, true)
 	}
 }

@@ -31,7 +31,8 @@
 // log from there, up to 128 MiB or 200,000 entries, so that any next leader can continue. A range writes a base if it has none, if
 // its Raft log has a gap or a blob is lost, a minute after a split, and when its logs are as large as its base.
 //
-// The leader of the system range deletes superseded blobs and merges small logs. Every store audits its own ranges in a listing.
+// The leader of the system range deletes superseded blobs and merges small logs. It also audits the ranges of every store in each
+// listing. A store replaces an unreadable tail by a log, and any other unreadable blob by a base.
 //
 // # Invariants
 //

@@ -57,7 +57,7 @@ func (w *Writer) selectLogRange() *trackedRange {
 
 // isLogUrgent is also true after a split, because the leader of the right side may be waiting for the checkpoint.
 func (r *trackedRange) isLogUrgent() bool {
-	return r.state.IsCheckpointRequested || !bytes.Equal(r.tail.EndKey, r.checkpoint.Cursor.EndKey)
+	return r.state.IsCheckpointRequested || r.pending.hasUnreadableTail || !bytes.Equal(r.tail.EndKey, r.checkpoint.Cursor.EndKey)
 }
 
 // writeLogs advances the checkpoint to the current end of the tails.
@@ -70,7 +70,8 @@ func (w *Writer) writeLogs(r *trackedRange, buffer *[]byte) (err error) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if r.isWritingLog = false; err != nil {
-			r.pending = pendingSteps{pending.since, pending.size + r.pending.size, pending.tailOffset}
+			pending.size += r.pending.size
+			r.pending = pending
 		}
 	}()
 	for !hasReached(cursor, target) {

@@ -40,7 +40,8 @@ type pendingSteps struct {
 	since time.Time
 	size  int
 	// tailOffset is Writer.tailSize before the first.
-	tailOffset int64
+	tailOffset        int64
+	hasUnreadableTail bool
 }
 
 func (r *trackedRange) isActive() bool { return r.checkpoint != nil && r.gapIndex == 0 }

@@ -48,7 +48,9 @@ type Options struct {
 	Cluster Cluster
 	// Requests has a capacity of 1, and is also replica.Options.CheckpointRequests.
 	Requests chan struct{}
-	Logger   *slog.Logger
+	// SendAudit calls HandleAudit on the leader of the system range.
+	SendAudit func(context.Context, *pb.ArchiveAuditRequest) (*pb.ArchiveAuditResponse, error)
+	Logger    *slog.Logger
 }
 
 // limits shape the archive. Sizes are in bytes. Tests lower them.
@@ -81,6 +83,8 @@ type Writer struct {
 	progressed chan struct{}
 	// failure is the error of the last write.
 	failure error
+	// pendingAudits wait for the next listing.
+	pendingAudits []pendingAudit
 }
 
 // job is background work on one range at a time.
@@ -117,6 +121,7 @@ func (w *Writer) Run(ctx context.Context) {
 		}
 	}
 	workers.Go(func() { w.runMaintenance(ctx) })
+	workers.Go(func() { w.runAudits(ctx) })
 	w.runTailRounds(ctx)
 	workers.Wait()
 }

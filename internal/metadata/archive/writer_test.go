@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -195,24 +196,72 @@ func TestEntryThatExceedsABlobLeadsToANewBase(t *testing.T) {
 	})
 }
 
+// separateFromCollector gives the range of key another leader than the system range.
+func (c *testCluster) separateFromCollector(key keys.RangeKey) {
+	systemLeader, _ := c.waitForLeader(keys.MakeSystemKey())
+	target := c.nodes[(slices.Index(c.nodes, systemLeader)+1)%3]
+	require.NoError(c, c.changeRange(key, &pb.ChangeRangeRequest{TransferToStoreId: target.makeVoter().StoreId}))
+}
+
 func TestLostBlobLeadsToANewBase(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []Kind{KindBase, KindPiece, KindLog} {
 		t.Run(string(kind), func(t *testing.T) {
 			runCluster(t, clusterversion.Latest, func(c *testCluster) {
+				c.separateFromCollector(makeTestKey(0))
 				c.writeCommand(makeTestKey(0), nil)
 				time.Sleep(time.Minute)
 				name, baseCount := c.listBlobs().groupNames(kind, isReadable)[chainID{rangeID: objectRangeID}][0], c.getWriteCount(KindBase)
 				c.blobs.SetState(name.String(), archivestore.Unavailable)
-				time.Sleep(auditInterval + time.Minute)
+				time.Sleep(unavailabilityTimeout - 2*collectionInterval)
 				require.Equal(c, baseCount, c.getWriteCount(KindBase), "an unavailable blob may return")
 				c.blobs.SetState(name.String(), archivestore.Lost)
-				time.Sleep(auditInterval + time.Minute)
+				time.Sleep(collectionInterval + time.Second)
 				require.Equal(c, baseCount+1, c.getWriteCount(KindBase))
 				c.verifyLag(0)
 			})
 		})
 	}
+}
+
+// While any storage node is down, a lost blob is listed as unavailable. If too many are down, the listing is incomplete.
+func TestBlobThatStaysUnavailableLeadsToANewBase(t *testing.T) {
+	t.Parallel()
+	for testName, failures := range map[string][]string{"complete listing": nil, "incomplete listing": {"3 nodes are unreachable"}} {
+		t.Run(testName, func(t *testing.T) {
+			runCluster(t, clusterversion.Latest, func(c *testCluster) {
+				name := c.listBlobs().groupNames(KindBase, isReadable)[chainID{rangeID: objectRangeID}][0]
+				c.blobs.SetState(name.String(), archivestore.Unavailable)
+				c.blobs.SetFailures(failures...)
+				time.Sleep(unavailabilityTimeout + 3*collectionInterval)
+				c.blobs.SetFailures()
+				c.verifyLag(0)
+			})
+		})
+	}
+}
+
+func TestLostTailLeadsToALog(t *testing.T) {
+	runCluster(t, clusterversion.Latest, func(c *testCluster) {
+		// With this many ranges that have steps, a log is due only after several collections.
+		for index := 1; index < testKeyCount; index++ {
+			c.writeCommand(makeTestKey(index), nil)
+			require.NoError(c, c.changeRange(makeTestKey(index), &pb.ChangeRangeRequest{SplitKey: makeTestKey(index)}))
+		}
+		time.Sleep(2 * time.Minute)
+		for index := range testKeyCount {
+			c.writeCommand(makeTestKey(index), nil)
+		}
+		time.Sleep(maxExpectedLag)
+		for _, name := range c.listBlobs().groupNames(KindTail, isReadable)[chainID{}] {
+			c.blobs.SetState(name.String(), archivestore.Lost)
+		}
+		time.Sleep(collectionInterval + auditPause + time.Second)
+		restored := restoreArchive(c.Context(), c.T, c.codec, &c.blobs)
+		for _, key := range listTestKeys() {
+			c.requireArchived(restored, key, 0)
+		}
+	})
 }
 
 func TestSmallLogsAreMerged(t *testing.T) {
