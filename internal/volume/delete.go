@@ -25,6 +25,9 @@ func (c *Client) DeleteChunks(ctx context.Context, volumeID uint64, chunks []*pb
 			return deleteErr
 		}
 	}
+	if errors.Is(err, errTombstone) {
+		return nil // A recovery has lost the record of an emptied volume. A member that returns later is adopted and swept.
+	}
 	return err
 }
 

@@ -160,6 +160,17 @@ func TestStaleRecordIsRefreshedAfterMembersMove(t *testing.T) {
 	})
 }
 
+func TestDeletionSucceedsForATombstoneButNotWithoutARecord(t *testing.T) {
+	t.Parallel()
+	runInSimulatedTime(t, 1, func(t *testing.T, cluster *testCluster) {
+		const volumeID = 99
+		client, chunks := cluster.newClient(0), []*pb.ChunkID{{WriteId: make([]byte, object.IDSize)}}
+		require.Error(t, client.DeleteChunks(t.Context(), volumeID, chunks))
+		cluster.updateUnderMutex(func() { cluster.records[volumeID] = &pb.Volume{Id: volumeID, IsSealed: true, IsSwept: true} })
+		require.NoError(t, client.DeleteChunks(t.Context(), volumeID, chunks))
+	})
+}
+
 // Repair can return a disk to a coded volume in another slot. Its shard has valid checksums, but a
 // reader with the former record must not use it.
 func TestShardOfAnotherSlotIsRefused(t *testing.T) {

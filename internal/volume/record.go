@@ -15,6 +15,8 @@ import (
 // minRecordAge limits how often a failing member causes a background lookup of its volume.
 const minRecordAge = time.Second
 
+var errTombstone = object.NewError(object.InternalError, "the volume record is a tombstone, which has no members")
+
 // volumeRecord is an immutable volume record with the health of its members.
 type volumeRecord struct {
 	*pb.Volume
@@ -26,6 +28,9 @@ type volumeRecord struct {
 }
 
 func (c *Client) newRecord(volume *pb.Volume) (*volumeRecord, error) {
+	if volume.GetIsSealed() && len(volume.Members) == 0 && volume.Code == nil {
+		return nil, fmt.Errorf("volume %d: %w", volume.Id, errTombstone)
+	}
 	code := volume.GetCode()
 	if code.GetDataCount() == 0 || len(volume.Members) != int(code.DataCount+code.ParityCount) || len(volume.Members) > maxSlotCount {
 		return nil, object.NewError(object.InternalError, "volume %d has %d members for the code %d+%d",
