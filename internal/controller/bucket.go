@@ -14,6 +14,8 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
 const (
@@ -21,6 +23,7 @@ const (
 	// maxParallelRanges is the number of ranges of one bucket that are configured at once.
 	maxParallelRanges = 64
 	bucketRetryDelay  = 200 * time.Millisecond
+	archiveTimeout    = 5 * time.Second
 )
 
 // bucketQueues runs the changes to one bucket in arrival order. Safety does not depend on it: the
@@ -129,6 +132,9 @@ func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRe
 	switch {
 	case t.confirmed.Load().config.GetClusterVersion() >= clusterversion.Third:
 		command.RequiredVersion, begin.Requester = clusterversion.Third, cmp.Or(requester, &pb.BucketRequester{})
+		if change.GetSetObjectLock() != nil {
+			err = t.waitUntilVersioningArchived(change.Name)
+		}
 	case isTenantChange(change):
 		err = t.requireThirdVersion(command, "a tenant")
 	case change.GetSetEncryption() != nil:
@@ -144,6 +150,23 @@ func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRe
 	begin.Time = t.getTime(t.confirmed.Load().sample)
 	begin.Time.SignedAtUs = change.GetSignedAtUs()
 	return t.proposeCommand(command)
+}
+
+// waitUntilVersioningArchived precedes the enabling of object lock on an existing bucket. A recovery could otherwise make the
+// bucket unversioned, and the next write would replace a locked null version.
+func (t *term) waitUntilVersioningArchived(name string) error {
+	var bucket *pb.Bucket
+	err := t.readView(func(view statemachine.View) (err error) {
+		bucket, err = systemstate.ReadBucketHeader(view, name)
+		return err
+	})
+	if config := bucket.GetConfig(); err != nil || config.GetIsLockEnabled() || config.GetVersioning() != pb.Versioning_VERSIONING_ENABLED {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, archiveTimeout)
+	defer cancel()
+	span := keys.SpaceSystem.GetSpan()
+	return t.waitUntilArchived(ctx, &pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End})
 }
 
 // finishPendingChange returns when the change is published or the term has ended.

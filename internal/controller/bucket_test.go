@@ -90,6 +90,26 @@ func TestBucketChangeCoversKnownRangesInParallelAndUnknownOnesToo(t *testing.T) 
 	})
 }
 
+func TestOnlyEnablingObjectLockWaitsForTheArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		setObjectLock := func() error {
+			_, err := c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{}}})
+			return err
+		}
+		c.isArchiveStalled.Store(true)
+		c.createBucket(1)
+		require.ErrorIs(t, setObjectLock(), object.InvalidBucketState)
+		require.NoError(t, c.enableVersioning())
+		for _, expectsWait := range []bool{true, false} {
+			c.isArchiveStalled.Store(true)
+			time.AfterFunc(time.Minute, func() { c.isArchiveStalled.Store(false) })
+			require.NoError(t, setObjectLock())
+			require.Equal(t, expectsWait, !c.isArchiveStalled.Load())
+		}
+	})
+}
+
 func TestSuccessorResumesAnInterruptedChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)

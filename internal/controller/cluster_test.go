@@ -61,6 +61,7 @@ type testCluster struct {
 	// interceptObject runs before each object command, without the mutex. Its error fails the command.
 	interceptObject    atomic.Pointer[func(keys.RangeKey, *pb.Command) error]
 	failsObjectQueries atomic.Bool
+	isArchiveStalled   atomic.Bool
 }
 
 type testRange struct {
@@ -140,7 +141,7 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 		node.index = index
 		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger, Keyring: newTestKeyring(c.logger)})
 		node.controller.proposeObject, node.controller.queryObject = c.proposeObject, c.queryObject
-		node.controller.querySystem = c.querySystem
+		node.controller.querySystem, node.controller.waitUntilArchived = c.querySystem, c.waitUntilArchived
 		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }
 		node.controller.newVolumePlanner = func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner { return emptyVolumePlanner{} }
 		c.nodes = append(c.nodes, node)
@@ -264,6 +265,13 @@ func (c *testCluster) querySystem(_ context.Context, key keys.RangeKey, query *p
 	encodedResult, queryErr := systemstate.RunQuery(view, key, encoded)
 	result := &pb.SystemResult{}
 	return result, errors.Join(encodeErr, queryErr, view.Iterator.Close(), result.UnmarshalVT(encodedResult), object.DecodeError(result.Error))
+}
+
+func (c *testCluster) waitUntilArchived(context.Context, *pb.RangeDescriptor) error {
+	if c.isArchiveStalled.Load() {
+		return object.ServiceUnavailable
+	}
+	return nil
 }
 
 func (n *testNode) GetIdentity() *pb.StoreIdentity {

@@ -43,6 +43,8 @@ type Options struct {
 	Meter *starvation.Meter
 	// CheckWitness fails unless the storage node at address has witnessed nothing that the system range lacks.
 	CheckWitness func(ctx context.Context, address string) error
+	// WaitUntilArchived returns nil once the archive has everything that the range has applied.
+	WaitUntilArchived func(context.Context, *pb.RangeDescriptor) error
 	// AnnounceContacts sends contacts to a node that sends no heartbeats. It may block, and may be nil.
 	AnnounceContacts func(ctx context.Context, target *pb.NodeReport, contacts *pb.Contacts)
 	Keyring          *keyring.Keyring
@@ -68,13 +70,14 @@ type Controller struct {
 	logger  *slog.Logger
 	keyring *keyring.Keyring
 
-	proposeObject    func(context.Context, keys.RangeKey, *pb.Command) (*pb.Outcome, error)
-	queryObject      func(context.Context, keys.RangeKey, *pb.Query) (*pb.QueryResult, error)
-	querySystem      func(context.Context, keys.RangeKey, *pb.SystemQuery) (*pb.SystemResult, error)
-	changeRange      func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error
-	announceContacts func(context.Context, *pb.NodeReport, *pb.Contacts)
-	checkWitness     func(ctx context.Context, address string) error
-	newVolumePlanner func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner
+	proposeObject     func(context.Context, keys.RangeKey, *pb.Command) (*pb.Outcome, error)
+	queryObject       func(context.Context, keys.RangeKey, *pb.Query) (*pb.QueryResult, error)
+	querySystem       func(context.Context, keys.RangeKey, *pb.SystemQuery) (*pb.SystemResult, error)
+	changeRange       func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error
+	announceContacts  func(context.Context, *pb.NodeReport, *pb.Contacts)
+	checkWitness      func(ctx context.Context, address string) error
+	waitUntilArchived func(context.Context, *pb.RangeDescriptor) error
+	newVolumePlanner  func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner
 
 	leadershipChanged chan struct{}
 	current           atomic.Pointer[term]
@@ -84,8 +87,8 @@ type Controller struct {
 func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
-		querySystem: options.Metadata.QuerySystem,
-		keyring:     options.Keyring, meter: options.Meter,
+		querySystem: options.Metadata.QuerySystem, waitUntilArchived: options.WaitUntilArchived,
+		keyring: options.Keyring, meter: options.Meter,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query, checkWitness: options.CheckWitness,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)

@@ -250,6 +250,27 @@ func TestUnarchivedRecordsReleaseNoChunk(t *testing.T) {
 	require.Eventually(t, func() bool { return d.isDeleted(replaced) }, confirmationTimeout, 10*time.Millisecond)
 }
 
+func TestUnarchivedReencodingKeepsTheSourceChunk(t *testing.T) {
+	d := startDamagedRange(t)
+	key, part := makeTestKey("image"), d.putObject("image")
+	query := makeChunkQuery(key, part)
+	d.isArchiveStalled.Store(true)
+	move := &pb.MoveChunk{Chunk: query.GetCheckChunks().Chunks[0], SourceVolumeId: 1, TargetVolumeId: 2, ReencodingUptimeUs: 1}
+	d.proposeCommand("image",
+		&pb.Command{Time: &pb.CommandTime{}, RequiredVersion: clusterversion.Third, Operation: &pb.Command_MoveChunk{MoveChunk: move}})
+	d.advanceFloor("image")
+	leader, _ := d.waitForReplicas(key)
+	d.startMaintenance(leader)
+	require.Eventually(t, func() bool { return d.refusalCount.Load() > 1 }, confirmationTimeout, 10*time.Millisecond)
+	result, err := d.client.RequireMajority().Query(t.Context(), key, query)
+	require.NoError(t, err)
+	require.Equal(t, pb.ChunkState_CHUNK_STATE_UNDECIDED, result.ChunkStates[0])
+	require.False(t, d.isDeleted(part))
+
+	d.isArchiveStalled.Store(false)
+	require.Eventually(t, func() bool { return d.isDeleted(part) }, confirmationTimeout, 10*time.Millisecond)
+}
+
 func TestLeaderWithoutVolumeRecordsIsNotConfirmed(t *testing.T) {
 	d := startDamagedRange(t)
 	majority := d.client.RequireMajority()

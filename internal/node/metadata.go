@@ -88,7 +88,8 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	m.witnessed = continuity.New(continuity.Options{Store: store, Changes: m.historyChanges, Server: n.server, Client: n.client,
 		Controller: n.metadata, Cluster: n.member, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
-		Meter: n.meter, AnnounceContacts: n.announceContacts, Keyring: n.keyring, CheckWitness: m.witnessed.CheckWitness})
+		Meter: n.meter, AnnounceContacts: n.announceContacts, Keyring: n.keyring, CheckWitness: m.witnessed.CheckWitness,
+		WaitUntilArchived: m.archiver.WaitUntilArchived})
 	m.control.Store(control)
 	control.NotifyLeadershipChange()
 	n.registerMetadataServices(m)

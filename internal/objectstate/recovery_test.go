@@ -102,7 +102,7 @@ func TestRecoveredRangeRemovesNoVersionUntilResumed(t *testing.T) {
 	require.Equal(t, 1, store.CountRecords(keys.ColumnVersion))
 }
 
-func TestHoldCoversANullVersionOnlyUnderObjectLock(t *testing.T) {
+func TestHoldCoversANullVersionOnlyIfVersioningIsEnabled(t *testing.T) {
 	store := configureBucket(t, objectstatetest.NewStore(t), &pb.BucketConfig{Generation: 1})
 	for _, key := range []string{"manifest", "deleted"} {
 		applySuccessfully(t, store, key, newSmallPut())
@@ -112,9 +112,12 @@ func TestHoldCoversANullVersionOnlyUnderObjectLock(t *testing.T) {
 	applySuccessfully(t, store, "deleted", objectstatetest.NewDelete(makeTime(0), nil))
 	require.Equal(t, 1, store.CountRecords(keys.ColumnVersion))
 
-	configureBucket(t, store, &pb.BucketConfig{Generation: 2, Versioning: pb.Versioning_VERSIONING_ENABLED, IsLockEnabled: true})
-	outcome := store.ApplyCommand(makeKey("manifest"), objectstatetest.NewDelete(makeTime(0), &pb.VersionID{IsNull: true}))
-	require.EqualValues(t, object.AccessDenied, outcome.Error.GetCode())
+	for index, isLockEnabled := range []bool{false, true} {
+		configureBucket(t, store,
+			&pb.BucketConfig{Generation: uint64(2 + index), Versioning: pb.Versioning_VERSIONING_ENABLED, IsLockEnabled: isLockEnabled})
+		outcome := store.ApplyCommand(makeKey("manifest"), objectstatetest.NewDelete(makeTime(0), &pb.VersionID{IsNull: true}))
+		require.EqualValues(t, object.AccessDenied, outcome.Error.GetCode())
+	}
 }
 
 func TestLifecycleNeverAbortsAnUploadFromBeforeARecovery(t *testing.T) {
