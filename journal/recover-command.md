@@ -25,14 +25,14 @@ The newest descriptors of the answering stores cover the key space, with gaps.
 
 | State of a span | Evidence | Action |
 |---|---|---|
-| Lost | Erased or fenced voters deny a majority; or a gap, with under 2 nodes absent | Rebuilt after two surveys 0.5 s apart |
+| Lost | Erased or fenced voters deny a majority, or a gap; and no metadata node is absent | Rebuilt after two surveys 0.5 s apart |
 | Refusing | All voters answer, but are stale, rolled back, diverged or all damaged | Rebuilt after 6 s, since a restart looks the same for a moment |
 | Unreachable | An absent node could complete a quorum, or have the newest log | Only with `--skip-absent-nodes` |
 | Waiting | A majority answers: election, witnesses, `confirm-disk` | Never, with any flag. The command prints the remedy. |
 
 The witnesses cannot prove that an unreachable node has nothing newer, because their marks lag by up to 1.3 s. So the flag is needed even if they agree with the archive.
-One exception: if every `--join` node answers and no answering store has ever served, the operator has replaced the tier. Rebuilt ranges that have not served count as empty there,
-or an interrupted run would need a flag that the first did not. No flag overrides a cluster that is in contact with nodes that the command cannot reach.
+The first version needed no flag if `--join` listed only empty nodes, or if erased nodes denied a majority. Wrong guess: one erased node beside two stopped ones looks
+exactly like a smaller new tier, and an absent node may hold the only surviving replica. Now any absent metadata node requires the flag. No flag overrides a cluster that is in contact with nodes that the command cannot reach.
 
 ## Interruption and concurrency
 
