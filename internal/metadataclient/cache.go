@@ -34,6 +34,8 @@ func (r *route) findReplica(address string) int {
 type rangeCache struct {
 	routes atomic.Pointer[[]*route]
 	mutex  sync.Mutex
+	// removedGeneration is the highest argument of removeRoutesBelow so far.
+	removedGeneration uint64
 }
 
 func (c *rangeCache) getRoutes() []*route {
@@ -75,6 +77,19 @@ func (c *rangeCache) replaceLocation(location *pb.RangeLocation) {
 	if len(location.GetRange().GetReplicas()) > 0 {
 		c.addLocation(location, true)
 	}
+}
+
+// removeRoutesBelow keeps the route of the system range, which the contacts replace.
+func (c *rangeCache) removeRoutesBelow(generation uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if generation <= c.removedGeneration {
+		return
+	}
+	c.removedGeneration = generation
+	c.routes.Store(new(slices.DeleteFunc(slices.Clone(c.getRoutes()), func(cached *route) bool {
+		return cached.descriptor.Generation < generation && cached.span.Start.GetSpace() != keys.SpaceSystem
+	})))
 }
 
 func (c *rangeCache) addLocation(location *pb.RangeLocation, isCurrent bool) {

@@ -140,3 +140,21 @@ func TestCachePrefersHigherGenerations(t *testing.T) {
 	require.Nil(t, cache.findRoute(keys.RangeKey("a")))
 	require.Nil(t, cache.findRoute(keys.RangeKey("y")))
 }
+
+func TestRecoveryRemovesOlderRoutesOnce(t *testing.T) {
+	var cache rangeCache
+	addRange := func(space keys.Space, generation uint64) {
+		cache.addLocations([]*pb.RangeLocation{{Range: &pb.RangeDescriptor{StartKey: space.GetSpan().Start, EndKey: space.GetSpan().End,
+			Generation: generation, Replicas: []*pb.ReplicaDescriptor{{StoreId: 1}}}}})
+	}
+	addRange(keys.SpaceSystem, 1)
+	addRange(keys.SpaceVolume, 8)
+	addRange(keys.SpaceObject, 7)
+	cache.removeRoutesBelow(8)
+	require.Nil(t, cache.findRoute(keys.SpaceObject.GetSpan().Start))
+	require.Len(t, cache.getRoutes(), 2)
+
+	addRange(keys.SpaceObject, 7)
+	cache.removeRoutesBelow(8)
+	require.Len(t, cache.getRoutes(), 3)
+}

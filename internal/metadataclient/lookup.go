@@ -53,6 +53,10 @@ func (c *Client) GetSystemLocation() *pb.RangeLocation {
 		LeaderStoreId: cached.descriptor.Replicas[cached.leaderIndex.Load()].StoreId}
 }
 
+// SetRebuildEpoch discards the routes from before a recovery, once per epoch. A replaced range on paused nodes would answer
+// from its old records between their resumption and their discovery of the fence.
+func (c *Client) SetRebuildEpoch(epoch uint64) { c.cache.removeRoutesBelow(epoch) }
+
 // lookupGroup bounds and coalesces the directory lookups in progress.
 type lookupGroup struct {
 	mutex   sync.Mutex

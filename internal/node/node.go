@@ -34,6 +34,7 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/slownode"
 	"github.com/rangestore/rangestore/internal/starvation"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // Options are the settings of every role.
@@ -187,7 +188,12 @@ func (n *Node) openListener(purpose, address string) (net.Listener, error) {
 // writes the cluster ID to the node's disks.
 func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.NodeReport), storeClusterID func(uint64) error) {
 	options.Metadata, options.Clock, options.Logger = n.metadata, n.options.Clock, n.options.Logger
-	options.OnContacts, options.OnResponse, options.Meter = n.metadata.SetContacts, n.slowNodes.HandleResponse, n.meter
+	options.OnContacts, options.Meter = n.metadata.SetContacts, n.meter
+	options.OnResponse = func(response *pb.HeartbeatResponse, roundTrip time.Duration) {
+		// A recovery raises the version of the configuration to its epoch.
+		n.metadata.SetRebuildEpoch(witness.GetRebuildEpoch(response.Config.GetVersion()))
+		n.slowNodes.HandleResponse(response, roundTrip)
+	}
 	options.Report = func() *pb.NodeReport {
 		report := &pb.NodeReport{Name: n.options.Name, Role: n.role, Address: n.address, AdminUrl: n.adminURL,
 			FailureDomain: n.options.FailureDomain, BootId: n.bootID, Version: n.options.Version, Traffic: n.summarizeTraffic(),
