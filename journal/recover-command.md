@@ -32,7 +32,8 @@ The newest descriptors of the answering stores cover the key space, with gaps.
 
 The witnesses cannot prove that an unreachable node has nothing newer, because their marks lag by up to 1.3 s. So the flag is needed even if they agree with the archive.
 The first version needed no flag if `--join` listed only empty nodes, or if erased nodes denied a majority. Wrong guess: one erased node beside two stopped ones looks
-exactly like a smaller new tier, and an absent node may hold the only surviving replica. Now any absent metadata node requires the flag. No flag overrides a cluster that is in contact with nodes that the command cannot reach.
+exactly like a smaller new tier, and an absent node may hold the only surviving replica. Now an absent metadata node requires the flag, [with two exceptions](check-of-recovery.md).
+No flag overrides a cluster that is in contact with nodes that the command cannot reach.
 
 ## Interruption and concurrency
 

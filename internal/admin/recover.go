@@ -183,8 +183,23 @@ func (r *recovery) surveyKnownNodes(ctx context.Context) (err error) {
 			}
 		}
 	}
+	r.tier.isReplacement = r.isTierReplaced()
 	r.spans = r.tier.assessSpans()
 	return ctx.Err()
+}
+
+// isTierReplaced reports whether every metadata node that answers or is in --join is empty, and at an unregistered address.
+func (r *recovery) isTierReplaced() bool {
+	isRegistered := map[string]bool{}
+	for _, node := range r.nodes {
+		for _, address := range node.RegisteredMetadataAddresses {
+			isRegistered[address] = true
+		}
+	}
+	return len(isRegistered) > 0 && !slices.ContainsFunc(r.nodes, func(node foundNode) bool {
+		isOffered := node.Role == pb.NodeRole_NODE_ROLE_METADATA && (!node.isAbsent() || slices.Contains(r.joinAddresses, node.Address))
+		return isOffered && (isRegistered[node.Address] || !r.wasEmpty[node.Address])
+	})
 }
 
 // waitForServiceOrLoss returns the spans to rebuild, or none once the cluster serves.

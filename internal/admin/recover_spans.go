@@ -53,6 +53,8 @@ type tierSurvey struct {
 	absentCount int
 	// absentEmptyAddress is one of them whose last answer to this run had no replica that has served, or "".
 	absentEmptyAddress string
+	// isReplacement is set if the operator has replaced the whole tier by nodes at new addresses.
+	isReplacement bool
 }
 
 // hasServed is false for a rebuilt replica that has not begun an era.
@@ -117,7 +119,7 @@ func (s *tierSurvey) assessSpans() (spans []assessedSpan) {
 // assessGaps returns the state of the keys that have no quorum according to the stores that answer. An absent node may have their
 // newest replica, and two may have their quorum.
 func (s *tierSurvey) assessGaps() spanState {
-	if s.absentCount == 0 || s.absentCount < minQuorumSize && s.absentEmptyAddress != "" {
+	if s.isReplacement || s.absentCount == 0 || s.absentCount < minQuorumSize && s.absentEmptyAddress != "" {
 		return spanLost
 	}
 	return spanUnreachable

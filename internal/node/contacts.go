@@ -56,11 +56,12 @@ func (n *Node) listStorageNodes() []*pb.NamedAddress { return n.getLastContacts(
 
 // describeNode needs no controller. It requires that the node has read its cluster ID from its disks.
 func (n *Node) describeNode() *pb.NodeDescription {
+	contacts := n.getLastContacts()
+	registered := slices.Concat(contacts.GetMetadataAddresses(), contacts.GetDeadMetadataAddresses())
 	return &pb.NodeDescription{Name: n.options.Name, Role: n.role, Address: n.address,
-		ClusterId: n.credentials.GetClusterID(), HasController: n.member.IsReady(),
-		MetadataAddresses: slices.Concat(n.options.JoinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts()),
-			n.getLastContacts().GetDeadMetadataAddresses()),
-		StorageNodes: slices.Concat(n.listStorageNodes(), n.heartbeats.ListNodes())}
+		ClusterId: n.credentials.GetClusterID(), HasController: n.member.IsReady(), RegisteredMetadataAddresses: registered,
+		MetadataAddresses: slices.Concat(n.options.JoinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts()), registered),
+		StorageNodes:      slices.Concat(n.listStorageNodes(), n.heartbeats.ListNodes())}
 }
 
 // announceContacts is how the controller reaches a node that sends no heartbeats.

@@ -42,6 +42,11 @@ func (m *NodeDescription) CloneVT() *NodeDescription {
 		}
 		r.StorageNodes = tmpContainer
 	}
+	if rhs := m.RegisteredMetadataAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RegisteredMetadataAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -100,6 +105,15 @@ func (this *NodeDescription) EqualVT(that *NodeDescription) bool {
 			}
 		}
 	}
+	if len(this.RegisteredMetadataAddresses) != len(that.RegisteredMetadataAddresses) {
+		return false
+	}
+	for i, vx := range this.RegisteredMetadataAddresses {
+		vy := that.RegisteredMetadataAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -139,6 +153,15 @@ func (m *NodeDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RegisteredMetadataAddresses) > 0 {
+		for iNdEx := len(m.RegisteredMetadataAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RegisteredMetadataAddresses[iNdEx])
+			copy(dAtA[i:], m.RegisteredMetadataAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RegisteredMetadataAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if len(m.StorageNodes) > 0 {
 		for iNdEx := len(m.StorageNodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -231,6 +254,12 @@ func (m *NodeDescription) SizeVT() (n int) {
 	if len(m.StorageNodes) > 0 {
 		for _, e := range m.StorageNodes {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RegisteredMetadataAddresses) > 0 {
+		for _, s := range m.RegisteredMetadataAddresses {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -445,6 +474,38 @@ func (m *NodeDescription) UnmarshalVT(dAtA []byte) error {
 			if err := m.StorageNodes[len(m.StorageNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredMetadataAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RegisteredMetadataAddresses = append(m.RegisteredMetadataAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -166,9 +166,9 @@ func TestRecoverOntoFewerNodesAtOtherAddresses(t *testing.T) {
 	killNodes(d.cluster, metadataNames...)
 	addresses := []string{d.addReplacementNode("metadata-0"), d.addReplacementNode("metadata-1")}
 	d.requireRefusal("add that of a storage node to --join", d.makeJoinFlags(addresses...)...)
-	flags := d.makeJoinFlags(append(addresses, d.getAddress("storage-1"))...)
-	d.requireRefusal("--skip-absent-nodes", flags...)
-	require.Len(t, d.runRecover(append(flags, "--skip-absent-nodes")...).AbsentNodes, len(metadataNames))
+	addresses = append(addresses, d.getAddress("storage-1"))
+	d.requireRefusal("--skip-absent-nodes", d.makeJoinFlags(append(addresses, d.getAddress("metadata-2"))...)...)
+	require.Len(t, d.runRecover(d.makeJoinFlags(addresses...)...).AbsentNodes, len(metadataNames))
 	d.requireRecovered()
 
 	// The former tier returns with its disks.

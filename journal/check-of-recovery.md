@@ -1,0 +1,39 @@
+# Independent check of recovery
+
+The question was whether `recover` can lose a write that a quorum still had, choose an older state than the newest, leave two live copies, or undo a lock.
+The method was to read what the command and the planner trust, and then to reproduce each suspicion.
+
+## Faults
+
+| History | Result | Fix |
+|---|---|---|
+| One of 3 metadata nodes erased, two stopped, `--join` names the erased one | All ranges rebuilt from the archive without a flag | An absent metadata node requires `--skip-absent-nodes` |
+| Two erased, the third stopped | The only replica was skipped without a flag | The same |
+| Two of 5 stop, and the others are erased later | Nobody named the two, so their quorums counted as lost | The contacts keep the dead metadata nodes |
+| A healthy cluster, both flags, and an `--address-map` that sends three addresses to one node | The two hidden nodes were neither present nor absent, and all ranges were rebuilt | A node that has a controller contradicts a lost system range; every live node must be surveyed |
+| A paused tier resumes after its replacement | Stale reads in 2 of 3 runs, through gateways that had cached its routes | A node discards its routes when its configuration reaches a new epoch |
+| An old disk has more progress than a later epoch that has no base (planner only) | That epoch's writes were dropped without a defect | The loss counts from the start of the epoch |
+| A late witness has the shorter of two histories | The merged marks hid it: no defect, no loss reported | The mark that suspended the range counts too |
+| A late witness has the longer history of the volume range | The range got volumes that no disk has, and stayed degraded | A volume range keeps the history that served last; adoption adds the rest |
+
+Two exceptions to the flag remain. One node may stop during the run if it was empty. And a tier counts as replaced if every node that answers or is in `--join` is empty and
+at an unregistered address: that takes new hosts, so it is no accident. It loses the unarchived writes of a former tier that was only stopped.
+
+The stale read is a race of milliseconds. Without the fix the regression test failed 1 of 6 completed runs; with it, that test and the first probe passed 11 of 11.
+Making the old leader ask the witnesses after a pause was rejected: a paused virtual machine has no clock that shows the pause.
+
+## Tried without a finding
+
+- A paused tier with 10 unarchived deletions and a reclaim delay of 1 s, resumed under load: all 10 restored versions and all new writes read back, in 8 runs.
+- The disk of the only survivor fills at the fence: the node exits, `recover` refuses, and a second run after freeing space has the unarchived write.
+  A disk that fills later in a build was only read: the error is not classified as damage, and a restart removes the temporary files before it checks the space.
+
+## Left
+
+- A skipped tier that runs behind a partition, with its controller and 2 storage nodes, serves until the partition ends. Stopping it would make all service depend on a majority
+  of the storage nodes. The guarantees state the assumption.
+- A deposed leader's overwritten entries take effect if its successors are lost before they archive an entry, normally within a second. The retry of such a request may have
+  been refused, even because of a lock that is lost too. A mark has only its last term, so the planner cannot tell these entries from acknowledged ones of a lagging follower.
+- A skipped disk that returns loses its replicas. No tool could merge them into a range that has served since, and its span is needed for new replicas.
+- After a fork, each object range keeps its longer history, which may be the earlier one. That requires `--accept-loss`.
+- Above 31 storage nodes, a fence can miss 16 absent witnesses. That matters only to a skipped tier that runs and reaches no other witness. Not tested.
