@@ -273,6 +273,7 @@ func TestSmallLogsAreMerged(t *testing.T) {
 			c.verifyLag(0)
 		}
 		require.Greater(c, c.getWriteCount(KindLog), 3*mergeCount)
+		time.Sleep(3 * collectionInterval) // One pass merges, and two more delete the inputs.
 		require.Less(c, len(c.listBlobs().groupNames(KindLog, isReadable)[chainID{rangeID: objectRangeID}]), mergeCount)
 	})
 }
