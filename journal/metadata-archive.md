@@ -70,4 +70,4 @@ led to a pause of 300 µs per listed blob, and to pieces of 4 MiB compressed ins
   can state too late a time. That affects the reported time only, and only if its successor has archived nothing.
 - Two histories that differ in one uncommitted entry of a restored majority have the same position, as they do for the witnesses.
 - The blobs of an abandoned branch stay until the range has overtaken it and begun four more eras.
-- A lost blob is noticed by the next audit, up to 5 minutes later. Every audit lists the whole archive; a listing by name prefix would bound its memory.
+- The collector lists the whole archive, and audits it for all stores (`check-of-archive.md`); a listing by name prefix would bound its memory.

@@ -21,7 +21,7 @@ it may lack an acknowledged default retention.
 
 A hold on every removal would stop each overwrite in an unversioned bucket, and so a catalog. A hold only in buckets with object lock would miss a bucket whose lock was enabled in the lag.
 Chosen: every removal is refused, except that of the null version in a bucket without object lock. Lifecycle stops entirely, since its rules may be outdated.
-What remains: if versioning and object lock were both enabled in the lag, and no range kept that, a write replaces the null version. The refusal is 403, not 503, because SDKs would retry for nothing.
+That lost a null version that was locked in the lag; `check-of-archive.md` has the correction. The refusal is 403, not 503, because SDKs would retry for nothing.
 
 An open upload may have been completed in the lag. Lifecycle skips uploads up to the recovered sequence for good, also after the hold; a client can still complete or abort them.
 

@@ -132,8 +132,8 @@ func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRe
 	switch {
 	case t.confirmed.Load().config.GetClusterVersion() >= clusterversion.Third:
 		command.RequiredVersion, begin.Requester = clusterversion.Third, cmp.Or(requester, &pb.BucketRequester{})
-		if change.GetSetObjectLock() != nil {
-			err = t.waitUntilVersioningArchived(change.Name)
+		if change.GetCreate() != nil || change.GetSetObjectLock() != nil {
+			err = t.waitForArchiveIfRequired(change)
 		}
 	case isTenantChange(change):
 		err = t.requireThirdVersion(command, "a tenant")
@@ -152,15 +152,13 @@ func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRe
 	return t.proposeCommand(command)
 }
 
-// waitUntilVersioningArchived precedes the enabling of object lock on an existing bucket. A recovery could otherwise make the
-// bucket unversioned, and the next write would replace a locked null version.
-func (t *term) waitUntilVersioningArchived(name string) error {
-	var bucket *pb.Bucket
+func (t *term) waitForArchiveIfRequired(change *pb.BucketChange) error {
+	var isRequired bool
 	err := t.readView(func(view statemachine.View) (err error) {
-		bucket, err = systemstate.ReadBucketHeader(view, name)
+		isRequired, err = systemstate.RequiresArchivedState(view, change)
 		return err
 	})
-	if config := bucket.GetConfig(); err != nil || config.GetIsLockEnabled() || config.GetVersioning() != pb.Versioning_VERSIONING_ENABLED {
+	if err != nil || !isRequired {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, archiveTimeout)

@@ -90,23 +90,26 @@ func TestBucketChangeCoversKnownRangesInParallelAndUnknownOnesToo(t *testing.T) 
 	})
 }
 
-func TestOnlyEnablingObjectLockWaitsForTheArchive(t *testing.T) {
+func TestOnlyReusingANameAndEnablingObjectLockWaitForTheArchive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
-		setObjectLock := func() error {
-			_, err := c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{}}})
-			return err
-		}
-		c.isArchiveStalled.Store(true)
-		c.createBucket(1)
-		require.ErrorIs(t, setObjectLock(), object.InvalidBucketState)
-		require.NoError(t, c.enableVersioning())
-		for _, expectsWait := range []bool{true, false} {
+		waitsForArchive := func(change *pb.BucketChange) bool {
 			c.isArchiveStalled.Store(true)
-			time.AfterFunc(time.Minute, func() { c.isArchiveStalled.Store(false) })
-			require.NoError(t, setObjectLock())
-			require.Equal(t, expectsWait, !c.isArchiveStalled.Load())
+			defer time.AfterFunc(time.Minute, func() { c.isArchiveStalled.Store(false) }).Stop()
+			_, err := c.changeBucket(change)
+			require.NoError(t, err)
+			return !c.isArchiveStalled.Load()
 		}
+		creation := &pb.BucketChange{Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}}
+		require.False(t, waitsForArchive(creation))
+		require.False(t, waitsForArchive(&pb.BucketChange{Change: &pb.BucketChange_Delete{Delete: true}}))
+		require.True(t, waitsForArchive(creation))
+
+		versioning := &pb.BucketChange{Change: &pb.BucketChange_SetVersioning{SetVersioning: pb.Versioning_VERSIONING_ENABLED}}
+		require.False(t, waitsForArchive(versioning))
+		objectLock := &pb.BucketChange{Change: &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{}}}
+		require.True(t, waitsForArchive(objectLock))
+		require.False(t, waitsForArchive(objectLock))
 	})
 }
 

@@ -8,8 +8,7 @@ import (
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
-// ReadBucketHeader returns the published bucket of name without its tags and lifecycle, or nil.
-func ReadBucketHeader(view statemachine.View, name string) (*pb.Bucket, error) {
+func readBucketHeader(view statemachine.View, name string) (*pb.Bucket, error) {
 	return readBucket(view, &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}})
 }
 
@@ -17,7 +16,7 @@ func ReadBucketHeader(view statemachine.View, name string) (*pb.Bucket, error) {
 func MarkInactiveGrants(view statemachine.View, accessKeys []*pb.AccessKey) error {
 	for _, key := range accessKeys {
 		for _, grant := range key.Grants {
-			bucket, err := ReadBucketHeader(view, grant.Bucket)
+			bucket, err := readBucketHeader(view, grant.Bucket)
 			if err != nil {
 				return err
 			}
@@ -33,7 +32,7 @@ func CheckGrant(view statemachine.View, keyID string, grant *pb.Grant) (rejectio
 	if key == nil {
 		return nil, err
 	}
-	bucket, err := ReadBucketHeader(view, grant.Bucket)
+	bucket, err := readBucketHeader(view, grant.Bucket)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +45,7 @@ func ListForeignGrants(view statemachine.View, creation *pb.BucketChange, creato
 	if outcome, err := readOutcome(view, creation.RequestId); err != nil || outcome != nil {
 		return nil, err
 	}
-	if bucket, err := ReadBucketHeader(view, creation.Name); err != nil || bucket != nil {
+	if bucket, err := readBucketHeader(view, creation.Name); err != nil || bucket != nil {
 		return nil, err
 	}
 	accessKeys, err := ReadAccessKeys(view)

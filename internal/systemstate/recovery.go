@@ -90,6 +90,19 @@ func (t *transaction) deleteFindings(lastEpoch uint64) {
 	t.recordFailure("delete findings before", end, t.batch.DeleteRange(makeRecordKey(kindFinding, ""), end, nil))
 }
 
+// RequiresArchivedState reports whether change may begin only once the archive has the state of view. Otherwise a recovery could
+//   - make a bucket with object lock unversioned, so that the next write replaces a locked null version, or
+//   - return a reused name to the deleted bucket, so that its former grants cover the new customer's writes.
+func RequiresArchivedState(view statemachine.View, change *pb.BucketChange) (bool, error) {
+	if change.GetCreate() != nil {
+		tombstone, err := readRecord[pb.Bucket](view, makeRecordKey(kindDeletedBucket, change.Name))
+		return tombstone != nil, err
+	}
+	bucket, err := readBucketHeader(view, change.GetName())
+	config := bucket.GetConfig()
+	return change.GetSetObjectLock() != nil && !config.GetIsLockEnabled() && config.GetVersioning() == pb.Versioning_VERSIONING_ENABLED, err
+}
+
 // ReadFindings returns the oldest findings of reconciliation.
 func ReadFindings(view statemachine.View) ([]*pb.RecoveryFinding, error) {
 	return scanRecords[pb.RecoveryFinding](view, makeRecordKey(kindFinding, ""), makeRecordKey(kindFinding+1, ""), maxListedFindingCount)

@@ -39,5 +39,6 @@
 //  1. Only a serving leader writes, and only applied steps. So every blob is true for its position, whenever it arrives.
 //  2. A blob is deleted only if other blobs supersede it for every key of its span. That depends on the archive alone, and on
 //     no replica. A history never supersedes one that has diverged from it in the same epoch.
-//  3. No request waits for the archive, except the confirmed queries that let bytes be deleted, and the enabling of object lock.
+//  3. No request waits for the archive, except the confirmed queries that let bytes be deleted, and the bucket changes that
+//     systemstate.RequiresArchivedState names.
 package archive
