@@ -27,7 +27,7 @@
 //
 // # Limit
 //
-// The cost in flight grows until half of the calls are late: 25 ms (15 ms for reads, 75 ms for a one-chunk body with its
+// The cost in flight grows until half of the calls are late: 25 ms (15 ms for reads, 75 ms for a small body with its
 // commit) over twice their unloaded duration, plus a time for their size. A minimum that follows the core count applies when
 // the delay has another cause. A large read is also late if it waits 2 ms for a processor.
 //
