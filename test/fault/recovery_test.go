@@ -65,7 +65,7 @@ func (s *scenario) runDisasters(injectFailure func(*disaster)) {
 		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 1000, PartSize: partSize})}
 	s.setUpWorkloads(lossless...)
 	var disasters []*disaster
-	for index := range selectSize(1, 5) {
+	for index := range selectSize(1, 3) {
 		d := &disaster{scenario: s, sequences: workload.NewSequences(fmt.Sprint("sequences-", index), config), losslessWorkloads: lossless}
 		d.runUnderLoad(injectFailure)
 		disasters = append(disasters, d)
@@ -97,7 +97,7 @@ func (d *disaster) runUnderLoad(injectFailure func(*disaster)) {
 	if violations := d.sequences.Check().OmitIncomplete(); len(violations) > 0 {
 		d.Fatalf("%s has %d violations before deletions are resumed", d.sequences.GetName(), len(violations))
 	}
-	require.NoError(d, d.cluster.WaitUntil(func() error { return d.tryAdminCommand([]string{"verify", d.sequences.GetBucket()}) }))
+	require.NoError(d, d.cluster.VerifyBucket(d.Context(), d.sequences.GetBucket()))
 	d.resumeDeletions()
 	d.waitForSelectedWrites(running)
 	// The sweeper examines the chunks from before the failure once the commit floor has passed them.

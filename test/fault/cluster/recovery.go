@@ -49,3 +49,9 @@ func (c *Cluster) RecoverRanges(ctx context.Context) ([]RebuiltRange, error) {
 	err = json.Unmarshal(output, &report)
 	return report.Ranges, err
 }
+
+// VerifyBucket runs rangestore verify once, which fails if a version is damaged.
+func (c *Cluster) VerifyBucket(ctx context.Context, bucket string) error {
+	_, err := c.runCommandWithTimeout(ctx, ProgressTimeout, "verify", bucket)
+	return err
+}
