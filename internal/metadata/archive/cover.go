@@ -204,6 +204,15 @@ func (c *Cover) findStates() {
 			wallTimes[segment.name.Position] = max(wallTimes[segment.name.Position], int64(segment.name.WallUs))
 		}
 	}
+	// A log that ends in a split usually has no time, and skips the tails that have one.
+	findTimeBefore := func(end Position) (wallUs int64) {
+		for _, segment := range segments[end.getChainID()] {
+			if segment.name.Progress < end.Progress {
+				wallUs = max(wallUs, wallTimes[segment.name.Position])
+			}
+		}
+		return wallUs
+	}
 	var visitState func(*State)
 	visitState = func(state *State) {
 		if c.states[state.Position] != nil {
@@ -215,6 +224,9 @@ func (c *Cover) findStates() {
 			if segment.name.CanAdvance(state.Position) {
 				isLast = false
 				for _, next := range state.listSuccessors(segment) {
+					if segment.name.RightRangeID != 0 {
+						next.WallUs = max(next.WallUs, findTimeBefore(segment.name.Position))
+					}
 					visitState(next)
 				}
 			}

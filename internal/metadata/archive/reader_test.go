@@ -15,6 +15,8 @@ import (
 	"github.com/rangestore/rangestore/internal/archivestore/archivetest"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // modelBuilder is a RangeBuilder that follows the side of a split that has firstKey.
@@ -119,4 +121,35 @@ func TestReaderReportsGapAfterReadingADamagedPiece(t *testing.T) {
 		require.Equal(c, last.Position, cover.Gaps[0].Position)
 		require.Equal(c, last.Span, cover.Gaps[0].Span)
 	})
+}
+
+func TestRightSideHasTheTimeOfTheLastTailBeforeItsSplit(t *testing.T) {
+	blobs := &archivetest.Store{}
+	writeMessage := func(name Name, message interface{ MarshalVT() ([]byte, error) }) {
+		data, err := message.MarshalVT()
+		require.NoError(t, err)
+		_, err = blobs.WriteBlob(t.Context(), name.String(), data)
+		require.NoError(t, err)
+	}
+	makeSegment := func(startProgress, progress uint64, wallUs int64) *pb.ArchiveSegment {
+		return &pb.ArchiveSegment{End: &pb.ArchivePosition{RangeId: 1, EraId: 1, Progress: progress}, PreviousEraId: 1,
+			StartProgress: startProgress, StartKey: []byte("a"), EndKey: []byte("z"), Time: &pb.ArchiveTime{WallUs: wallUs}}
+	}
+	base := &pb.ArchiveBase{Range: &pb.RangeDescriptor{RangeId: 1, StartKey: []byte("a"), EndKey: []byte("z")}, Progress: 1,
+		History: &pb.History{Eras: witness.AppendEra(nil, 1, 0)}, Time: &pb.ArchiveTime{WallUs: 10}}
+	writeMessage(MakeBaseName(base, 1), base)
+	split := makeSegment(1, 6, 0)
+	split.RightRangeId, split.SplitKey = 2, []byte("m")
+	writeMessage(MakeLogName(split), split)
+	writeMessage(Name{Kind: KindTail, Index: 1}, &pb.ArchiveTail{Segments: []*pb.ArchiveSegment{makeSegment(1, 5, 20)}})
+	writeMessage(Name{Kind: KindTail, Index: 2},
+		&pb.ArchiveTail{IdlePositions: []*pb.ArchivePosition{split.End}, Time: &pb.ArchiveTime{WallUs: 30}})
+
+	cover, err := NewReader(blobs).ReadCover(t.Context())
+	require.NoError(t, err)
+	timesByRangeID := map[uint64]int64{}
+	for _, state := range cover.States {
+		timesByRangeID[state.RangeID] = state.WallUs
+	}
+	require.Equal(t, map[uint64]int64{1: 30, 2: 20}, timesByRangeID)
 }
