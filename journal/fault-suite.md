@@ -89,3 +89,36 @@ With these changes `TestUploads`, `TestLocks`, `TestErasureCoding` and `TestMixe
 
 No scenario starts more than one gateway, which hid a bug: gateways have no internal address, and the controller refused every one after the first as a
 duplicate of the empty address. `TestGatewaysDoNotConflictOverTheEmptyAddress` covers it.
+
+## Recoveries
+
+`recover` may lose acknowledged writes, which every checker treats as a violation. Three designs were considered:
+
+| Design | Verdict |
+|---|---|
+| Infer the lost writes, remove them from the history, and run the existing checkers | Ambiguous under continuing load: deleting a lost version succeeds too, and a delete marker is seen only through listings. It would also put a tolerance into every checker. |
+| Stop all clients from the failure until an inventory is taken | Exact, but no request would meet a half-recovered cluster. |
+| A new workload and checker for the lossy interval; the others pause for the 10 s before the failure and restart right after it | Chosen. The old checkers permit no loss. Their one addition is `AccessDenied` for a deletion that the scenario marks as sent during the hold. |
+
+`Sequences` gives each key one client, so a key's history is a list. `CheckRecovery` replays it against a sequential model, and searches for the shortest lost suffix that explains
+every response. Only then does it ask whether that loss was permitted, so a report says how old the write was. It replays attempts, not operations, because the retry of a lost write
+rightly creates another version. The measured loss is a lower bound: a lost mutation that no later response depends on is not counted.
+
+The first model reported 26 violations, all its own. It lacked the documented rule that a version gets another ETag if it becomes current again after an `If-Match` write has won against it.
+
+| Run, on a host with a load average of 100 to 160 | `recover` | Lost mutations | Oldest |
+|---|---|---|---|
+| All ranges, short | 6 s | 583 | 0.67 s |
+| Some ranges, short | 9 s | 54 | 0.94 s |
+| Some ranges, long, then with 5 recoveries (778 s, 2.1 million operations) | 8 to 26 s | 0 to 165 | 0.69 s |
+| The main job on a `dev` cluster for 40 s, with `Sequences` beside it; all metadata disks and one storage disk | 6 s | 33 | 0.10 s |
+
+Under the main job `status` showed a lag of 0.3 to 2.3 s in 34 samples, and `recover` reported 0.7 s, or 2.8 s for two ranges. Deletions request early rounds of the archive, so these
+workloads probably lose less than one without deletions.
+
+**Found: an overstated loss.** The long run failed because two ranges were reported as complete only until 10.1 s before the failure; an earlier short run had shown 18.8 s. No write older
+than 0.4 s was missing. The first guess, a missing statement about idle ranges, was wrong. Both ranges had split off in the last second. The log that ends in a split has no time, and the reader
+prefers it to the tails that it repeats, so the right side inherited the time of the log's start, which can be minutes old. It now gets the time of the last segment before the split.
+
+**Not covered.** IDs are compared per key only, since they are unique only within a range. Unversioned buckets and changes of buckets or access keys are not written during the last 10 s.
+After several recoveries the ranges of one bucket are on so few sets of nodes that only one span may keep its quorum.
