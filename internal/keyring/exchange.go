@@ -19,6 +19,8 @@ const (
 	// successorTimeout lets the other nodes start too.
 	successorTimeout      = 10 * time.Second
 	successorPollInterval = 200 * time.Millisecond
+	// refusalTimeout exceeds the time after which a join node exits if its own secret is the wrong one.
+	refusalTimeout = successorTimeout + 5*time.Second
 )
 
 // exchangeKeys gives each side the newest wrapped key of the other. A node of cluster version 2 refuses it as unknown.
@@ -58,8 +60,25 @@ func (k *Keyring) ExchangeKeys(ctx context.Context, addresses []string) error {
 	return errors.Join(failures...)
 }
 
-// WaitForKey is CheckKey for a starting node, whose disk may have missed a rotation. It waits for a successor of wrapped.
-func (k *Keyring) WaitForKey(wrapped []byte) error {
+// CheckJoinNodes fails if the node has no key, and all join nodes have refused its secrets for refusalTimeout.
+func (k *Keyring) CheckJoinNodes(ctx context.Context) error {
+	for deadline := time.Now().Add(refusalTimeout); k.GetWrappedKey() == nil; k.ReloadFiles() {
+		startTime := time.Now()
+		err := k.ExchangeKeys(ctx, k.options.JoinAddresses)
+		if err != nil && startTime.After(deadline) {
+			return err
+		}
+		// An exchange that has timed out neither confirms nor ends the refusal.
+		if err == nil && time.Since(startTime) < exchangeTimeout || clock.WaitForDuration(ctx, successorPollInterval) != nil {
+			break
+		}
+	}
+	return nil
+}
+
+// WaitForKey is CheckKey for a starting node, whose disk may have missed a rotation. It waits for a successor of wrapped,
+// and asks the join nodes and those at storedAddresses for one.
+func (k *Keyring) WaitForKey(wrapped []byte, storedAddresses ...string) error {
 	err := k.CheckKey(wrapped)
 	if err == nil {
 		return nil
@@ -67,13 +86,14 @@ func (k *Keyring) WaitForKey(wrapped []byte) error {
 	k.options.Logger.Warn("the cluster secret does not unwrap the stored cluster key; asking other nodes whether the secret was rotated")
 	ctx, cancel := context.WithTimeout(context.Background(), successorTimeout)
 	defer cancel()
+	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(k.options.JoinAddresses, storedAddresses))))
 	for {
 		// A node with a different secret decides nothing: it may be the one that is wrong.
-		if _ = k.ExchangeKeys(ctx, k.options.JoinAddresses); k.current.Load().isKnownKey(wrapped) {
+		if _ = k.ExchangeKeys(ctx, addresses); k.current.Load().isKnownKey(wrapped) {
 			return nil
 		}
 		if clock.WaitForDuration(ctx, successorPollInterval) != nil {
-			return fmt.Errorf("%w. If this node has missed a rotation of the secret, start the other nodes first", err)
+			return fmt.Errorf("%w. If this node has missed a rotation of the secret, start the nodes in --join first", err)
 		}
 	}
 }

@@ -115,3 +115,18 @@ func TestStoredKeyIsTrustedOnlyAsAPredecessor(t *testing.T) {
 		require.NoError(t, waiting.WaitForKey(r.oldKey))
 	})
 }
+
+func TestNodeWithoutAKeyWaitsLongerThanAJoinNodeWithAWrongSecret(t *testing.T) {
+	runRotationTest(t, func(t *testing.T, r *testRotation) {
+		joinNode := r.startNode(t, r.oldSecret)
+		gateway := r.startNode(t, r.newSecret, joinNode.Address)
+		require.ErrorIs(t, gateway.CheckJoinNodes(t.Context()), rpc.ErrDifferentSecret)
+
+		go func() {
+			if joinNode.WaitForKey(r.newKey) != nil {
+				joinNode.Server.Close()
+			}
+		}()
+		require.NoError(t, gateway.CheckJoinNodes(t.Context()))
+	})
+}

@@ -41,6 +41,8 @@ type discoveryCluster struct {
 	storage, gateway *discoveryNode
 	nodes            []*discoveryNode
 	joinAddresses    []string
+	secret           []byte
+	secretPath       string
 	// blockedAddress receives no request from any node.
 	blockedAddress atomic.Value
 }
@@ -49,7 +51,7 @@ func startDiscoveryCluster(t *testing.T, metadataCount int) (*discoveryCluster, 
 	basePort, releasePorts, err := devtest.ReservePorts()
 	require.NoError(t, err)
 	t.Cleanup(releasePorts)
-	c := &discoveryCluster{T: t}
+	c := &discoveryCluster{T: t, secret: []byte(discoverySecret), secretPath: filepath.Join(t.TempDir(), "secret")}
 	addNode := func(name string, role pb.NodeRole) *discoveryNode {
 		getAddress := func(index int) string { return fmt.Sprint("127.0.0.1:", basePort+3*len(c.nodes)+index) }
 		c.nodes = append(c.nodes, &discoveryNode{name: name, role: role, directory: t.TempDir(),
@@ -76,7 +78,7 @@ func startDiscoveryCluster(t *testing.T, metadataCount int) (*discoveryCluster, 
 }
 
 func (c *discoveryCluster) newAdminClient() *admin.Client {
-	client, err := admin.NewClient([]byte(discoverySecret), c.joinAddresses, nil)
+	client, err := admin.NewClient(c.secret, c.joinAddresses, nil)
 	require.NoError(c, err)
 	c.Cleanup(client.Close)
 	return client
@@ -85,7 +87,8 @@ func (c *discoveryCluster) newAdminClient() *admin.Client {
 func (c *discoveryCluster) startNodes(nodes ...*discoveryNode) {
 	for _, started := range nodes {
 		options := node.Options{Name: started.name, ListenAddress: started.address, AdminAddress: started.adminAddress,
-			JoinAddresses: c.joinAddresses, Secret: []byte(discoverySecret), Clock: new(clock.Local), Logger: slog.New(slog.DiscardHandler),
+			JoinAddresses: c.joinAddresses, Secret: c.secret, SecretFile: c.secretPath, Clock: new(clock.Local),
+			Logger: slog.New(slog.DiscardHandler),
 			ChooseFault: func(address string, _ rpc.MethodID) rpc.Fault {
 				return rpc.Fault{DropRequest: address == c.blockedAddress.Load()}
 			}}

@@ -64,10 +64,13 @@ type metadataComponents struct {
 	disk atomic.Pointer[pb.DiskReport]
 }
 
+func (o MetadataOptions) getFile(name string) metadataFile {
+	return metadataFile{cmp.Or(o.FS, vfs.Default), o.Directory, name}
+}
+
 func (n *Node) startMetadata(options MetadataOptions) error {
-	fileSystem := cmp.Or(options.FS, vfs.Default)
-	keyCopy := &keyFile{metadataFile: metadataFile{fileSystem, options.Directory, keyFileName}}
-	if err := n.loadKeyFile(keyCopy); err != nil {
+	keyCopy := &keyFile{metadataFile: options.getFile(keyFileName)}
+	if err := n.loadKeyFile(keyCopy, options.getFile(contactsFileName)); err != nil {
 		return err
 	}
 	if err := n.options.MountGuard.AdmitDirectory(options.Directory); err != nil {
@@ -104,7 +107,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 		location, _ := store.LocateRange(keys.MakeSystemKey())
 		return location
 	})
-	n.startContactsFile(metadataFile{fileSystem, options.Directory, contactsFileName})
+	n.startContactsFile(options.getFile(contactsFileName))
 	n.startWorker(m.maintainer.Run)
 	n.startWorker(func(ctx context.Context) { n.runSecretPurges(ctx, store, m.keyCopy) })
 	n.startWorker(m.archiver.Run)
@@ -134,7 +137,7 @@ func (n *Node) openMetadataStore(m *metadataComponents, options MetadataOptions)
 	n.metrics.MustRegister(store.ListCollectors()...)
 	// No handler may outlive the store.
 	n.closeOnStop(n.server.Close)
-	if err := n.checkClusterKey(store); err != nil {
+	if err := n.checkClusterKey(store, options.getFile(contactsFileName)); err != nil {
 		return err
 	}
 	n.drainSteps = append(n.drainSteps, func(ctx context.Context) error {

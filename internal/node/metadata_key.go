@@ -32,7 +32,7 @@ type keyFile struct {
 	stored atomic.Pointer[pb.WrappedKey]
 }
 
-func (n *Node) loadKeyFile(file *keyFile) error {
+func (n *Node) loadKeyFile(file *keyFile, contacts contactsFile) error {
 	stored := &pb.WrappedKey{}
 	if err := loadMessage(file, stored); err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
@@ -40,7 +40,7 @@ func (n *Node) loadKeyFile(file *keyFile) error {
 		}
 		return nil
 	}
-	if err := n.checkStoredKey(stored.Content); err != nil {
+	if err := n.checkStoredKey(stored.Content, contacts); err != nil {
 		return fmt.Errorf("open %q: %w", file, err)
 	}
 	file.stored.Store(stored)
@@ -63,7 +63,7 @@ func (f *keyFile) isPurged(config *pb.ClusterConfig) bool {
 
 // checkClusterKey fails if the store has a replica of the system range whose cluster key the node cannot use.
 // A replica that cannot be read is left to the store's handling of damage.
-func (n *Node) checkClusterKey(store *replica.Store) error {
+func (n *Node) checkClusterKey(store *replica.Store, contacts contactsFile) error {
 	location, _ := store.LocateRange(keys.MakeSystemKey())
 	if location == nil {
 		return nil
@@ -76,7 +76,7 @@ func (n *Node) checkClusterKey(store *replica.Store) error {
 	if view.Iterator.Close() != nil || state.WrappedClusterKey == nil {
 		return nil
 	}
-	return n.checkStoredKey(state.WrappedClusterKey)
+	return n.checkStoredKey(state.WrappedClusterKey, contacts)
 }
 
 // runSecretPurges removes replaced secrets and wrapped keys from the data directory, and keeps file current.

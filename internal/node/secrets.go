@@ -24,24 +24,25 @@ const (
 func (n *Node) runKeyring(ctx context.Context) {
 	for clock.WaitForDuration(ctx, secretPollInterval) == nil {
 		n.keyring.ReloadFiles()
-		switch wrapped, joinAddresses := n.keyring.GetWrappedKey(), n.options.JoinAddresses; {
+		switch wrapped := n.keyring.GetWrappedKey(); {
 		case wrapped == nil:
 			// Without a stored key, only the join nodes can show that the secret is wrong.
-			if err := n.keyring.ExchangeKeys(ctx, joinAddresses); err != nil {
+			if err := n.keyring.CheckJoinNodes(ctx); err != nil {
 				n.reportFailure(fmt.Errorf("no node in --join holds the secret in --secret-file: %w", err))
 			}
 		case clusterkey.IsRewrapped(wrapped) && (!n.member.IsReady() || !bytes.Equal(wrapped, n.config.Load().GetWrappedClusterKey())):
-			addresses := slices.Concat(joinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts()))
+			addresses := slices.Concat(n.options.JoinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts()))
 			rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
 			_ = n.keyring.ExchangeKeys(ctx, addresses[:min(len(addresses), keyOfferFanOut)]) // The next interval repeats it.
 		}
 	}
 }
 
-// checkStoredKey fails unless the node can use a wrapped key from one of its disks.
-func (n *Node) checkStoredKey(wrapped []byte) error {
+// checkStoredKey fails unless the node can use a wrapped key from the disk that holds file.
+func (n *Node) checkStoredKey(wrapped []byte, file contactsFile) error {
 	if n.config.Load() != nil {
 		return n.keyring.CheckKey(wrapped)
 	}
-	return n.keyring.WaitForKey(wrapped)
+	contacts, _ := loadContacts(file) // runContactsFile reports a damaged file.
+	return n.keyring.WaitForKey(wrapped, metadataclient.ListAddresses(contacts)...)
 }

@@ -24,6 +24,10 @@ func StartStorage(options Options, storageOptions StorageOptions, gatewayOptions
 	return startNode(options, pb.NodeRole_NODE_ROLE_STORAGE, func(n *Node) error { return n.startStorage(storageOptions, gatewayOptions) })
 }
 
+func (o StorageOptions) getContactsFile(directory string) contactsFile {
+	return storageContactsFile{cmp.Or[volumefile.FS](o.FS, volumefile.OSFS{}), directory}
+}
+
 func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOptions) error {
 	if err := checkAccessLogPath(gatewayOptions.AccessLogFile, options.Directories); err != nil {
 		return err
@@ -39,7 +43,9 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 
 		IsDiskSlow: n.slowNodes.HasSlowDisk, Meter: n.meter, Admission: n.admission,
 		BeforeMigration: func() error { return n.waitForUpgrade(nil) },
-		CheckClusterKey: n.checkStoredKey})
+		CheckClusterKey: func(directory string, wrapped []byte) error {
+			return n.checkStoredKey(wrapped, options.getContactsFile(directory))
+		}})
 	if err != nil {
 		return err
 	}
@@ -58,7 +64,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	n.startWorker(n.member.Run)
 	n.startContactExchange(locateNoReplica)
 	for _, directory := range options.Directories {
-		n.startContactsFile(storageContactsFile{cmp.Or[volumefile.FS](options.FS, volumefile.OSFS{}), directory})
+		n.startContactsFile(options.getContactsFile(directory))
 	}
 	n.startWorker(repairer.Run)
 	return n.startS3Server(gatewayOptions, volumes)

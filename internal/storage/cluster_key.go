@@ -39,7 +39,7 @@ func checkClusterKey(options Options, directory string) error {
 	if options.CheckClusterKey == nil || readStateFile(options.FS, path, &state) != nil || state.WrappedKey == nil {
 		return nil
 	}
-	if err := options.CheckClusterKey(state.WrappedKey); err != nil {
+	if err := options.CheckClusterKey(directory, state.WrappedKey); err != nil {
 		return fmt.Errorf("open %q: %w", path, err)
 	}
 	return nil

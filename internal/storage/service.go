@@ -36,7 +36,7 @@ type Options struct {
 	// GetSettings may return nil, which postpones scrubbing.
 	GetSettings func() *pb.Settings
 	// CheckClusterKey, if set, returns an error for a wrapped cluster key that the node cannot use.
-	CheckClusterKey func(wrapped []byte) error
+	CheckClusterKey func(directory string, wrapped []byte) error
 	// BeforeMigration, if set, is called before Open writes to disks of format 1.
 	BeforeMigration func() error
 	// MaxMemberSize is 0 for the default of 8 GiB.
