@@ -1,9 +1,13 @@
 package httpserver
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,20 +37,34 @@ func newTestIntake(t *testing.T, options Options) (*intake, func(request string)
 	}
 }
 
+// isSocketOpen reports whether any descriptor of the process links to socketName.
+func isSocketOpen(socketName string) bool {
+	paths, _ := filepath.Glob("/proc/self/fd/*")
+	return slices.ContainsFunc(paths, func(path string) bool {
+		name, _ := os.Readlink(path)
+		return name == socketName
+	})
+}
+
 func TestIntakeServesHalfClosedSocketButNotClosedOne(t *testing.T) {
 	paths := make(chan string, 3)
 	i, sendRequest := newTestIntake(t, Options{Handler: func(response ResponseWriter, request *Request) {
 		paths <- request.Path
 		handleTestRequest(response, request)
 	}})
+	var socketName string
 	startClient := func(path string, closeSocket func(*net.TCPConn) error) *testClient {
 		client, descriptor := sendRequest(formatPut(path, 2, "") + "ab")
 		require.NoError(t, closeSocket(client.socket.(*net.TCPConn)))
 		require.Eventually(t, func() bool { return hasInputEnded(descriptor) }, testTimeout, time.Millisecond)
+		var err error
+		socketName, err = os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor))
+		require.NoError(t, err)
 		i.startSocket(descriptor)
 		return client
 	}
 	startClient("/closed", (*net.TCPConn).Close)
+	require.Eventually(t, func() bool { return !isSocketOpen(socketName) }, testTimeout, time.Millisecond)
 	startClient("/reset", func(socket *net.TCPConn) error {
 		require.NoError(t, socket.SetLinger(0))
 		return socket.Close()

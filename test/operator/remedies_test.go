@@ -97,11 +97,15 @@ func (o *outage) waitForRemedy(code string) string {
 	return check.Remedy
 }
 
-// runLastCommand runs the last resort that the remedy of a check names.
-func (o *outage) runLastCommand(code string) {
+// getLastCommand returns the arguments of the last resort that the remedy of a check names.
+func (o *outage) getLastCommand(code string) []string {
 	commands := remedyCommand.FindAllStringSubmatch(o.waitForRemedy(code), -1)
 	require.NotEmpty(o, commands, "the remedy of %s names no command", code)
-	startProcess(o.T, append(strings.Fields(commands[len(commands)-1][1]), "--dir", o.cluster.Directory)...).requireSuccess(o.T)
+	return append(strings.Fields(commands[len(commands)-1][1]), "--dir", o.cluster.Directory)
+}
+
+func (o *outage) runLastCommand(code string) {
+	startProcess(o.T, o.getLastCommand(code)...).requireSuccess(o.T)
 }
 
 // copyDisks stops the nodes, copies their directories, and starts them.
@@ -286,6 +290,7 @@ func TestRemediesForALateWitness(t *testing.T) {
 	for name, applyRemedy := range map[string]func(*outage){
 		"recover": func(o *outage) {
 			// Both histories have served, so the ranges that are suspended lose the writes of one.
+			requireFailure(o.T, "--accept-loss", o.getLastCommand("ranges_rolled_back")...)
 			require.NotEmpty(o, o.runRecover("--accept-loss").Ranges)
 		},
 		"erase the witness": func(o *outage) {
