@@ -111,6 +111,7 @@ The first model reported 26 violations, all its own. It lacked the documented ru
 | All ranges, short | 6 s | 583 | 0.67 s |
 | Some ranges, short | 9 s | 54 | 0.94 s |
 | Some ranges, long, then with 5 recoveries (778 s, 2.1 million operations) | 8 to 26 s | 0 to 165 | 0.69 s |
+| All ranges, long, after the fix below (374 s) | 10 to 13 s | 47 to 685 | 0.83 s |
 | The main job on a `dev` cluster for 40 s, with `Sequences` beside it; all metadata disks and one storage disk | 6 s | 33 | 0.10 s |
 
 Under the main job `status` showed a lag of 0.3 to 2.3 s in 34 samples, and `recover` reported 0.7 s, or 2.8 s for two ranges. Deletions request early rounds of the archive, so these
@@ -122,3 +123,4 @@ prefers it to the tails that it repeats, so the right side inherited the time of
 
 **Not covered.** IDs are compared per key only, since they are unique only within a range. Unversioned buckets and changes of buckets or access keys are not written during the last 10 s.
 After several recoveries the ranges of one bucket are on so few sets of nodes that only one span may keep its quorum.
+The seeded bug without a deletion hold is reported after 43 s. A build that reclaims before the deletion is archived had no verdict within 65 s, and one without the ID skip has not been run.
