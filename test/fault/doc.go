@@ -36,7 +36,7 @@
 //     status is healthy: a whole rack, as many erased disks as the code and the replicas allow, and the controller. Also
 //     asserts: Every version and lock is readable, and writes succeed, during each failure.
 //   - TestRecoveryOfAllRanges. Load in the long run: 32 clients send every kind of request to their own keys throughout; the
-//     other workloads pause only for the 10 s before each failure. Faults: 3 times, every metadata disk and one storage disk are
+//     other workloads pause only for the 10 s before each failure. Faults: 5 times, every metadata disk and one storage disk are
 //     erased during splits, and `recover` runs. Also asserts: `verify` finds no damage; the reported lag is under 10 s (long run).
 //   - TestRecoveryOfSomeRanges. The same, but 3 of 6 metadata disks are erased during splits and a decommission.
 //   - TestSlowNodes. Load in the long run: 2 writers update one key. Faults: The controller's node and a storage node delay all

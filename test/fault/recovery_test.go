@@ -65,7 +65,7 @@ func (s *scenario) runDisasters(injectFailure func(*disaster)) {
 		workload.NewUploads(config, workload.UploadOptions{RatePerMinute: 1000, PartSize: partSize})}
 	s.setUpWorkloads(lossless...)
 	var disasters []*disaster
-	for index := range selectSize(1, 3) {
+	for index := range selectSize(1, 5) {
 		d := &disaster{scenario: s, sequences: workload.NewSequences(fmt.Sprint("sequences-", index), config), losslessWorkloads: lossless}
 		d.runUnderLoad(injectFailure)
 		disasters = append(disasters, d)
