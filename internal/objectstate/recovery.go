@@ -61,10 +61,10 @@ func (r *reader) checkReconciled() error {
 	return nil
 }
 
-// checkDeletionHold exempts the null version unless versioning is enabled, because every write of its key replaces it.
+// checkDeletionHold exempts the null version if versioning was never enabled, because every write of its key replaces it.
 // No lost command has locked it: the controller enables object lock only once the bucket's versioning is archived.
 func (t *transaction) checkDeletionHold(v *version) error {
-	if !t.state.Recovery.GetHoldsDeletions() || v.isNull && t.getBucket().GetVersioning() != pb.Versioning_VERSIONING_ENABLED {
+	if !t.state.Recovery.GetHoldsDeletions() || v.isNull && t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED {
 		return nil
 	}
 	return object.NewError(object.AccessDenied,

@@ -102,7 +102,7 @@ func TestRecoveredRangeRemovesNoVersionUntilResumed(t *testing.T) {
 	require.Equal(t, 1, store.CountRecords(keys.ColumnVersion))
 }
 
-func TestHoldCoversANullVersionOnlyIfVersioningIsEnabled(t *testing.T) {
+func TestHoldCoversANullVersionOnlyIfVersioningWasEverEnabled(t *testing.T) {
 	store := configureBucket(t, objectstatetest.NewStore(t), &pb.BucketConfig{Generation: 1})
 	for _, key := range []string{"manifest", "deleted"} {
 		applySuccessfully(t, store, key, newSmallPut())
@@ -118,6 +118,24 @@ func TestHoldCoversANullVersionOnlyIfVersioningIsEnabled(t *testing.T) {
 		outcome := store.ApplyCommand(makeKey("manifest"), objectstatetest.NewDelete(makeTime(0), &pb.VersionID{IsNull: true}))
 		require.EqualValues(t, object.AccessDenied, outcome.Error.GetCode())
 	}
+}
+
+// A bucket whose object lock was lost accepts the suspension of versioning.
+func TestSuspendingVersioningDoesNotEndTheHoldOfANullVersion(t *testing.T) {
+	store := configureBucket(t, objectstatetest.NewStore(t), &pb.BucketConfig{Generation: 1})
+	applySuccessfully(t, store, "key", newSmallPut())
+	configureBucket(t, store, &pb.BucketConfig{Generation: 2, Versioning: pb.Versioning_VERSIONING_ENABLED})
+	recoverRanges(t, store, firstEpoch)
+	configureBucket(t, store, &pb.BucketConfig{Generation: 3, Versioning: pb.Versioning_VERSIONING_SUSPENDED})
+	expected := store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{}))
+	for _, command := range []*pb.Command{newSmallPut(), objectstatetest.NewDelete(makeTime(0), nil)} {
+		require.EqualValues(t, object.AccessDenied, store.ApplyCommand(makeKey("key"), command).Error.GetCode())
+		require.True(t, expected.EqualVT(store.RunQuery(makeKey("key"), makeGetQuery(&pb.GetObject{}))))
+	}
+	applySuccessfully(t, store, "other", newSmallPut())
+
+	resumeDeletions(t, store, firstEpoch)
+	applySuccessfully(t, store, "key", newSmallPut())
 }
 
 func TestLifecycleNeverAbortsAnUploadFromBeforeARecovery(t *testing.T) {
