@@ -87,6 +87,33 @@ func TestEmptySealedVolumesAreRemoved(t *testing.T) {
 	})
 }
 
+func TestVolumeWithoutDisksIsRemovedUntilOneReturns(t *testing.T) {
+	runInSimulatedTime(t, 3, func(t *testing.T, c *testCluster) {
+		blob := c.writeBlob("blob", smallSize)
+		image := c.nodes[c.addresses[0]].fileSystem.CloneAfterCrash(nil)
+		for _, address := range c.addresses {
+			c.stopNode(address)
+		}
+		// The cluster also has one object volume, which is never removed.
+		requireUnavailableCount := func(expected uint64, delay time.Duration) {
+			t.Helper()
+			time.Sleep(delay)
+			require.Equal(t, expected, c.planner.GetStatus().UnavailableCount)
+		}
+		requireUnavailableCount(2, time.Hour)
+		for _, address := range c.addresses {
+			c.restartNode(address, volumefile.NewMemoryFS())
+			require.NoError(t, c.nodes[address].Service.SetClusterID(clusterID))
+		}
+		requireUnavailableCount(1, 30*time.Second)
+
+		c.restartNode(c.addresses[0], image)
+		requireUnavailableCount(0, 30*time.Second)
+		c.stopNode(c.addresses[0])
+		requireReadable(t, c.newReader(), blob)
+	})
+}
+
 func TestMemberThatIsNeverIdleStaysSmall(t *testing.T) {
 	runInSimulatedTime(t, 3, func(t *testing.T, c *testCluster) {
 		kept := c.writeBlob("kept", smallSize)

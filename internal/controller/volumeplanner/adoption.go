@@ -14,7 +14,8 @@ import (
 const withdrawnBootID = 1
 
 // adopter offers the members that no record names to their records before they can be dropped. It does so for good once a
-// volume range has been recovered, because a node that was down then can return at any time.
+// volume range has been recovered, because a node that was down then can return at any time. It always does so for a retired
+// archive volume.
 type adopter struct {
 	recovery *pb.ClusterRecovery
 	// candidates has, by volume ID, the disks of the stale members that have not been offered yet.
@@ -28,7 +29,9 @@ func (a *adopter) distrustsComparisons() bool {
 
 // addUnrecordedMember is addStaleMember for a member that this planner has not made stale itself.
 func (p *Planner) addUnrecordedMember(d *disk, volumeID uint64) {
-	if p.recovery.GetVolumeEpoch() != 0 && !slices.Contains(p.candidates[volumeID], d) {
+	v := p.volumes[volumeID]
+	isRetired := v != nil && len(v.disks) == 0 && object.IsArchiveVolume(volumeID)
+	if (isRetired || p.recovery.GetVolumeEpoch() != 0) && !slices.Contains(p.candidates[volumeID], d) {
 		p.candidates[volumeID] = append(p.candidates[volumeID], d)
 	}
 	p.addStaleMember(d, volumeID)

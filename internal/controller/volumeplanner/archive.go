@@ -1,6 +1,9 @@
 package volumeplanner
 
 import (
+	"context"
+	"slices"
+
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -70,6 +73,36 @@ func (p *Planner) assignArchiveVolumes(request *pb.GetOpenVolumes) *pb.OpenVolum
 		return &pb.OpenVolumes{IsFull: true}
 	}
 	return p.addReducedVolumes(volumes, replicated, request, avoided)
+}
+
+// isLostArchiveVolume reports whether every member is on a lost disk, or on a dead node that is being decommissioned.
+// No repair can run then, and the archive's audit replaces the blobs.
+func (p *Planner) isLostArchiveVolume(v *volume) bool {
+	mayReturn := func(d *disk) bool {
+		return d != nil && d.condition != conditionLost && (d.condition != conditionOverdue || !d.node.isEvacuating())
+	}
+	return object.IsArchiveVolume(v.id) && v.isSealed && len(v.disks) > 0 && !p.awaitsAdoption(v.id) &&
+		!slices.ContainsFunc(v.disks, mayReturn) && !slices.ContainsFunc(p.uncheckedDisks[v], mayReturn)
+}
+
+// startRetirement deletes no blob. A member that returns is adopted.
+func (p *Planner) startRetirement(v *volume) {
+	v.isBusy = true
+	tombstone := &pb.Volume{Id: v.id, Generation: v.generation + 1, IsSealed: true, IsSwept: true}
+	p.startTask(func(ctx context.Context) func() {
+		err := p.records.PutVolume(ctx, tombstone)
+		reloaded := p.reloadAfterError(ctx, tombstone.Id, err)
+		return func() {
+			if err == nil {
+				p.logger.Warn("removed an archive volume that has lost all of its disks", "volume_id", v.id)
+				p.finishTask(v, tombstone)
+			} else {
+				v.retryAt = p.now + failedSweepDelay
+				p.finishTask(v, reloaded)
+			}
+			p.evaluateVolume(v)
+		}
+	})
 }
 
 // retireVolume turns v into a tombstone, as its record has become.

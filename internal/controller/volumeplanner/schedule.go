@@ -46,6 +46,8 @@ const (
 	// actionReplace rebuilds a member on another disk.
 	actionReplace
 	actionSweep
+	// actionRetire turns a lost archive volume into a tombstone.
+	actionRetire
 )
 
 type action struct {
@@ -119,6 +121,9 @@ func (p *Planner) planAction(v *volume) action {
 			return action{kind: actionSeal, priority: prioritySeal}
 		}
 		return action{dueAt: dueAt}
+	}
+	if p.isLostArchiveVolume(v) && isDue(v.retryAt) {
+		return action{kind: actionRetire, priority: prioritySeal}
 	}
 	// After a failure the next slot gets a turn, so that one blocked slot does not starve the others.
 	if repairs := p.postponeSkippedHeals(v, p.listRepairs(v), isDue); len(repairs) > 0 && isDue(v.retryAt) {
@@ -217,6 +222,9 @@ func (p *Planner) dispatchVolume(v *volume) {
 		return
 	case actionSeal:
 		p.startSeal(v)
+		return
+	case actionRetire:
+		p.startRetirement(v)
 		return
 	case actionSweep:
 		online := slices.Collect(v.getSlotsIn(conditionOnline).ListSlots())
