@@ -42,6 +42,8 @@ type testCluster struct {
 	history   recordHistory
 	startedAt time.Time
 	version   atomic.Uint32
+	// wallOffsetUs is added to the cluster time.
+	wallOffsetUs atomic.Int64
 
 	mutex sync.Mutex
 	// injectFault, if set, decides each operation of a writer on the blobs.
@@ -109,7 +111,7 @@ func makeTestKey(index int) keys.RangeKey { return keys.MakeObjectKey(1, fmt.Spr
 func (c *testCluster) getUptime() time.Duration { return time.Since(c.startedAt) }
 
 func (c *testCluster) GetTime() *pb.CommandTime {
-	return &pb.CommandTime{WallUs: time.Now().UnixMicro(), UptimeUs: c.getUptime().Microseconds()}
+	return &pb.CommandTime{WallUs: time.Now().UnixMicro() + c.wallOffsetUs.Load(), UptimeUs: c.getUptime().Microseconds()}
 }
 
 func (c *testCluster) GetClusterVersion() clusterversion.Version { return c.version.Load() }

@@ -143,7 +143,7 @@ func (summary *blobSummary) decodeBlob(name Name, data []byte) error {
 		return err
 	}
 	if summary.isRead, summary.uptimeUs, summary.wallUs = true, tail.Time.GetUptimeUs(), tail.Time.GetWallUs(); name.Kind == KindBase {
-		summary.claim, summary.wallUs = makeClaim(base), base.Time.GetWallUs()
+		summary.claim, summary.uptimeUs, summary.wallUs = makeClaim(base), base.Time.GetUptimeUs(), base.Time.GetWallUs()
 	}
 	for _, piece := range base.Pieces {
 		summary.baseSize += piece.Size

@@ -42,13 +42,24 @@ type State struct {
 	History *pb.History
 	// Size estimates the logical size, from that of the base and the stored size of the segments.
 	Size int64
-	// The state includes every command that was acknowledged before WallUs.
-	WallUs int64
+	// The state includes every command that was acknowledged before Time.
+	Time
 
 	// previous is nil for a base.
 	previous *State
 	// blob is the manifest of a base, or else the log or tail that holds segment.
 	blob, segment Name
+}
+
+// Time is a cluster time. It is zero if unknown.
+type Time struct{ WallUs, uptimeUs int64 }
+
+// selectLater compares two times of one history. The wall time can step back.
+func selectLater(left, right Time) Time {
+	if cmp.Or(cmp.Compare(left.uptimeUs, right.uptimeUs), cmp.Compare(left.WallUs, right.WallUs)) < 0 {
+		return right
+	}
+	return left
 }
 
 // Gap is the last position of a range that the archive names, but cannot restore.
@@ -176,7 +187,7 @@ func (c *Cover) readSummaries(ctx context.Context, isNeeded func(Name) bool) (ha
 // findStates reaches each position from the newest base, by the longest segments, and from logs rather than tails.
 func (c *Cover) findStates() {
 	var bases []*State
-	segments, wallTimes := map[chainID][]storedSegment{}, map[Position]int64{}
+	segments, times := map[chainID][]storedSegment{}, map[Position]Time{}
 	for name := range c.blobs {
 		switch summary := c.summaries[name]; {
 		case !c.blobs.hasBlob(name, isReadable):
@@ -186,13 +197,13 @@ func (c *Cover) findStates() {
 		case summary == nil:
 		case name.Kind == KindBase:
 			bases = append(bases, &State{Position: name.Position, Span: witness.GetSpan(summary.claim), History: summary.claim.History,
-				Size: summary.baseSize, WallUs: summary.wallUs, blob: name})
+				Size: summary.baseSize, Time: Time{summary.wallUs, summary.uptimeUs}, blob: name})
 		default:
 			for _, segment := range summary.segments {
 				segments[segment.name.getChainID()] = append(segments[segment.name.getChainID()], storedSegment{segment, name})
 			}
 			for _, position := range summary.idlePositions {
-				wallTimes[position] = max(wallTimes[position], summary.wallUs)
+				times[position] = selectLater(times[position], Time{summary.wallUs, summary.uptimeUs})
 			}
 		}
 	}
@@ -201,31 +212,32 @@ func (c *Cover) findStates() {
 			return cmp.Or(cmp.Compare(right.name.Progress, left.name.Progress), cmp.Compare(left.blob.Kind, right.blob.Kind))
 		})
 		for _, segment := range chain {
-			wallTimes[segment.name.Position] = max(wallTimes[segment.name.Position], int64(segment.name.WallUs))
+			end := segment.name
+			times[end.Position] = selectLater(times[end.Position], Time{int64(end.WallUs), int64(end.UptimeUs)})
 		}
 	}
 	// A log that ends in a split usually has no time, and skips the tails that have one.
-	findTimeBefore := func(end Position) (wallUs int64) {
+	findTimeBefore := func(end Position) (latest Time) {
 		for _, segment := range segments[end.getChainID()] {
 			if segment.name.Progress < end.Progress {
-				wallUs = max(wallUs, wallTimes[segment.name.Position])
+				latest = selectLater(latest, times[segment.name.Position])
 			}
 		}
-		return wallUs
+		return latest
 	}
 	var visitState func(*State)
 	visitState = func(state *State) {
 		if c.states[state.Position] != nil {
 			return
 		}
-		c.states[state.Position], state.WallUs = state, max(state.WallUs, wallTimes[state.Position])
+		c.states[state.Position], state.Time = state, selectLater(state.Time, times[state.Position])
 		isLast := true
 		for _, segment := range segments[state.getChainID()] {
 			if segment.name.CanAdvance(state.Position) {
 				isLast = false
 				for _, next := range state.listSuccessors(segment) {
 					if segment.name.RightRangeID != 0 {
-						next.WallUs = max(next.WallUs, findTimeBefore(segment.name.Position))
+						next.Time = selectLater(next.Time, findTimeBefore(segment.name.Position))
 					}
 					visitState(next)
 				}

@@ -103,6 +103,17 @@ func TestReaderReportsLostTailButNoPartialOne(t *testing.T) {
 	})
 }
 
+func TestStateHasNoFutureTimeAfterAStepBackOfTheClusterTime(t *testing.T) {
+	runCluster(t, clusterversion.Latest, func(c *testCluster) {
+		c.wallOffsetUs.Store(time.Hour.Microseconds())
+		c.writeCommand(makeTestKey(1), []byte("ahead"))
+		time.Sleep(2 * minLogAge)
+		c.wallOffsetUs.Store(0)
+		_, state := c.archiveCommand()
+		require.LessOrEqual(c, state.WallUs, time.Now().UnixMicro())
+	})
+}
+
 func TestReaderReportsGapAfterReadingADamagedPiece(t *testing.T) {
 	runCluster(t, clusterversion.Latest, func(c *testCluster) {
 		_, last := c.archiveCommand()

@@ -162,7 +162,12 @@ func (c *candidate) hasDivergedFrom(mark *pb.Mark) bool {
 // getArchiveTime returns the latest time at which the archive has a state of c's history.
 func (c *candidate) getArchiveTime(candidates []*candidate) (wallUs int64) {
 	for _, other := range candidates {
-		if !c.hasDivergedFrom(other.makeMark()) {
+		// The cluster time may have stepped back since an earlier state.
+		isLater := func(later *candidate) bool {
+			return later.wallUs != 0 && !c.hasDivergedFrom(later.makeMark()) && !other.hasDivergedFrom(later.makeMark()) && cmp.Or(
+				cmp.Compare(later.history.GetEpoch(), other.history.GetEpoch()), cmp.Compare(later.lastProgress, other.lastProgress)) > 0
+		}
+		if !c.hasDivergedFrom(other.makeMark()) && !slices.ContainsFunc(candidates, isLater) {
 			wallUs = max(wallUs, other.wallUs)
 		}
 	}

@@ -35,7 +35,7 @@ type planInput struct {
 
 func (in *planInput) addState(span string, progress uint64) *archive.State {
 	state := &archive.State{Position: archive.Position{RangeID: uint64(span[0]), EraID: 1, Progress: progress}, Span: parseSpan(span),
-		History: &pb.History{Eras: firstEras}, WallUs: testWallUs}
+		History: &pb.History{Eras: firstEras}, Time: archive.Time{WallUs: testWallUs}}
 	in.cover.States = append(in.cover.States, state)
 	return state
 }
@@ -205,6 +205,14 @@ func TestPlanRanges(t *testing.T) {
 			require.Equal(t, test.expected, actual)
 		})
 	}
+}
+
+func TestPlanIgnoresTheFutureTimesOfSupersededStates(t *testing.T) {
+	in := &planInput{request: pb.PlanRequest{Spans: []*pb.Mark{witness.MakeFence(parseSpan("az"), 0)}}}
+	formerEpoch, earlier, last := in.addState("az", 30), in.addState("az", 10), in.addState("az", 20)
+	earlier.History.Epoch, last.History.Epoch = firstEpoch, firstEpoch
+	formerEpoch.WallUs, earlier.WallUs = 2*testWallUs, 3*testWallUs
+	require.EqualValues(t, testWallUs, planRanges(&in.request, &in.cover, in.marks)[0].ArchivedAtUs)
 }
 
 func TestPlanWithoutSourcesSeparatesKeySpaces(t *testing.T) {
