@@ -197,7 +197,8 @@ func (c *Cover) findStates() {
 		case summary == nil:
 		case name.Kind == KindBase:
 			bases = append(bases, &State{Position: name.Position, Span: witness.GetSpan(summary.claim), History: summary.claim.History,
-				Size: summary.baseSize, Time: Time{summary.wallUs, summary.uptimeUs}, blob: name})
+				Size: summary.baseSize, blob: name})
+			times[name.Position] = selectLater(times[name.Position], Time{summary.wallUs, summary.uptimeUs})
 		default:
 			for _, segment := range summary.segments {
 				segments[segment.name.getChainID()] = append(segments[segment.name.getChainID()], storedSegment{segment, name})
@@ -230,7 +231,8 @@ func (c *Cover) findStates() {
 		if c.states[state.Position] != nil {
 			return
 		}
-		c.states[state.Position], state.Time = state, selectLater(state.Time, times[state.Position])
+		// After a rollback of the system range, the inherited state.Time can have the greater uptime.
+		c.states[state.Position], state.Time = state, cmp.Or(times[state.Position], state.Time)
 		isLast := true
 		for _, segment := range segments[state.getChainID()] {
 			if segment.name.CanAdvance(state.Position) {

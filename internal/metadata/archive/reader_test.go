@@ -136,24 +136,18 @@ func TestReaderReportsGapAfterReadingADamagedPiece(t *testing.T) {
 
 func TestRightSideHasTheTimeOfTheLastTailBeforeItsSplit(t *testing.T) {
 	blobs := &archivetest.Store{}
-	writeMessage := func(name Name, message interface{ MarshalVT() ([]byte, error) }) {
-		data, err := message.MarshalVT()
-		require.NoError(t, err)
-		_, err = blobs.WriteBlob(t.Context(), name.String(), data)
-		require.NoError(t, err)
-	}
 	makeSegment := func(startProgress, progress uint64, wallUs int64) *pb.ArchiveSegment {
 		return &pb.ArchiveSegment{End: &pb.ArchivePosition{RangeId: 1, EraId: 1, Progress: progress}, PreviousEraId: 1,
 			StartProgress: startProgress, StartKey: []byte("a"), EndKey: []byte("z"), Time: &pb.ArchiveTime{WallUs: wallUs}}
 	}
 	base := &pb.ArchiveBase{Range: &pb.RangeDescriptor{RangeId: 1, StartKey: []byte("a"), EndKey: []byte("z")}, Progress: 1,
 		History: &pb.History{Eras: witness.AppendEra(nil, 1, 0)}, Time: &pb.ArchiveTime{WallUs: 10}}
-	writeMessage(MakeBaseName(base, 1), base)
+	writeMessage(t, blobs, MakeBaseName(base, 1), base)
 	split := makeSegment(1, 6, 0)
 	split.RightRangeId, split.SplitKey = 2, []byte("m")
-	writeMessage(MakeLogName(split), split)
-	writeMessage(Name{Kind: KindTail, Index: 1}, &pb.ArchiveTail{Segments: []*pb.ArchiveSegment{makeSegment(1, 5, 20)}})
-	writeMessage(Name{Kind: KindTail, Index: 2},
+	writeMessage(t, blobs, MakeLogName(split), split)
+	writeMessage(t, blobs, Name{Kind: KindTail, Index: 1}, &pb.ArchiveTail{Segments: []*pb.ArchiveSegment{makeSegment(1, 5, 20)}})
+	writeMessage(t, blobs, Name{Kind: KindTail, Index: 2},
 		&pb.ArchiveTail{IdlePositions: []*pb.ArchivePosition{split.End}, Time: &pb.ArchiveTime{WallUs: 30}})
 
 	cover, err := NewReader(blobs).ReadCover(t.Context())
@@ -163,4 +157,27 @@ func TestRightSideHasTheTimeOfTheLastTailBeforeItsSplit(t *testing.T) {
 		timesByRangeID[state.RangeID] = state.WallUs
 	}
 	require.Equal(t, map[uint64]int64{1: 30, 2: 20}, timesByRangeID)
+}
+
+// A rollback of the system range steps the uptime back.
+func TestStateAfterARollbackHasItsOwnTime(t *testing.T) {
+	blobs := &archivetest.Store{}
+	base := &pb.ArchiveBase{Range: &pb.RangeDescriptor{RangeId: 1, StartKey: []byte("a"), EndKey: []byte("z")}, Progress: 1,
+		History: &pb.History{Eras: witness.AppendEra(nil, 1, 0)}, Time: &pb.ArchiveTime{WallUs: 100, UptimeUs: 100}}
+	writeMessage(t, blobs, MakeBaseName(base, 1), base)
+	segment := &pb.ArchiveSegment{End: &pb.ArchivePosition{RangeId: 1, EraId: 2, Progress: 2}, PreviousEraId: 1,
+		StartProgress: 1, StartKey: []byte("a"), EndKey: []byte("z"), Time: &pb.ArchiveTime{WallUs: 200, UptimeUs: 50}}
+	writeMessage(t, blobs, MakeLogName(segment), segment)
+
+	cover, err := NewReader(blobs).ReadCover(t.Context())
+	require.NoError(t, err)
+	require.Len(t, cover.States, 1)
+	require.Equal(t, segment.Time.WallUs, cover.States[0].WallUs)
+}
+
+func writeMessage(t *testing.T, blobs *archivetest.Store, name Name, message interface{ MarshalVT() ([]byte, error) }) {
+	data, err := message.MarshalVT()
+	require.NoError(t, err)
+	_, err = blobs.WriteBlob(t.Context(), name.String(), data)
+	require.NoError(t, err)
 }

@@ -250,7 +250,7 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 	for _, gap := range p.cover.Gaps {
 		isNewer := gap.Span.Overlaps(span) &&
 			cmp.Or(cmp.Compare(gap.Epoch, epoch), bytes.Compare(gap.Span.Start, chosen.span.Start), cmp.Compare(gap.Progress, plan.Progress)) > 0
-		if isNewer && (gap.WallUs == 0 || gap.WallUs-archivedAtUs > maxArchiveLag.Microseconds()) {
+		if isNewer && (gap.WallUs == 0 || time.UnixMicro(gap.WallUs).Sub(time.UnixMicro(archivedAtUs)).Abs() > maxArchiveLag) {
 			addDefect("the archive has later writes of range %016x, but a blob that they need is missing or unreadable", gap.RangeID)
 		}
 	}

@@ -167,6 +167,10 @@ func TestPlanRanges(t *testing.T) {
 			in.addGap("fm", 0, 22, testWallUs+2e6)
 			in.addGap("tz", 0, 22, testWallUs+11e6)
 		}, []string{"am archive 20", "mz archive 20 defects=1"}},
+		"a tail after a backward clock step is beyond the lag": {func(in *planInput) {
+			in.addState("az", 20)
+			in.addGap("az", 0, 40, testWallUs-900e6)
+		}, []string{"az archive 20 defects=1"}},
 		"a later epoch without a base is a defect": {func(in *planInput) {
 			in.addState("az", 20)
 			mark := in.addMark("az", 21, 2)
