@@ -55,6 +55,7 @@ const (
 	checkWritesFailing              = "writes_failing"
 	checkRecoveryUnreconciled       = "recovery_unreconciled"
 	checkDeletionsHeld              = "deletions_held"
+	checkUpgradeUnfinalized         = "upgrade_unfinalized"
 )
 
 // CheckSecretPurging is the code of the check that fails while a live node stores a superseded wrapped key.
@@ -121,6 +122,8 @@ func getCheckDefinition(code string) checkDefinition {
 		checkArchiveLagging: {warning, false, "Causes for which the metadata archive is over 10 s behind, which also delays reclaiming",
 			"Keep all metadata disks, and resolve the other checks: the archive needs leaders and writable storage nodes. " +
 				"It then catches up by itself. Incomplete ranges are copied at up to 128 MiB/s per node."},
+		checkUpgradeUnfinalized: {warning, false, "An upgrade that is not finalized",
+			"Once every node runs the new release and you need no rollback, run `rangestore upgrade finalize`."},
 		checkForeignCluster: {warning, true, "Nodes that are in contact with nodes of another cluster",
 			"Two clusters share addresses and a secret, and the other one may hold your data. Erase nothing. If `init` ran on erased nodes, stop " +
 				"them and start the former metadata nodes with their data directories. Otherwise correct `join`, or stop the other cluster's nodes."},

@@ -32,6 +32,9 @@ func (t *term) getStatus() *pb.ClusterStatus {
 	if status.ClusterVersion >= clusterversion.Third {
 		status.Archive = t.archive.observeCluster(status.Nodes, topology, t.clock.GetMonotonic())
 		checks.checkArchive(status)
+	} else {
+		checks.addFinding(checkUpgradeUnfinalized, 1, "cluster version %d has no metadata archive, so lost metadata disks cannot be recovered",
+			status.ClusterVersion)
 	}
 	if t.needsReconciliation() {
 		checks.addFinding(checkRecoveryUnreconciled, 1, "requests may fail with 503 meanwhile")

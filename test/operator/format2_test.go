@@ -37,7 +37,9 @@ func TestUpgradeFromFormat2(t *testing.T) {
 				cluster.RunCommand(t, "upgrade", "finalize")
 				requireListedUsage(t, cluster)
 			}
-			require.Equal(t, version, runJSON[admin.Status](t, cluster, "status").ClusterVersion)
+			status := runJSON[admin.Status](t, cluster, "status")
+			require.Equal(t, version, status.ClusterVersion)
+			require.Equal(t, version == clusterversion.Base, findCheck(status, "upgrade_unfinalized") != nil)
 
 			// The replicas that applied the commands under this release answer from here on.
 			cluster.RunCommand(t, "node", "drain", "metadata-0")
