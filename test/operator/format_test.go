@@ -5,8 +5,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
-	"flag"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -24,18 +22,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
-
-var updatesFixture = flag.Bool("update-fixture", false, "replace the format fixture with one that this build writes")
 
 const (
 	// The fixture is the directory of a stopped dev cluster, which has enough nodes for erasure coding.
 	fixturePath         = "testdata/format-1.zip"
 	fixtureVersionsPath = "testdata/format-1.json"
-	fixtureStorageCount = 8
+	twentyYears         = 20 * 365 * 24 * time.Hour
 	openUploadKey       = "open-upload"
 )
 
@@ -59,8 +54,12 @@ func describeVersions(t *testing.T, client *s3.Client) (descriptions []versionDe
 			IsLatest: *marker.IsLatest, IsDeleteMarker: true})
 	}
 	for _, version := range listing.Versions {
+		var options []func(*s3.Options)
+		if strings.HasPrefix(*version.Key, customerKeyPrefix) {
+			options = append(options, devtest.WithCustomerKey(fixtureCustomerKey))
+		}
 		object, err := client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: version.Key, VersionId: version.VersionId,
-			ChecksumMode: types.ChecksumModeEnabled})
+			ChecksumMode: types.ChecksumModeEnabled}, options...)
 		require.NoError(t, err)
 		content, err := io.ReadAll(object.Body)
 		require.NoError(t, err)
@@ -102,59 +101,6 @@ func completeOpenUpload(t *testing.T, client *s3.Client) {
 	require.NoError(t, err)
 }
 
-// writeFixture runs the cluster twice, so that Pebble has both tables and a log.
-func writeFixture(t *testing.T) {
-	options := devtest.Options{Directory: t.TempDir(), StorageNodeCount: fixtureStorageCount}
-	cluster := devtest.Start(t, options)
-	client := cluster.NewS3Client(0)
-	createBucket(t, client)
-	cluster.RunCommand(t, "range", "split", "--bucket", bucket, "--key", "m")
-	// The uptime that ends a lock stands still while the fixture is stored, so its locks never expire.
-	retainUntil := time.Now().AddDate(1, 0, 0)
-	for index, input := range []s3.PutObjectInput{
-		{Key: new("versioned"), ContentType: new("text/plain"), Metadata: map[string]string{"host": "db-1"}, Tagging: new("tier=cold")},
-		{Key: new("versioned"), ChecksumAlgorithm: types.ChecksumAlgorithmCrc32},
-		{Key: new("deleted/größe.txt")},
-		{Key: new("compliance"), ObjectLockMode: types.ObjectLockModeCompliance, ObjectLockRetainUntilDate: &retainUntil},
-		{Key: new("governance"), ObjectLockMode: types.ObjectLockModeGovernance, ObjectLockRetainUntilDate: &retainUntil},
-		{Key: new("legal-hold"), ObjectLockLegalHoldStatus: types.ObjectLockLegalHoldStatusOn},
-	} {
-		input.Bucket, input.Body = new(bucket), strings.NewReader(makeContent(*input.Key, 100+index))
-		_, err := client.PutObject(t.Context(), &input)
-		require.NoError(t, err)
-	}
-	require.NoError(t, putObject(t.Context(), client, "erasure-coded", makeContent("erasure-coded", 300_001)))
-	require.NoError(t, putObject(t.Context(), client, "empty", ""))
-	uploadParts(t, client, "multipart", 200_000, 2000, 10)
-	completeOpenUpload(t, client)
-	cluster.Stop()
-
-	cluster = devtest.Start(t, options)
-	client = cluster.NewS3Client(0)
-	_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted/größe.txt")})
-	require.NoError(t, err)
-	uploadParts(t, client, openUploadKey, 3000)
-	versions, err := json.MarshalIndent(describeVersions(t, client), "", "  ")
-	require.NoError(t, err)
-	cluster.WaitUntilHealthy(t)
-	var storedBytes int64
-	for _, node := range runJSON[admin.Status](t, cluster, "status").Nodes {
-		storedBytes += node.StoredBytes
-	}
-	require.Less(t, storedBytes, int64(1_200_000), "the 500,000 bytes of large chunks are stored as copies")
-	cluster.Stop()
-
-	for _, name := range []string{"logs", "cluster.json"} {
-		require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, name)))
-	}
-	var archive bytes.Buffer
-	writer := zip.NewWriter(&archive)
-	require.NoError(t, writer.AddFS(os.DirFS(options.Directory)))
-	require.NoError(t, writer.Close())
-	require.NoError(t, os.WriteFile(fixturePath, archive.Bytes(), 0o644))
-	require.NoError(t, os.WriteFile(fixtureVersionsPath, append(versions, '\n'), 0o644))
-}
-
 func extractFixture(t *testing.T, path string) string {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
@@ -176,27 +122,35 @@ func (s offsetSigner) SignHTTP(ctx context.Context, credentials aws.Credentials,
 	return s.HTTPSignerV4.SignHTTP(ctx, credentials, request, payloadHash, service, region, time.Now().Add(s.offset), options...)
 }
 
+// startFixture opens the fixture at path with all clocks ahead by offset, and returns the option that clients need for that.
+func startFixture(t *testing.T, path string, offset time.Duration) (*devtest.Cluster, func(*s3.Options)) {
+	offsetFile := filepath.Join(t.TempDir(), "offset")
+	require.NoError(t, os.WriteFile(offsetFile, []byte(offset.String()), 0o600))
+	t.Setenv("RANGESTORE_TEST_CLOCK_OFFSET_FILE", offsetFile)
+	cluster := devtest.Start(t, devtest.Options{Directory: extractFixture(t, path)})
+	withOffset := func(options *s3.Options) {
+		options.HTTPSignerV4 = offsetSigner{v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }), offset}
+	}
+	client := cluster.NewS3Client(0, withOffset)
+	waitUntil(t, "the cluster's wall time is current", func() bool {
+		_, err := client.HeadBucket(t.Context(), &s3.HeadBucketInput{Bucket: new(bucket)})
+		return err == nil
+	})
+	return cluster, withOffset
+}
+
 func TestFormatFixture(t *testing.T) {
 	if *updatesFixture {
 		writeFixture(t)
 	}
-	for name, offset := range map[string]time.Duration{"today": 0, "in 20 years": 20 * 365 * 24 * time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			offsetFile := filepath.Join(t.TempDir(), "offset")
-			require.NoError(t, os.WriteFile(offsetFile, []byte(offset.String()), 0o600))
-			t.Setenv("RANGESTORE_TEST_CLOCK_OFFSET_FILE", offsetFile)
-			cluster := devtest.Start(t, devtest.Options{Directory: extractFixture(t, fixturePath)})
-			client := cluster.NewS3Client(0, func(options *s3.Options) {
-				options.HTTPSignerV4 = offsetSigner{v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }), offset}
-			})
-			waitUntil(t, "the cluster's wall time is current", func() bool {
-				_, err := client.HeadBucket(t.Context(), &s3.HeadBucketInput{Bucket: new(bucket)})
-				return err == nil
-			})
-			checkFixture(t, client, decodeJSON[[]versionDescription](t, readFile(t, fixtureVersionsPath)))
+	for name, offset := range map[string]time.Duration{"today": 0, "in 20 years": twentyYears} {
+		t.Run("format 1 "+name, func(t *testing.T) {
+			cluster, withOffset := startFixture(t, fixturePath, offset)
+			checkFixture(t, cluster.NewS3Client(0, withOffset), decodeJSON[[]versionDescription](t, readFile(t, fixtureVersionsPath)))
 			cluster.RunCommand(t, "verify", bucket)
 		})
 	}
+	t.Run("format 3", testFormat3Fixture)
 }
 
 func checkFixture(t *testing.T, client *s3.Client, expected []versionDescription) {

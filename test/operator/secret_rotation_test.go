@@ -36,12 +36,16 @@ type secretRotation struct {
 	oldWrappedKey []byte
 }
 
-func newSecretRotation(t *testing.T, cluster *devtest.Cluster) *secretRotation {
+func getWrappedKey(t *testing.T, cluster *devtest.Cluster) []byte {
 	result, err := cluster.Admin.Metadata.QuerySystem(t.Context(), keys.MakeSystemKey(),
 		&pb.SystemQuery{Operation: &pb.SystemQuery_GetWrappedClusterKey{GetWrappedClusterKey: &pb.Empty{}}})
 	require.NoError(t, err)
+	return result.State.WrappedClusterKey
+}
+
+func newSecretRotation(t *testing.T, cluster *devtest.Cluster) *secretRotation {
 	path := devcluster.GetSecretPath(cluster.Directory)
-	return &secretRotation{t, cluster, path, readFile(t, path), result.State.WrappedClusterKey}
+	return &secretRotation{t, cluster, path, readFile(t, path), getWrappedKey(t, cluster)}
 }
 
 func (r *secretRotation) writeNewFile(secret string) {
