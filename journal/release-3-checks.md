@@ -15,6 +15,32 @@ and `check-of-shared-bytes.md`.
 
 In a profile of the main job on 986ca90, the audit log took 0.7% of the samples, and usage counters and quotas 0.4%.
 
+## Upgrades with the archive, following only the manual
+
+Clusters of 3 + 8 nodes were loaded by each released binary: versions, null versions, delete markers, three kinds of locks, open and completed uploads, copied and
+erasure-coded chunks, a request token, and keys with grants. Each was upgraded, lost every metadata disk, was recovered, rotated its secret under load, and was erased
+and recovered again. After each step every version was read by ID, and each of about 65 locked versions refused its deletion. The run on 0cc0a55 kept the storage
+nodes running; the run on 63d19d3 also killed them all and erased one before each recovery.
+
+| Check | Result |
+|---|---|
+| From 083dc37, all nodes at once | No difference in 2 runs |
+| From 1a5c041, node by node, with a metadata and a storage node rolled back and forward | No difference in 2 runs. 0 of 9,023 requests failed, for clients that follow the readiness probe (`stop-delay` 2 s) and never retry |
+| `recover` | 3.5 to 5 s for 15 ranges |
+| `recover` before `upgrade finalize` | Refused with the cause, also with both flags. The original disks then served everything |
+| Commands and client recipes in the manual of 1a5c041 (AWS CLI, boto3, rclone, restic, s3cmd, s5cmd) | 81 of 81 steps passed. Not run: the package, systemd, TLS and the developers' tools |
+| Black-box reproductions of earlier faults, on 0cc0a55 | 38 of 42 passed, and one skips itself as before. Three search shards for key names, which are encrypted now; they pass when they search for write IDs |
+
+Two faults, both fixed:
+
+- The changelog's steps for the first release omitted `upgrade finalize`. Such a cluster stayed at version 2, without an archive, and `status` did not mention it.
+  Finalizing by itself would take away the rollback to 1a5c041, so `status` now warns with `upgrade_unfinalized`.
+- `-update-fixture` overwrote the fixture of format 1. It now writes one of format 3.
+
+The first test of that fixture would have failed after 30 days, when its rollback trace expires; the case with clocks 20 years ahead showed it. The other cases now set
+the clocks to the fixture's day. Starting the fixture writes a newer archive, so the recovery case extracts the storage disks again. Reads never decrypt the object key
+in a shard header, so the test does that itself. Ciphertext does not compress: one erasure-coded chunk instead of two shrank the fixture from 897 to 665 kB.
+
 ## Still wrong or open
 
 - Until `upgrade finalize`, a step back of the cluster time can give a wrong `304` or let `If-Unmodified-Since` pass. The fix needs a field of version 3.
