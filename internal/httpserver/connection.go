@@ -31,6 +31,8 @@ type connection struct {
 	// hasServed is set by the first request. Until then, and within a later header of several reads, unfinished is set.
 	hasServed  atomic.Bool
 	unfinished *unfinishedHeader
+	// isRefused means that the intake has sent the only response.
+	isRefused bool
 
 	hasInputEnded atomic.Bool
 	probe         probeState
@@ -66,6 +68,10 @@ func (c *connection) serveRequests() {
 			c.server.options.Logger.Error("request handler panicked", "path", c.request.Path, "panic", value, "stack", string(debug.Stack()))
 		}
 	}()
+	if c.isRefused {
+		c.closeGracefully()
+		return
+	}
 	for timeout := c.server.options.Timeouts.Header; c.waitForRequest(timeout) && c.serveRequest(); {
 		timeout = idleTimeout
 	}

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/buffer"
 )
 
 const (
@@ -36,6 +38,7 @@ type intake struct {
 	refusal          []byte
 	maxStartingCount int64
 	peeked           [peekSize]byte
+	peekedRequest    Request
 }
 
 func newIntake(server *Server, listener net.Listener, disconnects *disconnectWatcher) *intake {
@@ -119,8 +122,7 @@ func (i *intake) addSocket(descriptor int, address unix.Sockaddr) {
 
 // peekTarget reads the start of a header without validation, and leaves its bytes in the socket. Missing values are empty.
 func (i *intake) peekTarget(descriptor int) (method, host, path string) {
-	count, _, _ := unix.Recvfrom(descriptor, i.peeked[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
-	requestLine, fields, _ := bytes.Cut(i.peeked[:max(count, 0)], []byte("\n"))
+	requestLine, fields, _ := bytes.Cut(i.peekBytes(descriptor), []byte("\n"))
 	requestLine, _, _ = bytes.Cut(requestLine, []byte("?"))
 	method, path, _ = strings.Cut(string(requestLine), " ")
 	path, _, _ = strings.Cut(path, " ")
@@ -158,34 +160,74 @@ func (i *intake) startSockets() {
 	}
 }
 
-// refuseSocket does not wait for the client. One that uses TLS, or is still sending, may see only a reset.
+// refuseSocket does not wait for the client. One that uses TLS sees only a reset, which saves the handshake.
 func (i *intake) refuseSocket(descriptor int) {
-	defer unix.Close(descriptor)
-	if i.server.options.TLS != nil {
-		return
-	}
-	flags := unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
-	if unreadSize, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ); unreadSize < maxDiscardSize/2 {
+	const sendFlags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
+	switch {
+	case i.server.options.TLS != nil:
+		_ = unix.Close(descriptor)
+	case i.hasWholeRequest(descriptor):
 		// Without unread input, closing sends no reset, and the response shares a segment with the FIN.
 		_, _, _ = unix.Recvfrom(descriptor, discardedBytes[:], unix.MSG_TRUNC|unix.MSG_DONTWAIT)
-		flags |= unix.MSG_MORE
+		_ = unix.Send(descriptor, i.refusal, sendFlags|unix.MSG_MORE)
+		_ = unix.Close(descriptor)
+	default:
+		_ = unix.Send(descriptor, i.refusal, sendFlags)
+		if socket := i.convertDescriptor(descriptor); socket != nil {
+			c := newConnection(i.server, socket)
+			c.isRefused = true
+			i.server.startConnection(c, i.disconnects)
+		}
 	}
-	_ = unix.Send(descriptor, i.refusal, flags)
+}
+
+// endedSource is the inputSource of a peeked header.
+type endedSource struct{}
+
+func (endedSource) Read([]byte) (int, error)            { return 0, io.EOF }
+func (endedSource) readBuffer() (*buffer.Buffer, error) { return nil, io.EOF }
+
+// hasWholeRequest reports whether a header and its body have arrived, and fit in discardedBytes.
+func (i *intake) hasWholeRequest(descriptor int) bool {
+	peeked := i.peekBytes(descriptor)
+	source := input{source: endedSource{}, unread: peeked}
+	if _, err := readHeader(&source, &i.peekedRequest); err != nil {
+		return false
+	}
+	unreadSize, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ)
+	headerSize, bodySize := len(peeked)-len(source.unread), i.peekedRequest.ContentLength
+	return bodySize >= 0 && bodySize <= int64(min(unreadSize, len(discardedBytes))-headerSize)
+}
+
+// peekBytes returns the start of the input, which stays in the socket. The result is valid until the next call.
+func (i *intake) peekBytes(descriptor int) []byte {
+	count, _, _ := unix.Recvfrom(descriptor, i.peeked[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	return i.peeked[:max(count, 0)]
 }
 
 func (i *intake) startSocket(descriptor int) {
-	hasEnded, file := hasInputEnded(descriptor), os.NewFile(uintptr(descriptor), "socket")
-	socket, err := net.FileConn(file)
-	_ = file.Close()
-	switch {
-	case err != nil:
-		i.server.logAcceptError(i.listener, err)
-	case socket.RemoteAddr() == nil:
-		// The client has reset the connection.
-		_ = socket.Close()
+	hasEnded := hasInputEnded(descriptor)
+	switch socket := i.convertDescriptor(descriptor); {
+	case socket == nil:
 	case hasEnded:
 		i.server.probeAcceptedSocket(socket, i.disconnects)
 	default:
 		i.server.startConnection(newConnection(i.server, socket), i.disconnects)
 	}
+}
+
+// convertDescriptor closes descriptor. It returns nil after an error, or if the client has reset the connection.
+func (i *intake) convertDescriptor(descriptor int) net.Conn {
+	file := os.NewFile(uintptr(descriptor), "socket")
+	socket, err := net.FileConn(file)
+	_ = file.Close()
+	if err != nil {
+		i.server.logAcceptError(i.listener, err)
+		return nil
+	}
+	if socket.RemoteAddr() == nil {
+		_ = socket.Close()
+		return nil
+	}
+	return socket
 }

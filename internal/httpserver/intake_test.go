@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,6 +93,26 @@ func TestIntakeLabelsAndRefusesASocketWithoutTheHandler(t *testing.T) {
 		require.Equal(t, io.EOF, err, "the connection ends without a reset")
 	}
 	require.Equal(t, [][3]string{{"PUT", "h", "/bucket/key"}, {"GET", "b.c:1", "/"}, {"PU", "", ""}}, targets)
+}
+
+func TestIntakeRefusalReachesAClientThatIsStillSending(t *testing.T) {
+	i, sendRequest := newTestIntake(t, Options{SlowDownDocument: "slow down"})
+	body := strings.Repeat("x", 32<<20)
+	header := formatPut("/", len(body), "")
+	for _, request := range []struct{ beforeRefusal, afterRefusal string }{
+		{header[:10], header[10:] + body},
+		{header, body},
+		{header + body[:maxDiscardSize], body[maxDiscardSize:]},
+		{formatPut("/", len(body), "Expect: 100-continue\r\n"), body},
+		{"PUT / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n", fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(body), body)},
+	} {
+		client, descriptor := sendRequest(request.beforeRefusal)
+		i.refuseSocket(descriptor)
+		client.sendText(request.afterRefusal)
+		require.Equal(t, "slow down", client.readResponse(http.MethodPut).body)
+		_, err := client.reader.ReadByte()
+		require.Equal(t, io.EOF, err, "the connection ends without a reset")
+	}
 }
 
 func TestBurstOfConnectionsWaitsInTheIntake(t *testing.T) {
