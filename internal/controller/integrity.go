@@ -13,6 +13,9 @@ func (l *checkList) checkIntegrity(report *pb.NodeReport) {
 		l.addFinding(checkReplicasDamaged, count, "%s: %d replicas, files [%s], %d checksum mismatches since its start",
 			report.Name, count, strings.Join(files, ", "), integrity.ChecksumMismatchCount)
 	}
+	if count := integrity.GetExportedReplicaCount(); count > 0 {
+		l.addFinding(checkFencedReplicasKept, uint64(count), "%s: %d replicas", report.Name, count)
+	}
 	for _, rangeID := range integrity.GetDivergedRangeIds() {
 		l.addFinding(checkReplicasDiverged, 1, "%s: range %016x", report.Name, rangeID)
 	}

@@ -371,8 +371,10 @@ type IntegrityStatus struct {
 	// Counts since the node started.
 	RepairCount           uint64 `protobuf:"varint,4,opt,name=repair_count,json=repairCount,proto3" json:"repair_count,omitempty"`
 	ChecksumMismatchCount uint64 `protobuf:"varint,5,opt,name=checksum_mismatch_count,json=checksumMismatchCount,proto3" json:"checksum_mismatch_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The files with fenced replicas that their recovery has not read.
+	ExportedReplicaCount uint32 `protobuf:"varint,6,opt,name=exported_replica_count,json=exportedReplicaCount,proto3" json:"exported_replica_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *IntegrityStatus) Reset() {
@@ -436,6 +438,13 @@ func (x *IntegrityStatus) GetRepairCount() uint64 {
 func (x *IntegrityStatus) GetChecksumMismatchCount() uint64 {
 	if x != nil {
 		return x.ChecksumMismatchCount
+	}
+	return 0
+}
+
+func (x *IntegrityStatus) GetExportedReplicaCount() uint32 {
+	if x != nil {
+		return x.ExportedReplicaCount
 	}
 	return 0
 }
@@ -569,13 +578,14 @@ const file_integrity_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\n" +
 	" \x01(\bR\risUnconfirmed\x12\x1f\n" +
 	"\vis_accepted\x18\v \x01(\bR\n" +
-	"isAccepted\"\xf3\x01\n" +
+	"isAccepted\"\xa9\x02\n" +
 	"\x0fIntegrityStatus\x12#\n" +
 	"\rdamaged_files\x18\x01 \x03(\tR\fdamagedFiles\x122\n" +
 	"\x15damaged_replica_count\x18\x02 \x01(\rR\x13damagedReplicaCount\x12,\n" +
 	"\x12diverged_range_ids\x18\x03 \x03(\x04R\x10divergedRangeIds\x12!\n" +
 	"\frepair_count\x18\x04 \x01(\x04R\vrepairCount\x126\n" +
-	"\x17checksum_mismatch_count\x18\x05 \x01(\x04R\x15checksumMismatchCount\"2\n" +
+	"\x17checksum_mismatch_count\x18\x05 \x01(\x04R\x15checksumMismatchCount\x124\n" +
+	"\x16exported_replica_count\x18\x06 \x01(\rR\x14exportedReplicaCount\"2\n" +
 	"\x15AcceptReplicasRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\"5\n" +
 	"\x16AcceptReplicasResponse\x12\x1b\n" +

@@ -114,6 +114,7 @@ func (m *IntegrityStatus) CloneVT() *IntegrityStatus {
 	r.DamagedReplicaCount = m.DamagedReplicaCount
 	r.RepairCount = m.RepairCount
 	r.ChecksumMismatchCount = m.ChecksumMismatchCount
+	r.ExportedReplicaCount = m.ExportedReplicaCount
 	if rhs := m.DamagedFiles; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -333,6 +334,9 @@ func (this *IntegrityStatus) EqualVT(that *IntegrityStatus) bool {
 		return false
 	}
 	if this.ChecksumMismatchCount != that.ChecksumMismatchCount {
+		return false
+	}
+	if this.ExportedReplicaCount != that.ExportedReplicaCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -692,6 +696,11 @@ func (m *IntegrityStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExportedReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExportedReplicaCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ChecksumMismatchCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChecksumMismatchCount))
 		i--
@@ -961,6 +970,9 @@ func (m *IntegrityStatus) SizeVT() (n int) {
 	}
 	if m.ChecksumMismatchCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChecksumMismatchCount))
+	}
+	if m.ExportedReplicaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExportedReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1916,6 +1928,25 @@ func (m *IntegrityStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChecksumMismatchCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExportedReplicaCount", wireType)
+			}
+			m.ExportedReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExportedReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

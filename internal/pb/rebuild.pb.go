@@ -186,7 +186,10 @@ type FencedReplicaRecord struct {
 	LastIndex uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm  uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The replicated records have moved under a local prefix, because another replica took a part of the span.
-	IsRelocated   bool `protobuf:"varint,5,opt,name=is_relocated,json=isRelocated,proto3" json:"is_relocated,omitempty"`
+	IsRelocated bool   `protobuf:"varint,5,opt,name=is_relocated,json=isRelocated,proto3" json:"is_relocated,omitempty"`
+	FenceEpoch  uint64 `protobuf:"varint,6,opt,name=fence_epoch,json=fenceEpoch,proto3" json:"fence_epoch,omitempty"`
+	// The recovery with fence_epoch had the replica among its possible sources, so it is deleted without an export.
+	IsSurveyed    bool `protobuf:"varint,7,opt,name=is_surveyed,json=isSurveyed,proto3" json:"is_surveyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +255,20 @@ func (x *FencedReplicaRecord) GetLastTerm() uint64 {
 func (x *FencedReplicaRecord) GetIsRelocated() bool {
 	if x != nil {
 		return x.IsRelocated
+	}
+	return false
+}
+
+func (x *FencedReplicaRecord) GetFenceEpoch() uint64 {
+	if x != nil {
+		return x.FenceEpoch
+	}
+	return 0
+}
+
+func (x *FencedReplicaRecord) GetIsSurveyed() bool {
+	if x != nil {
+		return x.IsSurveyed
 	}
 	return false
 }
@@ -996,14 +1013,18 @@ const file_rebuild_proto_rawDesc = "" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\"7\n" +
 	"\vFenceRecord\x12(\n" +
-	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\xdc\x01\n" +
+	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\x9e\x02\n" +
 	"\x13FencedReplicaRecord\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.rangestore.AppliedRecordR\aapplied\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12!\n" +
-	"\fis_relocated\x18\x05 \x01(\bR\visRelocated\"\xc1\x03\n" +
+	"\fis_relocated\x18\x05 \x01(\bR\visRelocated\x12\x1f\n" +
+	"\vfence_epoch\x18\x06 \x01(\x04R\n" +
+	"fenceEpoch\x12\x1f\n" +
+	"\vis_surveyed\x18\a \x01(\bR\n" +
+	"isSurveyed\"\xc1\x03\n" +
 	"\x10SurvivingReplica\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12-\n" +
 	"\ahistory\x18\x02 \x01(\v2\x13.rangestore.HistoryR\ahistory\x12\x1a\n" +

@@ -101,6 +101,8 @@ func (m *FencedReplicaRecord) CloneVT() *FencedReplicaRecord {
 	r.LastIndex = m.LastIndex
 	r.LastTerm = m.LastTerm
 	r.IsRelocated = m.IsRelocated
+	r.FenceEpoch = m.FenceEpoch
+	r.IsSurveyed = m.IsSurveyed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -507,6 +509,12 @@ func (this *FencedReplicaRecord) EqualVT(that *FencedReplicaRecord) bool {
 		return false
 	}
 	if this.IsRelocated != that.IsRelocated {
+		return false
+	}
+	if this.FenceEpoch != that.FenceEpoch {
+		return false
+	}
+	if this.IsSurveyed != that.IsSurveyed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1115,6 +1123,21 @@ func (m *FencedReplicaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSurveyed {
+		i--
+		if m.IsSurveyed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.FenceEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceEpoch))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsRelocated {
 		i--
@@ -1904,6 +1927,12 @@ func (m *FencedReplicaRecord) SizeVT() (n int) {
 	if m.IsRelocated {
 		n += 2
 	}
+	if m.FenceEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceEpoch))
+	}
+	if m.IsSurveyed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2630,6 +2659,45 @@ func (m *FencedReplicaRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRelocated = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceEpoch", wireType)
+			}
+			m.FenceEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSurveyed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSurveyed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

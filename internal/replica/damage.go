@@ -293,6 +293,7 @@ func (s *Store) DescribeIntegrity() *pb.IntegrityStatus {
 	result := &pb.IntegrityStatus{
 		DamagedFiles: names[:min(len(names), maxReportedCount)],
 		RepairCount:  s.monitor.repairCount.Load(), ChecksumMismatchCount: s.monitor.mismatchCount.Load(),
+		ExportedReplicaCount: s.fenced.exportCount.Load(),
 	}
 	for _, entry := range s.registry.listRoutes() {
 		current := entry.replica.getStatus()

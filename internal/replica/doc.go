@@ -214,6 +214,7 @@
 //   - LOCK: Excludes a second process.
 //   - pebble/: All records and logs, and INVENTORY: a CRC-32C and an InventoryRecord.
 //   - corrupt-<time>/: A quarantined store.
+//   - fenced/: One table for each fenced replica that its recovery has not read.
 //   - snapshots/: Tables of snapshots in transit, and ranges that are being rebuilt; emptied at startup.
 //
 // Keys from 0x10 are the ranges' records. The others are local to the store, with big-endian IDs and the messages of

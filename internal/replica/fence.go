@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -20,6 +21,8 @@ type fenceTable struct {
 	fences witness.MarkMap
 	// replicas holds immutable records, by range ID.
 	replicas map[uint64]*pb.FencedReplicaRecord
+	// exportCount is the number of files in exportDirectory at its last listing.
+	exportCount atomic.Uint32
 }
 
 func isFencedBy(descriptor *pb.RangeDescriptor, fence *pb.Mark) bool {

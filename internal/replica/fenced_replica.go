@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,7 +21,7 @@ import (
 
 func (r *replica) makeFencedRecord() *pb.FencedReplicaRecord {
 	fenced := &pb.FencedReplicaRecord{Range: r.record.Range, Applied: r.applied.CloneVT(),
-		LastIndex: r.log.last.index, LastTerm: r.log.last.term}
+		LastIndex: r.log.last.index, LastTerm: r.log.last.term, FenceEpoch: r.removal.GetRange().GetGeneration()}
 	if r.getCondition() == conditionBlocked {
 		fenced.Applied = fenced.Applied.Intact
 	}
@@ -64,6 +65,27 @@ func getFencedBounds(fenced *pb.FencedReplicaRecord) (bounds []pebble.KeyRange, 
 	return []pebble.KeyRange{{Start: prefix, End: keys.GetPrefixEnd(prefix)}}, len(prefix)
 }
 
+// listFencedReplicaBounds returns the keys of the local record, the log and the replicated records of a fenced replica, in order.
+func listFencedReplicaBounds(fenced *pb.FencedReplicaRecord) []pebble.KeyRange {
+	bounds, _ := getFencedBounds(fenced)
+	rangeID := fenced.Range.RangeId
+	recordKey := makeLocalKey(prefixFenced, rangeID)
+	bounds = append(bounds, pebble.KeyRange{Start: recordKey, End: keys.GetPrefixEnd(recordKey)},
+		pebble.KeyRange{Start: makeEntryKey(rangeID, 0), End: makeEntryKey(rangeID, math.MaxUint64)})
+	slices.SortFunc(bounds, func(left, right pebble.KeyRange) int { return bytes.Compare(left.Start, right.Start) })
+	return bounds
+}
+
+// openFencedView returns a fenced replica and a view of it, which the caller closes. Both are nil if it does not exist.
+func (s *Store) openFencedView(rangeID uint64) (*pb.FencedReplicaRecord, *pebble.EventuallyFileOnlySnapshot) {
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	if fenced := s.fenced.findReplica(rangeID); fenced != nil {
+		return fenced, s.db.NewEventuallyFileOnlySnapshot(listFencedReplicaBounds(fenced))
+	}
+	return nil, nil
+}
+
 // ListFencedRanges returns the last descriptors of the fenced replicas. They must not be modified.
 func (s *Store) ListFencedRanges() (descriptors []*pb.RangeDescriptor) {
 	for _, fenced := range s.fenced.listReplicas() {
@@ -78,6 +100,13 @@ func (s *Store) DeleteFencedReplica(rangeID uint64) error {
 		return err
 	}
 	defer s.endUse()
+	fenced, view := s.openFencedView(rangeID)
+	if fenced == nil {
+		return nil
+	}
+	if err := errors.Join(s.exportFencedReplica(fenced, view), view.Close()); err != nil {
+		return err
+	}
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
 	if fenced := s.fenced.findReplica(rangeID); fenced != nil {
@@ -110,6 +139,7 @@ func (s *Store) vacateSpan(created *pb.RangeDescriptor) (replaced []*pb.FencedRe
 	for _, fenced := range s.fenced.listOverlappingReplicas(span) {
 		switch {
 		case isFencedBy(fenced.Range, witness.MakeFence(span, created.Generation)) && bytes.Compare(fenced.Range.EndKey, span.End) <= 0:
+			err = s.exportFencedReplica(fenced, s.db)
 			fenced = fenced.CloneVT()
 			fenced.IsRelocated, fenced.Applied.IsDamaged = true, true
 			replaced = append(replaced, fenced)

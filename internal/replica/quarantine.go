@@ -36,10 +36,16 @@ func (s *Store) ListQuarantines() (paths []string, err error) {
 // ListSurplusQuarantines is ListQuarantines without the newest store, unless space is short.
 func (s *Store) ListSurplusQuarantines() ([]string, error) {
 	paths, err := s.ListQuarantines()
-	if disk := s.DescribeDisk(); 100*(disk.CapacityBytes-disk.AvailableBytes) <= maxQuarantineFillPercent*disk.CapacityBytes {
+	if !s.exceedsFillPercent(maxQuarantineFillPercent, 0) {
 		paths = paths[:max(0, len(paths)-1)]
 	}
 	return paths, err
+}
+
+// exceedsFillPercent reports whether the usage of the file system is above percent once addedSize more bytes are written.
+func (s *Store) exceedsFillPercent(percent, addedSize int64) bool {
+	disk := s.DescribeDisk()
+	return disk.CapacityBytes > 0 && 100*(disk.CapacityBytes-disk.AvailableBytes+addedSize) > percent*disk.CapacityBytes
 }
 
 // DeleteQuarantine deletes a result of ListQuarantines. The caller has established, after that call,

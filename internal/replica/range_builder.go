@@ -236,18 +236,14 @@ func (b *RangeBuilder) narrowToTarget() error {
 // LoadFencedReplica passes the records and the whole log of one of the store's fenced replicas to the builder.
 func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID uint64) error {
 	s := b.store
-	s.installMutex.Lock()
-	fenced := s.fenced.findReplica(rangeID)
+	fenced, view := s.openFencedView(rangeID)
+	if view != nil {
+		defer view.Close()
+	}
 	if storeID != s.storeID || fenced == nil || fenced.Applied.IsDamaged {
-		s.installMutex.Unlock()
 		return fmt.Errorf("%w: %s has no intact fenced replica of range %x in store %x", ErrUnusableSource, s.options.Address, rangeID, storeID)
 	}
 	bounds, prefixSize := getFencedBounds(fenced)
-	logBounds := pebble.KeyRange{Start: makeEntryKey(rangeID, 0), End: makeEntryKey(rangeID, math.MaxUint64)}
-	view := s.db.NewEventuallyFileOnlySnapshot(append([]pebble.KeyRange{logBounds}, bounds...))
-	s.installMutex.Unlock()
-	defer view.Close()
-
 	err := b.BeginBase(getSpan(fenced.Range), fenced.Applied.MachineState)
 	if err == nil {
 		err = scanBounds(view, bounds, func(key, value []byte) error { return b.PutRecord(key[prefixSize:], value) })

@@ -23,6 +23,9 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		s.mutex.Unlock()
 		s.deleteReplacedReplicas(ctx)
+		if err := s.Store.PruneExports(); err != nil {
+			s.Logger.Warn("pruning the exports of fenced replicas failed, and will be retried", "error", err)
+		}
 	}
 }
 

@@ -89,6 +89,12 @@ func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb
 	if err := s.Store.FenceSpans(request.Fences); err != nil {
 		return nil, err
 	}
+	// The fences of one request have one epoch.
+	if len(request.Fences) > 0 {
+		if err := s.Store.MarkReplicasSurveyed(request.Fences[0].Epoch); err != nil {
+			return nil, err
+		}
+	}
 	s.AuditLogger.Info("spans fenced", "span_count", len(request.Fences))
 	return s.surveyStore(ctx, nil)
 }

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// A fenced replica that its recovery has not surveyed may have the last copy of acknowledged writes. Before it is deleted or
+// overwritten, its pb.FencedReplicaRecord, its log and its records are exported as one Pebble table. The store never reads that.
+const (
+	exportDirectory = "fenced"
+	// systemExportPrefix begins the name of an export of the system range, which has the wrapped cluster key.
+	systemExportPrefix = "system-"
+	// maxExportFillPercent is the usage of the file system above which exports are not written, and are deleted.
+	maxExportFillPercent = 85
+)
+
+// MarkReplicasSurveyed records that the recovery with epoch has the replicas that it has fenced among its possible sources.
+func (s *Store) MarkReplicasSurveyed(epoch uint64) error {
+	if err := s.beginUse(); err != nil {
+		return err
+	}
+	defer s.endUse()
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	for _, fenced := range s.fenced.listReplicas() {
+		if fenced.FenceEpoch == epoch {
+			fenced = fenced.CloneVT()
+			fenced.IsSurveyed = true
+			s.fenced.putReplica(fenced)
+			if err := putRecord(batch, makeLocalKey(prefixFenced, fenced.Range.RangeId), fenced); err != nil {
+				return err
+			}
+		}
+	}
+	return s.syncs.commitSynced(batch)
+}
+
+func isSystemReplica(fenced *pb.FencedReplicaRecord) bool {
+	return getSpan(fenced.Range).Start.GetSpace() == keys.SpaceSystem
+}
+
+// exportFencedReplica returns once the export is durable, unless none is needed or space is short.
+func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.Reader) error {
+	e, name := s.engine, fmt.Sprintf("%016x.sst", fenced.Range.RangeId)
+	if isSystemReplica(fenced) {
+		name = systemExportPrefix + name
+	}
+	path := e.getPath(exportDirectory, name)
+	if _, err := e.fs.Stat(path); err == nil || fenced.IsSurveyed || fenced.Applied.IsDamaged {
+		return nil
+	}
+	if s.exceedsFillPercent(maxExportFillPercent, fenced.Applied.Size) {
+		s.logger.Error("the disk lacks space to export a replica that a recovery has not read", "path", path, "size", fenced.Applied.Size)
+		return nil
+	}
+	tables := newTableWriter(e, fmt.Sprintf("%016x", s.newID()), nil)
+	defer tables.removeFiles()
+	if err := tables.openTable(); err != nil {
+		return err
+	}
+	for _, bound := range listFencedReplicaBounds(fenced) {
+		if err := scanRecords(view, bound.Start, bound.End, tables.table.Set); isCorruption(err) {
+			s.logger.Error("the export of a fenced replica is incomplete", "path", path, "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	err := errors.Join(tables.table.Close(), e.fs.MkdirAll(e.getPath(exportDirectory), 0o700), e.syncDirectory(e.directory))
+	if tables.table = nil; err != nil {
+		return err
+	}
+	if err := errors.Join(e.fs.Rename(tables.paths[0], path), e.syncDirectory(e.getPath(exportDirectory))); err != nil {
+		return err
+	}
+	s.logger.Warn("exported a replica that a recovery has not read; it may hold writes that the cluster has lost", "path", path,
+		"start_key", getSpan(fenced.Range).Start, "progress", fenced.Applied.Progress)
+	return nil
+}
+
+// deleteExports deletes the exports that isSelected accepts, and counts the others.
+func (s *Store) deleteExports(cause string, isSelected func(name string) bool) error {
+	e := s.engine
+	names, err := e.fs.List(e.getPath(exportDirectory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var remainingCount uint32
+	for _, name := range names {
+		if !isSelected(name) {
+			remainingCount++
+			continue
+		}
+		path := e.getPath(exportDirectory, name)
+		if err := errors.Join(e.fs.Remove(path), e.syncDirectory(e.getPath(exportDirectory))); err != nil {
+			return err
+		}
+		s.logger.Warn("deleted the export of a fenced replica", "path", path, "cause", cause)
+	}
+	s.fenced.exportCount.Store(remainingCount)
+	return nil
+}
+
+// PruneExports deletes exports of fenced replicas while space is short, and updates their count in DescribeIntegrity.
+func (s *Store) PruneExports() error {
+	return s.deleteExports("the disk lacks space", func(string) bool { return s.exceedsFillPercent(maxExportFillPercent, 0) })
+}
+
+// deleteSystemExports fails while the store has a fenced replica of the system range, whose values cannot be overwritten.
+func (s *Store) deleteSystemExports() error {
+	if slices.ContainsFunc(s.fenced.listReplicas(), isSystemReplica) {
+		return errors.New("a fenced replica of the system range is kept until its replacement has a leader")
+	}
+	return s.deleteExports("it has superseded keys", func(name string) bool { return strings.HasPrefix(name, systemExportPrefix) })
+}

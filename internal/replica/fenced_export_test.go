@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+// readExportOfRange1 returns the values by key.
+func readExportOfRange1(t *testing.T, s *Store) map[string]string {
+	file, err := s.engine.fs.Open(s.engine.getPath(exportDirectory, "0000000000000001.sst"))
+	require.NoError(t, err)
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	require.NoError(t, err)
+	options := s.engine.options.Clone()
+	options.EnsureDefaults()
+	reader, err := sstable.NewMemReader(content, options.MakeReaderOptions())
+	require.NoError(t, err)
+	defer reader.Close()
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	require.NoError(t, err)
+	records := map[string]string{}
+	for entry := iterator.First(); entry != nil; entry = iterator.Next() {
+		records[string(entry.K.UserKey)] = string(entry.InPlaceValue())
+	}
+	require.NoError(t, iterator.Close())
+	return records
+}
+
+func countExports(t *testing.T, s *Store) int {
+	require.NoError(t, s.PruneExports())
+	return int(s.DescribeIntegrity().ExportedReplicaCount)
+}
+
+func TestUnsurveyedReplicaIsExportedBeforeItIsOverwrittenOrDeleted(t *testing.T) {
+	c := startFilledCluster(t, 3)
+	source, overwritten, deleted := c.nodes[0].getStore(), c.nodes[1].getStore(), c.nodes[2].getStore()
+	expected := readRecords(t, source, objectSpan)
+	fenceStores(t, objectSpan, firstEpoch, c.getStores()...)
+	require.NoError(t, source.MarkReplicasSurveyed(firstEpoch))
+	// A later recovery prefers the range of firstEpoch to this replica.
+	require.NoError(t, deleted.MarkReplicasSurveyed(witness.GetNextRebuildEpoch(firstEpoch)))
+	require.NoError(t, rebuildFromRange1(t, source, makeRebuiltRecord(10, objectSpan, firstEpoch, source, overwritten)))
+	require.NoError(t, deleted.DeleteFencedReplica(1))
+
+	require.Zero(t, countExports(t, source))
+	for _, node := range c.nodes[1:] {
+		node.restartAfterCrash()
+		require.Empty(t, node.getStore().ListFencedRanges())
+		require.Equal(t, 1, countExports(t, node.getStore()))
+		exported := readExportOfRange1(t, node.getStore())
+		require.Subset(t, exported, expected)
+		require.Contains(t, exported, string(makeLocalKey(prefixFenced, 1)))
+	}
+}
+
+type nearlyFullFS struct{ vfs.FS }
+
+func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 10 << 30, UsedBytes: 90 << 30, TotalBytes: 100 << 30}, nil
+}
+
+func TestExportIsDeletedOnlyAboveTheFillLimit(t *testing.T) {
+	node := startFilledCluster(t, 1).nodes[0]
+	fenceStores(t, objectSpan, firstEpoch, node.getStore())
+	require.NoError(t, node.getStore().DeleteFencedReplica(1))
+	countExportsOn := func(fileSystem vfs.FS) int {
+		node.stopStore()
+		node.fs = fileSystem
+		node.startStore()
+		return countExports(t, node.getStore())
+	}
+	require.Equal(t, 1, countExportsOn(filledFS{node.fs}))
+	require.Zero(t, countExportsOn(nearlyFullFS{node.fs}))
+}
+
+func TestPurgeWaitsForAFencedSystemReplicaAndDeletesOnlyItsExport(t *testing.T) {
+	s, span := startFilledCluster(t, 1).nodes[0].getStore(), keys.SpaceSystem.GetSpan()
+	fenceStores(t, objectSpan, firstEpoch, s)
+	require.NoError(t, s.DeleteFencedReplica(1))
+	s.fenced.putReplica(&pb.FencedReplicaRecord{Range: makeRebuiltRecord(2, span, 1, s).Range, Applied: newInitialAppliedRecord(nil, 0)})
+	require.ErrorContains(t, s.PurgeSystemValues(t.Context(), nil), "a fenced replica of the system range")
+	require.NoError(t, s.DeleteFencedReplica(2))
+	require.Equal(t, 2, countExports(t, s))
+	require.NoError(t, s.PurgeSystemValues(t.Context(), nil))
+	require.Equal(t, 1, countExports(t, s))
+	require.NotEmpty(t, readExportOfRange1(t, s))
+}
