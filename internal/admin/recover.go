@@ -31,6 +31,8 @@ const (
 	archiveTimeout = 15 * time.Second
 	// maxFailedRoundCount bounds the consecutive rounds that rebuild nothing.
 	maxFailedRoundCount = 5
+	// minWritableNodeCount is the lowest number of storage nodes with which a cluster stores an object.
+	minWritableNodeCount = 2
 )
 
 // RecoverOptions are the arguments of RecoverRanges.
@@ -189,7 +191,11 @@ func (r *recovery) surveyKnownNodes(ctx context.Context) (err error) {
 }
 
 // isTierReplaced reports whether every metadata node that answers or is in --join is empty, and at an unregistered address.
+// The former tier must also be unable to store objects with the absent storage nodes, behind a partition.
 func (r *recovery) isTierReplaced() bool {
+	if len(r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, false)) >= minWritableNodeCount {
+		return false
+	}
 	isRegistered := map[string]bool{}
 	for _, node := range r.nodes {
 		for _, address := range node.RegisteredMetadataAddresses {
