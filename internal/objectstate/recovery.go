@@ -71,6 +71,13 @@ func (t *transaction) checkDeletionHold(v *version) error {
 		"deleting versions is suspended after a metadata recovery, until an operator runs `rangestore range resume-deletions`")
 }
 
+// IsVersionDeletion reports whether an encoded command can delete a version in a bucket whose versioning is enabled.
+func IsVersionDeletion(encoded []byte) bool {
+	command := &pb.Command{}
+	return CommandSchema.DecodeCommand(encoded, command) == nil &&
+		(command.GetApplyLifecycle() != nil || !selectsCurrent(command.GetDeleteObject().GetVersion()))
+}
+
 func (r *reader) mayHaveLostCompletion(uploadID []byte) bool {
 	return r.state.Recovery != nil && len(uploadID) == object.IDSize && binary.BigEndian.Uint64(uploadID) <= r.state.Recovery.LastSequence
 }

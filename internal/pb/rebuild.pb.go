@@ -707,9 +707,12 @@ type RangePlan struct {
 	// How many later log entries the storage nodes have witnessed. They are lost.
 	LostEntryCount uint64 `protobuf:"varint,7,opt,name=lost_entry_count,json=lostEntryCount,proto3" json:"lost_entry_count,omitempty"`
 	// Why the source is not the newest state that was archived or has survived. Only an operator may accept these.
-	Defects       []string `protobuf:"bytes,8,rep,name=defects,proto3" json:"defects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Defects []string `protobuf:"bytes,8,rep,name=defects,proto3" json:"defects,omitempty"`
+	// If not 0, a later leader may have overwritten the steps of the source replica from this progress on. The rebuild ends before
+	// the first of them that deletes a version, because that leader may have locked the version instead.
+	FirstUncertainProgress uint64 `protobuf:"varint,9,opt,name=first_uncertain_progress,json=firstUncertainProgress,proto3" json:"first_uncertain_progress,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RangePlan) Reset() {
@@ -796,6 +799,13 @@ func (x *RangePlan) GetDefects() []string {
 		return x.Defects
 	}
 	return nil
+}
+
+func (x *RangePlan) GetFirstUncertainProgress() uint64 {
+	if x != nil {
+		return x.FirstUncertainProgress
+	}
+	return 0
 }
 
 type PlanResponse struct {
@@ -1060,7 +1070,7 @@ const file_rebuild_proto_rawDesc = "" +
 	"\x11storage_addresses\x18\x01 \x03(\tR\x10storageAddresses\x12&\n" +
 	"\x05spans\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05spans\x12/\n" +
 	"\x06stores\x18\x03 \x03(\v2\x17.rangestore.StoreSurveyR\x06stores\x12@\n" +
-	"\x0efailed_sources\x18\x04 \x03(\v2\x19.rangestore.RebuildSourceR\rfailedSources\"\x8e\x02\n" +
+	"\x0efailed_sources\x18\x04 \x03(\v2\x19.rangestore.RebuildSourceR\rfailedSources\"\xc8\x02\n" +
 	"\tRangePlan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x121\n" +
@@ -1069,7 +1079,8 @@ const file_rebuild_proto_rawDesc = "" +
 	"\bprogress\x18\x05 \x01(\x04R\bprogress\x12$\n" +
 	"\x0earchived_at_us\x18\x06 \x01(\x03R\farchivedAtUs\x12(\n" +
 	"\x10lost_entry_count\x18\a \x01(\x04R\x0elostEntryCount\x12\x18\n" +
-	"\adefects\x18\b \x03(\tR\adefects\"h\n" +
+	"\adefects\x18\b \x03(\tR\adefects\x128\n" +
+	"\x18first_uncertain_progress\x18\t \x01(\x04R\x16firstUncertainProgress\"h\n" +
 	"\fPlanResponse\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.rangestore.RangePlanR\x06ranges\x12)\n" +
 	"\x10listing_failures\x18\x02 \x03(\tR\x0flistingFailures\"\xd0\x01\n" +

@@ -280,6 +280,7 @@ func (m *RangePlan) CloneVT() *RangePlan {
 	r.Progress = m.Progress
 	r.ArchivedAtUs = m.ArchivedAtUs
 	r.LostEntryCount = m.LostEntryCount
+	r.FirstUncertainProgress = m.FirstUncertainProgress
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -816,6 +817,9 @@ func (this *RangePlan) EqualVT(that *RangePlan) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FirstUncertainProgress != that.FirstUncertainProgress {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1607,6 +1611,11 @@ func (m *RangePlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstUncertainProgress != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUncertainProgress))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Defects) > 0 {
 		for iNdEx := len(m.Defects) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Defects[iNdEx])
@@ -2134,6 +2143,9 @@ func (m *RangePlan) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstUncertainProgress != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUncertainProgress))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3938,6 +3950,25 @@ func (m *RangePlan) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Defects = append(m.Defects, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUncertainProgress", wireType)
+			}
+			m.FirstUncertainProgress = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUncertainProgress |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -233,8 +233,9 @@ func (b *RangeBuilder) narrowToTarget() error {
 	return b.commitBatch()
 }
 
-// LoadFencedReplica passes the records and the whole log of one of the store's fenced replicas to the builder.
-func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID uint64) error {
+// LoadFencedReplica passes the records and the log of one of the store's fenced replicas to the builder. The log ends before the
+// first step with a command for which isExcluded holds, so that every applied command has its original outcome.
+func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID uint64, isExcluded func(progress uint64, command []byte) bool) error {
 	s := b.store
 	fenced, view := s.openFencedView(rangeID)
 	if view != nil {
@@ -249,13 +250,20 @@ func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID uint64) error {
 		err = scanBounds(view, bounds, func(key, value []byte) error { return b.PutRecord(key[prefixSize:], value) })
 	}
 	if err == nil {
+		progress, hasEnded := fenced.Applied.Progress, false
 		err = visitUnappliedSegments(view, fenced, func(segment *pb.ArchiveSegment) error {
-			if !b.span.Contains(fenced.Range.StartKey) {
-				return nil // The rebuilt range is on the right side of an earlier split.
+			// The log of the right side of a split ends there too.
+			if hasEnded || !b.span.Contains(fenced.Range.StartKey) {
+				return nil
 			}
 			steps := [][]byte{segment.EraCommands}
 			for input := (packed.Decoder{Data: segment.Steps}); len(input.Data) > 0; {
-				steps = append(steps, input.ReadField())
+				step := input.ReadField()
+				progress++
+				if hasEnded = containsCommand(step, func(command []byte) bool { return isExcluded(progress, command) }); hasEnded {
+					return b.ApplySteps(steps, nil)
+				}
+				steps = append(steps, step)
 			}
 			return b.ApplySteps(steps, segment.SplitKey)
 		})
@@ -264,6 +272,15 @@ func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID uint64) error {
 		return fmt.Errorf("%w: %w", ErrUnusableSource, err)
 	}
 	return err
+}
+
+func containsCommand(step []byte, isSelected func(command []byte) bool) bool {
+	for input := (packed.Decoder{Data: step}); len(input.Data) > 0 && !input.IsMalformed; {
+		if _, command := input.ReadField(), input.ReadField(); isSelected(command) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *RangeBuilder) measureRecords() (*pb.RebuildResponse, error) {

@@ -50,8 +50,12 @@ func makeRebuiltRecord(rangeID uint64, span keys.Span, epoch uint64, targets ...
 	return record
 }
 
+func isExcludedCommand(_ uint64, command []byte) bool { return string(command) == "excluded" }
+
 func rebuildFromRange1(t *testing.T, source *Store, record *pb.RangeRecord) error {
-	_, err := source.RebuildRange(t.Context(), record, 100, func(b *RangeBuilder) error { return b.LoadFencedReplica(source.storeID, 1) })
+	_, err := source.RebuildRange(t.Context(), record, 100, func(b *RangeBuilder) error {
+		return b.LoadFencedReplica(source.storeID, 1, isExcludedCommand)
+	})
 	return err
 }
 
@@ -97,7 +101,7 @@ func TestRebuildAppliesUncommittedCommandsAndSplit(t *testing.T) {
 		request := newRaftMessage(raftpb.MsgApp, 2, 1, term)
 		request.Index, request.LogTerm = new(last.index), new(last.term)
 		for index, data := range [][]byte{encodeEntry(7, "new"), append([]byte{entryKindSize}, split...),
-			encodeEntry(8, "outside"), encodeEntry(1, "new")} {
+			encodeEntry(8, "outside"), encodeEntry(1, "new"), encodeEntry(2, "excluded"), encodeEntry(3, "after the excluded step")} {
 			request.Entries = append(request.Entries, newEntry(term, last.index+uint64(index)+1, raftpb.EntryNormal, data))
 		}
 		r.stepRaft(request)
@@ -113,7 +117,7 @@ func TestRebuildAppliesUncommittedCommandsAndSplit(t *testing.T) {
 	require.Equal(t, firstEpoch, survey.HighestEpoch)
 	require.Len(t, survey.Replicas, 1)
 	described := survey.Replicas[0]
-	require.Equal(t, described.Progress+4, described.LastProgress)
+	require.Equal(t, described.Progress+6, described.LastProgress)
 	require.Equal(t, []*pb.UnappliedSplit{{Key: makeTestKey(5), Progress: described.Progress + 2}}, described.Splits)
 
 	require.ErrorIs(t, rebuildFromRange1(t, survivor, makeRebuiltRecord(10, objectSpan, firstEpoch, c.getStores()...)), ErrUnusableSource)
@@ -259,7 +263,7 @@ func TestDamagedSurvivorIsNoSourceButTakesTheRebuiltRange(t *testing.T) {
 			require.ErrorIs(t, rebuildFromRange1(t, damaged, record), ErrUnusableSource)
 		}
 		_, err := intact.RebuildRange(t.Context(), record, 100, func(b *RangeBuilder) error {
-			return b.LoadFencedReplica(intact.storeID, fenced.RangeId)
+			return b.LoadFencedReplica(intact.storeID, fenced.RangeId, isExcludedCommand)
 		})
 		require.NoError(t, err)
 	}

@@ -72,6 +72,9 @@ func describePlan(plan *pb.RangePlan) string {
 	if plan.LostEntryCount > 0 {
 		text += fmt.Sprintf(" lost=%d", plan.LostEntryCount)
 	}
+	if plan.FirstUncertainProgress > 0 {
+		text += fmt.Sprintf(" uncertain=%d", plan.FirstUncertainProgress)
+	}
 	if len(plan.Defects) > 0 {
 		text += fmt.Sprintf(" defects=%d", len(plan.Defects))
 	}
@@ -98,6 +101,12 @@ func TestPlanRanges(t *testing.T) {
 			in.addSurvivor("x", "az", 10, 23, 4)
 			in.addMark("az", 20, 5)
 		}, []string{"az archive 20"}},
+		"uncommitted steps are uncertain if a later leader has made progress": {func(in *planInput) {
+			in.addState("az", 20)
+			in.addSurvivor("x", "az", 20, 25, 4)
+			in.addSurvivor("y", "az", 22, 22, 4)
+			in.addMark("az", 23, 5)
+		}, []string{"az x 25 uncertain=23"}},
 		"a mark behind the archive proves no term": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addSurvivor("x", "az", 10, 23, 4)

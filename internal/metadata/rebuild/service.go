@@ -19,6 +19,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/archive"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -156,7 +157,9 @@ func (s *Service) rebuildRange(ctx context.Context, request *pb.RebuildRequest) 
 		if source == nil {
 			return builder.BeginBase(witness.GetSpan(request.Plan), nil)
 		} else if source.Position == nil {
-			return builder.LoadFencedReplica(source.StoreId, source.RangeId)
+			return builder.LoadFencedReplica(source.StoreId, source.RangeId, func(progress uint64, command []byte) bool {
+				return isUncertainDeletion(request.Plan, progress, command)
+			})
 		} else if cover, err = s.getCover(ctx, request, cover); err != nil {
 			return err
 		}
@@ -178,6 +181,11 @@ func (s *Service) rebuildRange(ctx context.Context, request *pb.RebuildRequest) 
 			return response, nil
 		}
 	}
+}
+
+func isUncertainDeletion(plan *pb.RangePlan, progress uint64, command []byte) bool {
+	return plan.FirstUncertainProgress != 0 && progress >= plan.FirstUncertainProgress &&
+		keys.RangeKey(plan.StartKey).GetSpace() == keys.SpaceObject && objectstate.IsVersionDeletion(command)
 }
 
 // getCover returns the cover for the epoch of request, and reads a new one if that is outdated.
