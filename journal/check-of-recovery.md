@@ -28,7 +28,7 @@ Making the old leader ask the witnesses after a pause was rejected: a paused vir
 - The disk of the only survivor fills at the fence: the node exits, `recover` refuses, and a second run after freeing space has the unarchived write.
   A disk that fills later in a build was only read: the error is not classified as damage, and a restart removes the temporary files before it checks the space.
 
-## Left
+## Left by the first pass
 
 - A skipped tier that runs behind a partition, with its controller and 2 storage nodes, serves until the partition ends. Stopping it would make all service depend on a majority
   of the storage nodes. The guarantees state the assumption.
@@ -37,3 +37,37 @@ Making the old leader ask the witnesses after a pause was rejected: a paused vir
 - A skipped disk that returns loses its replicas. No tool could merge them into a range that has served since, and its span is needed for new replicas.
 - After a fork, each object range keeps its longer history, which may be the earlier one. That requires `--accept-loss`.
 - Above 31 storage nodes, a fence can miss 16 absent witnesses. That matters only to a skipped tier that runs and reaches no other witness. Not tested.
+
+## Second pass
+
+It reread the fixes above, and took the open items. It found no new history in which `recover` loses a write of a range that has a quorum.
+
+| History | Result | Fix |
+|---|---|---|
+| A leader logs a deletion alone and stops. Its successor sets a legal hold, refuses the retry, and is erased 150 ms later | The held version was deleted, in 3 of 3 runs on a cluster | If a mark shows progress in a later term, the survivor's log ends before its first uncommitted version deletion |
+| A skipped or replaced disk returns | Its replicas were deleted or overwritten, although no recovery had read them | Each is first exported as one table, and `status` reports it |
+| A new tier, while the former one and 2 storage nodes are absent | No flag was needed, although that side of a partition can store objects | `--skip-absent-nodes` is required |
+| The secret is rotated while a store has a fenced system replica (found by reading) | The purge succeeded with the old wrapped key in place | The purge waits for that replica's deletion, and deletes its export |
+
+Rejected:
+
+- Replaying uncommitted entries under the hold on deletions. A refused deletion changes the outcome of a later conditional write, and with it the sequences of acknowledged
+  versions. A prefix of the log changes no outcome.
+- Ending the log there without a later term. After every ordinary loss of a majority, that would drop acknowledged writes behind a deletion.
+- A Pebble checkpoint of the returning store. It creates a MANIFEST and WALs through the file system that feeds the inventory, which would track them as the live ones.
+  A resumed node also learns its fences one by one, and each checkpoint copies all WALs.
+
+Tried without a finding, once each:
+
+- 36 storage nodes, one of them down: recovery onto a new tier, and then the return of the former tier and that node.
+- After a partial recovery, 3 rounds of splits, a decommissioning, a late or erased witness, and SIGKILL of all nodes. `recover` found nothing to rebuild each time, and a final
+  loss of all metadata disks kept every object.
+- ENOSPC at each of the 55 writes of staged tables in two rebuilds from the only replica. The source survived all. A failed flush of the builder, which halts the node, was not tried.
+
+Left:
+
+- A former tier behind a complete partition still serves. Without a flag it has at most one storage node, so it stores no bytes, but it answers reads and acknowledges changes of
+  metadata alone. Only a lease from the storage majority would end that. No test cuts real links during a recovery.
+- The refused deletion still takes effect if no witness that answers has a mark of the successor, which normally takes 50 ms.
+- No command merges an export. Exports are not written, or are deleted, above 85% of the disk.
+- A fence can still miss 16 absent witnesses of 31.

@@ -26,3 +26,11 @@ func TestDamageFailsAHealthCheckAndKeepsQuarantines(t *testing.T) {
 		require.Equal(t, expected, HasAllRanges(&pb.ClusterStatus{Checks: []*pb.HealthCheck{{Code: code}}}), code)
 	}
 }
+
+func TestExportedReplicasAreReportedButPutNoRangeInDoubt(t *testing.T) {
+	var checks checkList
+	checks.checkIntegrity(&pb.NodeReport{Integrity: &pb.IntegrityStatus{ExportedReplicaCount: 2}})
+	require.Contains(t, checks.byCode, checkFencedReplicasKept)
+	require.False(t, checks.isDegraded)
+	require.True(t, HasAllRanges(&pb.ClusterStatus{Checks: checks.getResults()}))
+}
