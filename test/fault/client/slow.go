@@ -46,7 +46,7 @@ func newSlowTransport(expectContinueTimeout time.Duration) *slowTransport {
 }
 
 func (t *slowTransport) dialEndpoint(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{Timeout: 3 * time.Second}).DialContext(ctx, network, address)
+	connection, err := dialWithKernelTimeout(ctx, network, address)
 	if err == nil && t.slowness.Load() != nil {
 		_ = connection.(*net.TCPConn).SetReadBuffer(slowReceiveBufferSize) // fails only on a closed socket
 	}
