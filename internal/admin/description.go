@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/metadata"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
@@ -20,13 +21,20 @@ var (
 	claimRecovery = rpc.NewMethod[pb.CopyClaim, pb.CopyClaimResult](162, rpc.LaneCommand)
 )
 
+// AnnounceStartup makes RecoverRanges wait for the node's call of RegisterDescription.
+func AnnounceStartup(server *rpc.Server, address string) {
+	describeNode.Handle(server, func(context.Context, *pb.Empty) (*pb.NodeDescription, error) {
+		return nil, object.NewError(object.SlowDown, "node %s is still starting", address)
+	})
+}
+
 // RegisterDescription makes a node of either tier describe itself to RecoverRanges, and grant its lease to one run at a time.
 func RegisterDescription(server *rpc.Server, describe func() *pb.NodeDescription) {
-	describeNode.Handle(server, func(context.Context, *pb.Empty) (*pb.NodeDescription, error) { return describe(), nil })
 	var claims metadata.ClaimTable
 	claimRecovery.Handle(server, func(_ context.Context, claim *pb.CopyClaim) (*pb.CopyClaimResult, error) {
 		return claims.UpdateClaim(nil, claim), nil
 	})
+	describeNode.Handle(server, func(context.Context, *pb.Empty) (*pb.NodeDescription, error) { return describe(), nil })
 }
 
 // HeartbeatTable holds the storage nodes whose heartbeats have found no controller on this metadata node. An erased node knows

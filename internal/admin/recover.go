@@ -49,6 +49,7 @@ type RecoverOptions struct {
 type recovery struct {
 	*Client
 	RecoverOptions
+	startedAt time.Time
 	// nodes, tier and spans are the result of the last survey.
 	nodes nodeSet
 	tier  tierSurvey
@@ -70,7 +71,7 @@ type refusalError struct{ error }
 // RecoverRanges rebuilds every range that has lost its quorum or refuses for good, and returns nil once the cluster serves. It keeps
 // no state outside the nodes, so a later call continues an interrupted one. The result is valid after an error too.
 func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Recovery, error) {
-	r := &recovery{Client: c, RecoverOptions: options, wasEmpty: map[string]bool{}}
+	r := &recovery{Client: c, RecoverOptions: options, startedAt: time.Now(), wasEmpty: map[string]bool{}}
 	err := r.surveyCluster(ctx)
 	if err == nil {
 		answering := slices.DeleteFunc(slices.Clone(r.nodes), foundNode.isAbsent)

@@ -11,11 +11,16 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// discoveryTimeout bounds the wait for the first heartbeat of a storage node.
-const discoveryTimeout = 10 * time.Second
+const (
+	// discoveryTimeout bounds the wait for the first heartbeat of a storage node.
+	discoveryTimeout = 10 * time.Second
+	// startupTimeout, counted from the call of RecoverRanges, bounds the wait for nodes that are opening their disks.
+	startupTimeout = time.Minute
+)
 
 var errNoMetadataNode = errors.New("no metadata node of this release answers. Check --join and --secret-file, and start " +
 	"the metadata nodes, with empty directories if their disks are lost")
@@ -90,11 +95,14 @@ func (c *Client) findNodes(ctx context.Context, seedAddresses []string) nodeSet 
 	return slices.SortedFunc(maps.Values(found), func(left, right foundNode) int { return cmp.Compare(left.Address, right.Address) })
 }
 
-// discoverCluster returns once a metadata node answers, and fails if the nodes belong to different clusters.
-func (c *Client) discoverCluster(ctx context.Context, seedAddresses []string) (nodeSet, error) {
+// discoverCluster returns once a metadata node answers and no node is starting. It fails if the nodes belong to different clusters.
+func (r *recovery) discoverCluster(ctx context.Context, seedAddresses []string) (nodeSet, error) {
 	for deadline := time.Now().Add(connectTimeout); ; {
-		nodes := c.findNodes(ctx, seedAddresses)
-		if len(nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, true)) > 0 {
+		nodes := r.findNodes(ctx, seedAddresses)
+		if index := slices.IndexFunc(nodes, foundNode.isStarting); index >= 0 && time.Since(r.startedAt) < startupTimeout {
+			r.reportProgress("Waiting for the startup of %s.", nodes[index:index+1])
+			deadline = time.Now().Add(connectTimeout)
+		} else if len(nodes.selectNodes(pb.NodeRole_NODE_ROLE_METADATA, true)) > 0 {
 			return nodes, nodes.checkClusterIDs()
 		}
 		if time.Now().After(deadline) || clock.WaitForDuration(ctx, reconnectInterval) != nil {
@@ -108,6 +116,8 @@ func (c *Client) discoverCluster(ctx context.Context, seedAddresses []string) (n
 }
 
 func (n foundNode) isAbsent() bool { return n.err != nil }
+
+func (n foundNode) isStarting() bool { return errors.Is(n.err, object.SlowDown) }
 
 func (s nodeSet) hasStorageMajority() bool {
 	return len(s.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true)) > len(s.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, false))
