@@ -34,9 +34,31 @@ Ten recoveries of the system range, the volume range, other ranges or all, under
 
 A leader was paused, its successor killed just after a write, and the leader resumed 15 s later. `recover` printed a correct time in 4 of 4 runs. The race remains possible, and the manual states the assumption.
 
+## Second pass
+
+| Fault | Kind | Evidence | Fix |
+|---|---|---|---|
+| A bucket whose object lock was lost accepted the suspension of versioning. A PUT then replaced the locked null version, despite the hold. | Early release | 4 of 4 recoveries; refused in both later ones that lost the lock | The hold exempts only buckets that never had versioning. |
+| All nodes restarted 10 years ahead, and `clock confirm` corrected that. The next two recoveries printed 2037 as the start of the loss. | Wrong answer | 2 of 2; 0 of 2 after the fix | Times of one history are ordered by uptime, and the time of a superseded state is ignored. |
+| An archive volume that lost all its disks kept the cluster critical, although the ranges had new bases. `recover` did not end within 90 s. | Outage | 4 of 9 nodes erased; healthy within 10 s after the fix, also with 4 of 12 dead and decommissioned | The planner makes it a tombstone, and adopts a member that returns. |
+
+- **Suspended buckets** now refuse overwrites during the hold. A flag for suspensions after the recovery would spare the older ones, but misses one that precedes the reconciliation.
+- **Times.** The first fix capped every wall time by that of the blob with the highest uptime. A rolled-back system range lowers the uptime, so that could prefer an abandoned history. Uptimes are compared only within one.
+- **Volumes.** Retiring every archive volume with too few members would also retire those whose adoption is half done.
+
+| Check | Result |
+|---|---|
+| 10.5 minutes of overwrites and deletions of 1,500 keys, 48,000 requests | 3 volumes throughout. From minute 2 the archive held 3.3 to 6.2 MB with redundancy, with a slight upward trend. |
+| 6 idle minutes afterwards | 2.95 to 2.98 MB from the second minute on |
+| Storage tier down for 160 s, under 77,000 tag writes of 4 KiB | No request failed. The log was released at 128 MiB. Metadata disks stayed under 553 MiB and processes under 591 MiB. The lag was under 3 s 1.3 s after the return, and a recovery had all 600 tag sets. |
+| Tokens, consumed ETags, quotas, usage and 10-minute locks across 8 recoveries, with clocks correct, 10 years ahead, and an hour behind or ahead | Archived outcomes were repeated, and no lock ended early. A lost write executes again. |
+| Median wait for the archive, two runs of 20 | Reusing a name: 131 and 140 ms, against 21 and 27 for a new one. Enabling object lock: 126 and 134 ms. The request already triggers a tail, so nothing was changed. |
+| 256 MiB disks at 95%, then tags and empty objects | The archive filled them, and deleting the large objects freed nothing for 75 s. With a new disk on two nodes, the space was free after 4 s. |
+
 ## Left
 
 - The collector's memory still grows with the blob count, and its pause, about 2 minutes at 410,000 blobs, delays the audits.
-- If fewer than two storage nodes are under 99.9% full, no deletion frees space until disks are added.
+- If fewer than two storage nodes are under 99.9% full, no deletion frees space until disks are added. Metadata that grows by about 2 to 5% of the disks gets there.
 - With more failed nodes or disks than parity shards, however large the cluster, listings are incomplete, and `recover` often needs `--accept-loss`.
 - While a volume is unreadable, `recover` rebuilds the ranges, but does not consider the cluster to be serving.
+- The hold on the Raft log is bounded for each range, not for the store. After an outage the held steps are archived even if a new base supersedes them: 246 MB for 600 objects.
