@@ -44,7 +44,7 @@ It reread the fixes above, and took the open items. It found no new history in w
 
 | History | Result | Fix |
 |---|---|---|
-| A leader logs a deletion alone and stops. Its successor sets a legal hold, refuses the retry, and is erased 150 ms later | The held version was deleted, in 3 of 3 runs on a cluster | If a mark shows progress in a later term, the survivor's log ends before its first uncommitted version deletion |
+| A leader logs a deletion alone and stops. Its successor sets a legal hold, refuses the retry, and is erased 150 ms later | The held version was deleted, in 3 of 3 runs on a cluster | The survivor's log ends before its first version deletion that no replica, archive or mark proves committed |
 | A skipped or replaced disk returns | Its replicas were deleted or overwritten, although no recovery had read them | Each is first exported as one table, and `status` reports it |
 | A new tier, while the former one and 2 storage nodes are absent | No flag was needed, although that side of a partition can store objects | `--skip-absent-nodes` is required |
 | The secret is rotated while a store has a fenced system replica (found by reading) | The purge succeeded with the old wrapped key in place | The purge waits for that replica's deletion, and deletes its export |
@@ -53,7 +53,9 @@ Rejected:
 
 - Replaying uncommitted entries under the hold on deletions. A refused deletion changes the outcome of a later conditional write, and with it the sequences of acknowledged
   versions. A prefix of the log changes no outcome.
-- Ending the log there without a later term. After every ordinary loss of a majority, that would drop acknowledged writes behind a deletion.
+- Ending the log there only if a mark has a later term. That was built first, and `TestRecoveryOfSomeRanges` failed with seed 162646852: a surviving leader logged a deletion
+  148 ms after the failure, and its client got 204 during the hold. The checker reported that as the loss of the version's write, 11 s earlier. The price of the wider rule: if a
+  follower survives, acknowledged steps from such a deletion on are lost if neither it nor a witness had learned of their commitment. They are within the reported interval.
 - A Pebble checkpoint of the returning store. It creates a MANIFEST and WALs through the file system that feeds the inventory, which would track them as the live ones.
   A resumed node also learns its fences one by one, and each checkpoint copies all WALs.
 
@@ -68,6 +70,5 @@ Left:
 
 - A former tier behind a complete partition still serves. Without a flag it has at most one storage node, so it stores no bytes, but it answers reads and acknowledges changes of
   metadata alone. Only a lease from the storage majority would end that. No test cuts real links during a recovery.
-- The refused deletion still takes effect if no witness that answers has a mark of the successor, which normally takes 50 ms.
 - No command merges an export. Exports are not written, or are deleted, above 85% of the disk.
 - A fence can still miss 16 absent witnesses of 31.

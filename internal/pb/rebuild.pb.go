@@ -708,8 +708,8 @@ type RangePlan struct {
 	LostEntryCount uint64 `protobuf:"varint,7,opt,name=lost_entry_count,json=lostEntryCount,proto3" json:"lost_entry_count,omitempty"`
 	// Why the source is not the newest state that was archived or has survived. Only an operator may accept these.
 	Defects []string `protobuf:"bytes,8,rep,name=defects,proto3" json:"defects,omitempty"`
-	// If not 0, a later leader may have overwritten the steps of the source replica from this progress on. The rebuild ends before
-	// the first of them that deletes a version, because that leader may have locked the version instead.
+	// From this progress on, no step of the source is known to be committed. The rebuild ends before
+	// the first of them that deletes a version, because a later leader may have overwritten it and locked the version.
 	FirstUncertainProgress uint64 `protobuf:"varint,9,opt,name=first_uncertain_progress,json=firstUncertainProgress,proto3" json:"first_uncertain_progress,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache

@@ -205,17 +205,17 @@ func (p *planner) getComparableProgress(c *candidate, candidates []*candidate) u
 }
 
 // findFirstUncertainProgress returns pb.RangePlan.FirstUncertainProgress for the source c.
-func (c *candidate) findFirstUncertainProgress(marks []*pb.Mark, candidates []*candidate) uint64 {
+func (p *planner) findFirstUncertainProgress(c *candidate, candidates []*candidate) uint64 {
 	committedProgress := c.committedProgress
 	for _, other := range candidates {
 		if other.history.GetEpoch() == c.history.GetEpoch() && bytes.Equal(other.rangeStart, c.rangeStart) && !c.hasDivergedFrom(other.makeMark()) {
 			committedProgress = max(committedProgress, other.committedProgress)
 		}
 	}
-	if committedProgress >= c.lastProgress || !slices.ContainsFunc(marks, func(mark *pb.Mark) bool {
-		return mark.RangeId == c.source.RangeId && mark.Term > c.lastTerm && mark.Progress > committedProgress
-	}) {
-		return 0
+	for _, mark := range p.marks.ListOverlapping(keys.Span{Start: c.rangeStart, End: c.span.End}) {
+		if mark.RangeId == c.source.GetRangeId() && mark.Term <= c.lastTerm {
+			committedProgress = max(committedProgress, mark.Progress)
+		}
 	}
 	return committedProgress + 1
 }
@@ -235,7 +235,7 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 	}
 	plan.EndKey, plan.Source, plan.Size, plan.Progress = span.End, chosen.source, chosen.size, chosen.lastProgress
 	epoch, marks := chosen.history.GetEpoch(), p.marks.ListOverlapping(span)
-	plan.FirstUncertainProgress = max(plan.FirstUncertainProgress, chosen.findFirstUncertainProgress(marks, candidates))
+	plan.FirstUncertainProgress = max(plan.FirstUncertainProgress, p.findFirstUncertainProgress(chosen, candidates))
 	isWitnessed, archivedAtUs := len(marks) > 0, chosen.getArchiveTime(candidates)
 	for _, c := range candidates {
 		// The mark that has suspended a range need not be the highest one.

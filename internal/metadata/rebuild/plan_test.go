@@ -72,7 +72,7 @@ func describePlan(plan *pb.RangePlan) string {
 	if plan.LostEntryCount > 0 {
 		text += fmt.Sprintf(" lost=%d", plan.LostEntryCount)
 	}
-	if plan.FirstUncertainProgress > 0 {
+	if plan.FirstUncertainProgress <= plan.Progress {
 		text += fmt.Sprintf(" uncertain=%d", plan.FirstUncertainProgress)
 	}
 	if len(plan.Defects) > 0 {
@@ -95,13 +95,13 @@ func TestPlanRanges(t *testing.T) {
 			in.addState("az", 20)
 			in.addSurvivor("x", "az", 10, 23, 5)
 			in.addMark("az", 22, 5)
-		}, []string{"az x 23"}},
+		}, []string{"az x 23 uncertain=23"}},
 		"the log of a deposed leader does not displace the archive": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addSurvivor("x", "az", 10, 23, 4)
 			in.addMark("az", 20, 5)
 		}, []string{"az archive 20"}},
-		"uncommitted steps are uncertain if a later leader has made progress": {func(in *planInput) {
+		"another replica proves steps committed, but the mark of a later leader does not": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addSurvivor("x", "az", 20, 25, 4)
 			in.addSurvivor("y", "az", 22, 22, 4)
@@ -115,7 +115,7 @@ func TestPlanRanges(t *testing.T) {
 		"the log of a deposed leader does not displace a later term": {func(in *planInput) {
 			in.addSurvivor("x", "az", 11, 30, 4)
 			in.addSurvivor("y", "az", 10, 12, 5)
-		}, []string{"az y 12"}},
+		}, []string{"az y 12 uncertain=12"}},
 		"a replica behind a split supplies only the right side": {func(in *planInput) {
 			in.addState("az", 5)
 			in.addSurvivor("x", "az", 10, 10, 4)
@@ -125,7 +125,7 @@ func TestPlanRanges(t *testing.T) {
 			in.addSurvivor("x", "az", 10, 30, 4).Splits = []*pb.UnappliedSplit{
 				{Key: parseSpan("tz").Start, Progress: 12}, {Key: parseSpan("mt").Start, Progress: 14}}
 			in.addState("tz", 13)
-		}, []string{"am x 30", "mt x 14", "tz archive 13"}},
+		}, []string{"am x 30 uncertain=11", "mt x 14 uncertain=11", "tz archive 13"}},
 		"a source is narrowed to the requested keys, and older boundaries are dropped": {func(in *planInput) {
 			in.addState("0~", 20).History.Epoch = firstEpoch
 			in.addState("am", 30)

@@ -184,7 +184,7 @@ func (s *Service) rebuildRange(ctx context.Context, request *pb.RebuildRequest) 
 }
 
 func isUncertainDeletion(plan *pb.RangePlan, progress uint64, command []byte) bool {
-	return plan.FirstUncertainProgress != 0 && progress >= plan.FirstUncertainProgress &&
+	return progress >= plan.FirstUncertainProgress &&
 		keys.RangeKey(plan.StartKey).GetSpace() == keys.SpaceObject && objectstate.IsVersionDeletion(command)
 }
 

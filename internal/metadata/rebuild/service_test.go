@@ -312,7 +312,6 @@ func TestOnlyUncertainVersionDeletionsEndTheLogOfASurvivor(t *testing.T) {
 		"null version":      {objectstatetest.NewDelete(testTime, &pb.VersionID{IsNull: true}), 4, true},
 		"lifecycle":         {&pb.Command{Operation: &pb.Command_ApplyLifecycle{ApplyLifecycle: &pb.ApplyLifecycle{}}}, 5, true},
 		"committed version": {deletion, 6, false},
-		"no later leader":   {deletion, 0, false},
 		"delete marker":     {objectstatetest.NewDelete(testTime, nil), 5, false},
 		"upload":            {objectstatetest.NewCreateUpload(testTime, nil), 5, false},
 	} {
