@@ -123,4 +123,21 @@ prefers it to the tails that it repeats, so the right side inherited the time of
 
 **Not covered.** IDs are compared per key only, since they are unique only within a range. Unversioned buckets and changes of buckets or access keys are not written during the last 10 s.
 After several recoveries the ranges of one bucket are on so few sets of nodes that only one span may keep its quorum.
-The seeded bug without a deletion hold is reported after 43 s. A build that reclaims before the deletion is archived had no verdict within 65 s, and one without the ID skip has not been run.
+The seeded bug without a deletion hold is reported after 43 s. A build that reclaims before the deletion is archived had no verdict within 65 s, because no scenario stalls the archive.
+`TestUnarchivedRecordsReleaseNoChunk` and `TestUnarchivedReencodingKeepsTheSourceChunk` fail on it. A build without the ID skip fails `TestRecoveriesFromOneStateIssueDistinctVersionIDs`
+and `TestRecoveryWithALongLagHoldsDeletionsAndKeepsLostBytes`.
+
+## The long run with the archive and the intake
+
+63d19d3, on 22 shared cores at a load average of up to 410. The two recovery scenarios ran as a second process, with 5 recoveries each. The run took 23.5 minutes and at least 22 GB.
+12 of 16 scenarios passed, and no history had a violation.
+
+| Failure | Cause | Fix, and the next run with the same seed |
+|---|---|---|
+| `TestOverload`: 2,039 of 3,000 uploads got a reset | The intake closed refused sockets with unread bodies. The Go SDK sends `Expect: 100-continue` but does not wait, and reports the failed write instead of the response. | Only a socket whose whole request has arrived is closed at once. The others discard their input until the client closes. No reset remained. The cost in throughput was not measured. |
+| `TestOverload`: 4 dials timed out, and 29 after the first fix | The test. The kernel counted no overflow of an accept queue, but the client needed 8 s to start its goroutines, and `net.Dialer.Timeout` includes that wait. | The kernel enforces the same 3 s with `TCP_USER_TIMEOUT`, and a unit test shows that a full accept queue still fails. It passed at a load average of 340. |
+| `TestRecoveryOfAllRanges`, fifth recovery: "no metadata node of this release answers" | The empty nodes listened, but had not opened their stores within the 3 s that `recover` waited. The operator tests had always waited for the liveness probe. | A starting node says so, and `recover` waits up to a minute for it. Passed in 753 s. |
+| `TestManifest`: a write gap of 4.4 s | CPU starvation. The run had 672 writes and a median GET of 162 ms. In the longest gap, the peers noticed the fault only 5 s after the test had announced it. | None. On 8 cores of its own: 14,800 writes, and a gap of 1.0 s. |
+| `TestUploads`: 19,667 uploads a minute, expected 19,900 | Probably the same. The median request took up to 2 s. The backlog was cleared twice, at up to 900 uploads/s, and the run ended within a third one. | None. At a load average of about 130: 20,000. |
+
+On 2 cores that they shared with the operator tests, the two short recovery scenarios passed in 7 minutes. `recover` took 73 and 90 s there, against a timeout of 3 minutes.
