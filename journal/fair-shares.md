@@ -114,6 +114,8 @@ Now the accepting goroutine keeps new sockets as bare descriptors, peeks at the 
 | Refusal after 0.25 s within the budget (kept) | 110%, 130%, 110% | 48%, 51%, 45% | 0.5, 0.7, 0.6 |
 
 Figures above 100% mean that the 64 clients of the peak did not saturate the cluster, or that the host's load changed. At 3 times the capacity we saw 112% and 85%.
+Two more runs of that build, at a host load average near 190, **missed at 3 times with 72% and 73%**, and gave 95% and 88% at 10; they were not traced.
+After refused uploads were drained instead of reset, one run on a quieter host gave 100% and 102%.
 With a timeout of 30 s, 8 to 10 times gave 88%, 57% and 85%, and one core 80%, 58% and 81%. The low runs had dips of seconds on a disk that other work used; we did not trace them.
 
 **One core stays missed.** 10,000 refusals per second take 34% of it, mostly in the kernel's accept and close. Leaving sockets in the kernel's queue gains 10 to 20 points,
