@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"text/tabwriter"
@@ -16,9 +17,13 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	return c.reportStatus(ctx, func(status *admin.Status) error {
+	err := c.reportStatus(ctx, func(status *admin.Status) error {
 		return c.printResult(status, func() { printHealth(status) })
 	})
+	if missing, isMissing := errors.AsType[admin.MissingControllerError](err); isMissing {
+		return errors.New(missing.Summary) // The full message recommends this command.
+	}
+	return err
 }
 
 func printHealth(status *admin.Status) {

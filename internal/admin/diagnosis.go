@@ -52,15 +52,21 @@ func isNewCluster(probes []probe) bool {
 	return !slices.ContainsFunc(probes, probe.isUnresponsive) && !hasInitializedNode(probes) && len(listForeignContacts(probes)) == 0
 }
 
+// MissingControllerError is a failure whose cause GetPartialStatus reports.
+type MissingControllerError struct{ Summary string }
+
+func (e MissingControllerError) Error() string {
+	return e.Summary + "; `rangestore status` names the cause"
+}
+
 func describeMissingController(probes []probe) error {
 	switch {
 	case isNewCluster(probes):
 		return errors.New("the metadata nodes belong to no cluster; a new cluster needs `rangestore init`")
 	case hasInitializedNode(probes):
-		return fmt.Errorf("no controller answered within %s: the system range has no quorum; `rangestore status` names the cause",
-			controllerTimeout)
+		return MissingControllerError{fmt.Sprintf("no controller answered within %s: the system range has no quorum", controllerTimeout)}
 	default:
-		return errors.New("the metadata nodes that answer are empty, but others may hold a cluster; `rangestore status` names the cause")
+		return MissingControllerError{"the metadata nodes that answer are empty, but others may hold a cluster"}
 	}
 }
 

@@ -214,7 +214,11 @@ func TestStatusWithoutQuorumLeadsToConfirmDisk(t *testing.T) {
 
 	// One join address leads to the other nodes.
 	locationFlags := []string{"--join", nodes[0].Address, "--secret-file", filepath.Join(cluster.Directory, "secret")}
-	status := decodeJSON[admin.Status](t, requireFailure(t, "no quorum", append([]string{"status", "--json"}, locationFlags...)...))
+	p := startProcess(t, append([]string{"status", "--json"}, locationFlags...)...)
+	require.Equal(t, 1, p.waitForExitCode())
+	require.Contains(t, p.diagnostics.String(), "no quorum")
+	require.NotContains(t, p.diagnostics.String(), "rangestore status")
+	status := decodeJSON[admin.Status](t, p.output.Bytes())
 	require.False(t, status.Healthy)
 	require.Len(t, status.Nodes, 3)
 	require.Contains(t, findCheck(status, "controller_unavailable").Details[0], nodes[2].Address)
