@@ -39,8 +39,8 @@ clients that follow the reference. It also gives every bucket a default configur
 |---|---|
 | `TestIntakeServesHalfClosedSocketButNotClosedOne` | No longer required the server to close the socket. Restored. |
 | `TestRemediesForALateWitness` | No longer followed the remedy of `status`. It now requires that command to name `--accept-loss`. |
-| `TestConnectionsArePacedOnlyDuringABacklog`, `TestIntakeAlternatesBetweenOldAndNewAndProbesClosedSockets` | The exemption for spare CPU time and the alternating order left the product. The new order and exemption are asserted exactly. |
-| `TestAcceptedLossSupersedesTheMarks` | Left with its flag. The operator tests now also require the newer write. |
+| `TestConnectionsArePacedOnlyDuringABacklog`, the removed `TestIntakeAlternatesBetweenOldAndNewAndProbesClosedSockets` | The exemption for spare CPU time and the alternating order left the product. The new order and exemption are asserted exactly. |
+| `TestAcceptedLossSupersedesTheMarks` | Removed with its flag. The operator tests now also require the newer write. |
 
 ## The confirmation of a boot
 

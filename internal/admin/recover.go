@@ -68,8 +68,8 @@ type recovery struct {
 // refusalError is a failure that another round would repeat.
 type refusalError struct{ error }
 
-// RecoverRanges rebuilds every range that has lost its quorum or refuses for good, and returns nil once the cluster serves. It keeps
-// no state outside the nodes, so a later call continues an interrupted one. The result is valid after an error too.
+// RecoverRanges rebuilds every range that has lost its quorum or refuses permanently, and returns nil once the cluster serves.
+// It keeps no state outside the nodes, so a later call continues an interrupted one. The result is valid after an error too.
 func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Recovery, error) {
 	r := &recovery{Client: c, RecoverOptions: options, startedAt: time.Now(), wasEmpty: map[string]bool{}}
 	err := r.surveyCluster(ctx)

@@ -98,6 +98,7 @@
 //
 // Snapshots stream in 2 MiB chunks, 4 at a time and at 128 MiB/s per store, and are installed atomically. A follower needs one
 // when the log has been truncated past it: beyond 32 MiB or 50,000 entries if it is down, and 4 times that if it is slow.
+// Entries that are not archived yet are kept up to the larger limits; see archive_checkpoint.go.
 //
 // A removed replica leaves a tombstone. A replica that missed its removal learns of it by asking its peers for newer
 // descriptors: when they return, when an election fails, and once a minute. If none of them remains, the controller answers its
@@ -144,8 +145,8 @@
 //
 //   - If they do not answer, the range waits: ranges_awaiting_witnesses.
 //   - If they know progress that it lacks, now or later, it refuses reads, writes, reclaiming, splits and moves:
-//     ranges_rolled_back. If the system range is waiting too, so does the whole cluster. Accepting the loss supersedes all
-//     marks.
+//     ranges_rolled_back. If the system range is waiting too, so does the whole cluster. It serves again with its newest
+//     disks, or after a rebuild.
 //   - Otherwise it begins a new era with a random ID, which tells two continuations of one copy apart, and serves.
 //
 // A rollback of a majority goes unnoticed if it loses only writes that no answering witness has recorded. That lag is up to 1.3
@@ -161,7 +162,8 @@
 //
 // # Fences and rebuilds
 //
-// Recovery number n has the epoch n<<32. Its fence ends every range of an earlier epoch whose first key is in the fence's span.
+// Here a recovery is a round of `rangestore recover`, not a restart recovery. Recovery number n has the epoch n<<32.
+// Its fence ends every range of an earlier epoch whose first key is in the fence's span.
 // The rebuilt range has a new ID, and that epoch in its history and as its generation. One store builds it in a temporary
 // Pebble instance and sends it as a snapshot. It has no era, so it serves only after ResumeRange.
 //
@@ -176,7 +178,8 @@
 // messages arrives. It releases no bytes: package continuity first asks the witnesses for a fence.
 //
 // A fenced replica leaves the registry and keeps its records and its log, from which a rebuild applies even the uncommitted
-// entries. A new replica of its whole span overwrites it atomically, and one of a part moves it under a local prefix first.
+// entries, up to the first version deletion that is not known to be committed. A new replica of its whole span overwrites it
+// atomically, and one of a part moves it under a local prefix first. If its recovery has not read it, it is exported to fenced/.
 //
 // # Detection of damage
 //
@@ -235,8 +238,8 @@
 //   - 0a range ID, record key: A relocated record of a fenced replica.
 //
 // The data of a normal entry is empty, or 01, a varint proposal ID and length-prefixed keys and commands, or 02 and a
-// RangeControl for a split or a size correction, or 03 and the varint time of a checksum entry, or 10 and a HistoryChange. A
-// membership change is a Raft ConfChangeV2 with a RangeControl as its context.
+// RangeControl for a split or a size correction, or 03 and the varint time of a checksum entry, or 10 and a HistoryChange, or
+// 11 and an ArchiveCheckpoint. A membership change is a Raft ConfChangeV2 with a RangeControl as its context.
 //
 // The last level has 16 KiB blocks with Zstandard; the others have 8 KiB blocks, a faster codec and Bloom filters. Memory is
 // the block cache plus at most 256 MiB of memtables, 96 MiB of cached entries, 96 MiB of waiting requests, 128 MiB of unwritten

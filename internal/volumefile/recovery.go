@@ -179,7 +179,7 @@ func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, l
 	reader.window = reader.window[:0]
 	last, lastEnd := reader.findLastTrailer(size)
 	if lastEnd == BlockSize && reader.unreadableCount > 0 {
-		reader.reportUnreadable() // An empty index would hide every shard for good.
+		reader.reportUnreadable() // An empty index would hide every shard permanently.
 	}
 	if useFooter && last.footerOffset > 0 {
 		err = f.loadFooter(reader, last.footerOffset)

@@ -188,7 +188,7 @@ func TestRemediesForAbsentWitnesses(t *testing.T) {
 	o.requireService("old")
 }
 
-// Half of the storage nodes are lost for good, and the metadata nodes then restart one at a time.
+// Half of the storage nodes are lost permanently, and the metadata nodes then restart one at a time.
 func TestRemedyForARestartWithoutWitnessesInAServingCluster(t *testing.T) {
 	o := startOutage(t)
 	killNodes(o.cluster, "storage-0", "storage-1", "metadata-0")

@@ -47,6 +47,6 @@
 //     canceled.
 //
 // At the end all nodes lose power. Once the cluster reports full redundancy, a minority of metadata nodes and up to two storage
-// nodes stop for good, and every acknowledged version must be readable from the rest. A seed also fails if a node stops with an
+// nodes stop permanently, and every acknowledged version must be readable from the rest. A seed also fails if a node stops with an
 // error or logs damage.
 package simulation

@@ -13,7 +13,7 @@ import (
 // withdrawnBootID replaces the ComparedBoot of a disk.
 const withdrawnBootID = 1
 
-// adopter offers the members that no record names to their records before they can be dropped. It does so for good once a
+// adopter offers the members that no record names to their records before they can be dropped. It does so permanently once a
 // volume range has been recovered, because a node that was down then can return at any time. It always does so for a retired
 // archive volume.
 type adopter struct {

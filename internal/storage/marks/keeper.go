@@ -1,12 +1,13 @@
-// Package marks is the witness in a storage node: it keeps the highest known progress of every range, and the
-// latest boot of every metadata store.
+// Package marks is the witness in a storage node: it keeps the highest known progress of every range, the
+// latest boot of every metadata store, and the fences of recoveries.
 //
 // Invariants:
 //
-//  1. A mark is replaced only by a claim whose history contains it, so a rolled-back range erases no evidence.
+//  1. A mark is replaced only by a claim whose history contains it or has a later epoch, so a rolled-back range erases no evidence.
 //  2. Losing marks, to damage or an old disk, can hide a rollback but never reports one. Leaders send
 //     all marks again after the node restarts.
-//  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot is synced before it is acknowledged.
+//  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot or a fence is synced
+//     before it is acknowledged.
 //  4. From cluster version 3, no file has an object key in plain text.
 package marks
 

@@ -168,7 +168,7 @@ func TestOwnerlessChunkThatTheOtherMembersLackIsRemoved(t *testing.T) {
 	c.requireComplete(chunks...)
 }
 
-// Every copy of one chunk is damaged, and then two of the three holders fail for good.
+// Every copy of one chunk is damaged, and then two of the three holders fail permanently.
 func TestLostChunkDoesNotBlockTheRepairOfTheOthers(t *testing.T) {
 	t.Parallel()
 	for cause, distance := range map[string]int{"has no readable header": headerDistance, "is referenced": payloadDistance} {

@@ -25,7 +25,7 @@ func (c *Cluster) AddNode(role Role, failureDomain string) (*Node, error) {
 	return node, errors.Join(c.Network.startProxy(node), node.SetClockOffset(0), node.Start())
 }
 
-// RemoveNode kills a node for good and erases its disk. Admin commands, gateways and new nodes get the
+// RemoveNode kills a node permanently and erases its disk. Admin commands, gateways and new nodes get the
 // remaining metadata nodes as their --join; the other nodes keep their old list.
 func (c *Cluster) RemoveNode(node *Node) error {
 	Kill(node)
