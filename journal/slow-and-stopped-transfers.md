@@ -61,3 +61,18 @@ that outcome is recorded under the request token, which only a command can do.
 
 A 4 KiB PUT costs the HTTP server one allocation, before and after. `aws s3 cp` 1.45 with `max_bandwidth = 100KB/s` and no retries
 ran for 240 s without a timeout, until we stopped it.
+
+## The slow download test depended on the client's receive buffer
+
+`TestSlowDownloadFinishes` failed once on a loaded host. Its client reads 128 KiB per timeout, exactly the default receive buffer, and `ss` showed
+acknowledgments in steps of 112 to 128 KiB. So the server could see no progress for a whole timeout. With the default of 15 minutes, that is a client under 150 bytes per second.
+
+| Client | Failed subtests of 600, 150 processes on 2 cores | Of 400, beside each other on 16 cores |
+|---|---|---|
+| As it was | 56 | 28 |
+| Reads twice as fast; probably the kernel then enlarges the buffer | 327 | |
+| A buffer of 64 KiB, set after connecting | 48 | |
+| **The same, set before connecting** | 66 | 0 |
+
+We did not trace the failures on 2 cores; a client that starves for 2 s would cause them. The timeout, rate and size are unchanged. Without the server's
+check of acknowledged bytes, three of the four subtests still fail.

@@ -54,6 +54,11 @@ type testClient struct {
 }
 
 func startServer(t *testing.T, options Options) (*Server, func() *testClient) {
+	server, listener := startListeningServer(t, options)
+	return server, func() *testClient { return connectClient(t, listener) }
+}
+
+func startListeningServer(t *testing.T, options Options) (*Server, net.Listener) {
 	if options.Handler == nil {
 		options.Handler = handleTestRequest
 	}
@@ -68,11 +73,15 @@ func startServer(t *testing.T, options Options) (*Server, func() *testClient) {
 		require.NoError(t, server.Shutdown(context.Background()))
 		require.NoError(t, <-result)
 	})
-	return server, func() *testClient { return connectClient(t, listener) }
+	return server, listener
 }
 
 func connectClient(t *testing.T, listener net.Listener) *testClient {
-	socket, err := net.Dial("tcp", listener.Addr().String())
+	return dialClient(t, &net.Dialer{}, listener.Addr())
+}
+
+func dialClient(t *testing.T, dialer *net.Dialer, address net.Addr) *testClient {
+	socket, err := dialer.Dial("tcp", address.String())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))

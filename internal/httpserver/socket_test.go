@@ -3,19 +3,31 @@ package httpserver
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
+
+// limitReceiveBuffer fixes the buffer at 64 KiB. The kernel may acknowledge nothing until the client has emptied it.
+func limitReceiveBuffer(_, _ string, socket syscall.RawConn) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 32<<10) // The kernel doubles it.
+	})
+	return cmp.Or(err, optionErr)
+}
 
 // runWithAndWithoutTLS gives test a client that has sent a GET to a server with options.
 func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, sendGet func(Options) *testClient)) {
@@ -28,8 +40,8 @@ func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, sendGet func(Opt
 				if scheme == "https" {
 					options.TLS = &tls.Config{Certificates: reference.TLS.Certificates}
 				}
-				_, dial := startServer(t, options)
-				client := dial()
+				_, listener := startListeningServer(t, options)
+				client := dialClient(t, &net.Dialer{Control: limitReceiveBuffer}, listener.Addr())
 				if scheme == "https" {
 					config := reference.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 					config.ServerName = "127.0.0.1"
