@@ -55,6 +55,19 @@ A leader was paused, its successor killed just after a write, and the leader res
 | Median wait for the archive, two runs of 20 | Reusing a name: 131 and 140 ms, against 21 and 27 for a new one. Enabling object lock: 126 and 134 ms. The request already triggers a tail, so nothing was changed. |
 | 256 MiB disks at 95%, then tags and empty objects | The archive filled them, and deleting the large objects freed nothing for 75 s. With a new disk on two nodes, the space was free after 4 s. |
 
+## Third pass
+
+It read the source, and ran no new history on a cluster.
+
+| Fault | Kind | Evidence | Fix |
+|---|---|---|---|
+| An upload whose completion was lost is open again. A client's abort during the hold turned the parts of that acknowledged, possibly locked version into garbage. | Lost data, within the reported interval | State machine test | Buckets that ever had versioning refuse to abort uploads from before the recovery until deletions resume. |
+
+Read without a finding: every removal of a version passes the hold in `removeVersion`, a bucket with a version or upload cannot be deleted, a second recovery renews the hold,
+and `resume-deletions` names each range's epoch. Retiring an archive volume deletes no blob, and `recover` lists blobs from the disks, not from the volume records.
+
+Not fixed: uploading a part number of such an upload again, or completing it with fewer parts, still discards parts. Both need a client that continues an upload which it has completed.
+
 ## Left
 
 - The collector's memory still grows with the blob count, and its pause, about 2 minutes at 410,000 blobs, delays the audits.

@@ -67,8 +67,21 @@ func (t *transaction) checkDeletionHold(v *version) error {
 	if !t.state.Recovery.GetHoldsDeletions() || v.isNull && t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED {
 		return nil
 	}
+	return makeHoldError("deleting versions")
+}
+
+// checkAbortHold keeps the parts of an upload that a lost CompleteUpload may have turned into a locked version.
+func (t *transaction) checkAbortHold(bucket *pb.BucketConfig, uploadID []byte) error {
+	if !t.state.Recovery.GetHoldsDeletions() || bucket.GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED ||
+		!t.mayHaveLostCompletion(uploadID) || t.getUpload(t.key, uploadID) == nil {
+		return nil
+	}
+	return makeHoldError("aborting earlier uploads")
+}
+
+func makeHoldError(action string) error {
 	return object.NewError(object.AccessDenied,
-		"deleting versions is suspended after a metadata recovery, until an operator runs `rangestore range resume-deletions`")
+		"%s is suspended after a metadata recovery, until an operator runs `rangestore range resume-deletions`", action)
 }
 
 // IsVersionDeletion reports whether an encoded command can delete a version in a bucket whose versioning is enabled.

@@ -151,6 +151,24 @@ func TestLifecycleNeverAbortsAnUploadFromBeforeARecovery(t *testing.T) {
 	applySuccessfully(t, store, "image", objectstatetest.NewComplete(makeTime(2*day), uploadID, []*pb.Part{part}))
 }
 
+func TestHoldRefusesToAbortAnUploadFromBeforeARecovery(t *testing.T) {
+	store := newLockedStore(t)
+	earlierID := applySuccessfully(t, store, "image", objectstatetest.NewCreateUpload(makeTime(0), nil)).UploadId
+	part := objectstatetest.NewPart(1, 5, startUptime, testVolumeID)
+	applySuccessfully(t, store, "image", objectstatetest.NewCommitPart(makeTime(0), earlierID, part))
+	recoverRanges(t, store, firstEpoch)
+	abort := objectstatetest.NewAbort(makeTime(0), earlierID)
+	require.EqualValues(t, object.AccessDenied, store.ApplyCommand(makeKey("image"), abort).Error.GetCode())
+	require.EqualValues(t, object.NoSuchUpload, store.ApplyCommand(makeKey("other"), abort).Error.GetCode())
+	require.Zero(t, store.CountRecords(keys.ColumnGarbage))
+
+	laterID := applySuccessfully(t, store, "image", objectstatetest.NewCreateUpload(makeTime(0), nil)).UploadId
+	applySuccessfully(t, store, "image", objectstatetest.NewAbort(makeTime(0), laterID))
+	resumeDeletions(t, store, firstEpoch)
+	applySuccessfully(t, store, "image", abort)
+	require.Zero(t, store.CountRecords(keys.ColumnUpload))
+}
+
 func TestRecoveryQuarantinesLostWritesOfAnyUptime(t *testing.T) {
 	store := newLockedStore(t)
 	advanceFloors(t, store, makeTime(0), hour)

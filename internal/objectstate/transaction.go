@@ -130,6 +130,9 @@ func (t *transaction) executeOperation(bucket *pb.BucketConfig) (*pb.Outcome, er
 	case *pb.Command_CompleteUpload:
 		return t.completeUpload(bucket, operation.CompleteUpload)
 	case *pb.Command_AbortUpload:
+		if err := t.checkAbortHold(bucket, operation.AbortUpload.GetUploadId()); err != nil {
+			return nil, err
+		}
 		return &pb.Outcome{}, t.abortUpload(t.key, operation.AbortUpload.GetUploadId())
 	case *pb.Command_DeleteObject:
 		return t.deleteObject(bucket, operation.DeleteObject)

@@ -120,7 +120,7 @@ func (c *Client) Send(affinity int, request history.Request) *history.Operation 
 		operation.Error = c.GetError().Error()
 		return operation
 	}
-	operation.MayBeHeld = request.Kind.IsDelete() && request.VersionID != "" && c.areDeletionsHeld.Load()
+	operation.MayBeHeld = (request.Kind == history.AbortUpload || request.Kind.IsDelete() && request.VersionID != "") && c.areDeletionsHeld.Load()
 	call := newCall(operation, affinity)
 	if request.Kind == history.PutObject || request.Kind == history.UploadPart {
 		call.body = selectRange(request.Content.Generate(), &request)

@@ -167,7 +167,7 @@ type Operation struct {
 	OtherAttempts []Attempt `json:",omitzero"`
 	// IsTimedOut is set if no attempt had a definitive response within the operation timeout.
 	IsTimedOut bool `json:",omitzero"`
-	// MayBeHeld marks the deletion of a version that was called between a loss of metadata and `range resume-deletions`.
+	// MayBeHeld marks a version deletion or an abort that was called between a loss of metadata and `range resume-deletions`.
 	MayBeHeld bool `json:",omitzero"`
 }
 
