@@ -1,5 +1,82 @@
 # Final measurements
 
+## The archive's cost, 17ee880
+
+The main job on 8 cores for 15 s, alternately with ba8b9ee, which has no archive. The vCPUs waited at most 2 s per run for their host.
+
+| Commit | Parts/s | µs per part | Highest p99s, ms: listing / restore / catalog lag |
+|---|---|---|---|
+| ba8b9ee | 49,168; 57,318; 52,306; 53,548; 54,201 | 150; 128; 141; 136; 135 | 49 / 45 / 176 |
+| 17ee880 | 52,611; 53,129; 49,671; 50,500; 50,037 | 140; 138; 146; 144; 147 | 51 / 46 / 171 |
+
+CPU time per part rose by 5.9% on the medians and by 3.6% on the means, with a standard error of 2.9 points. **These runs neither establish nor refute a cost under 5%.**
+They include every other change between the commits. [A profile](metadata-archive.md) attributes 2.4% to the archive's own functions.
+
+## Every row with the archive on, c9a3b7c
+
+Another host ran 1a5c041 and c9a3b7c alternately, with the peers between their loads. Runs are in order, and none is left out. No run had a wrong answer, and no Rangestore
+run an unexpected error. **The third round was noisy**: the vCPUs waited 5, 2 and 87 s in the turns of 1a5c041, and 8, 8 and 130 s in those of c9a3b7c.
+
+One cluster per turn ran the manifest (8 s), page, Complete and *new* 4 KiB loads (2 s phases), idled during other loads, and then ran the *aged*, 32 MiB (3 s phases) and 2 GiB loads.
+Its age was then 175 to 178 s, or 144 to 147 s for 1a5c041. Up to three stores idled during a measurement. SeaweedFS ran the main job for 10 s. curl timed the 2 GiB GET.
+Ceph was not run. Servers had 16 cores unless stated.
+
+| Work | c9a3b7c | 1a5c041 | Peer | Target |
+|---|---|---|---|---|
+| **Main job, 8 cores, 30 s, parts/s** | 47,845; 38,333; 35,529 | 28,145; 32,768; 28,312 | SeaweedFS single 6,119; 5,998; 6,228 | Twice 1a5c041: **missed**, 1.35 |
+| µs per part | 130; 143; 154 | 258; 215; 249 | 1,311; 1,334; 1,293 | |
+| p99s, ms | 32/35/215; 23/32/184; 32/39/207 | 88/75/223; 75/59/192; 66/58/194 | 19/15/130; 22/21/139; 23/15/136 | Held |
+| GB written | 22.4; 17.8; 16.7 | 13.2; 15.3; 13.4 | | |
+| **Main job, 16 cores, 30 s** | 55,574; 58,412; 41,769 | 56,194; 44,138; 37,550 | 8,581; 8,442; 7,019 | 6.6 times the peer, not 10; 85% of the disk: met |
+| µs per part | 159; 160; 180 | 229; 253; 282 | 1,726; 1,735; 2,034 | |
+| p99s, ms | 13/32/210; 14/29/195; 12/30/203 | 52/45/157; 54/34/146; 55/40/173 | 14/9/87; 14/10/93; 18/14/113 | Held |
+| GB written | 25.6; 27.2; 19.1 | 25.3; 19.8; 16.9 | `dd`, two runs: 23.1; 18.7 | |
+| 8 MiB parts, MiB/s | 968; 890; 876 | 1,295; 942; 834 | MinIO cluster 850; 675; 622 | 85% of the disk: met |
+| Their CPU-seconds per GiB | 5.85; 6.20; 5.87 | 7.15; 7.37; 7.20 | 9.15; 10.13; 10.05 | 0.4 of the peer: **missed** |
+| 32 MiB GET, MiB/s | 4,981; 5,003; 4,704 | 4,267; 3,669; 4,501 | 5,355; 4,864; 4,928 | 1.5 times: **missed** |
+| 32 MiB PUT, MiB/s | 789; 587; 533 | 779; 821; 715 | 1,195; 1,024; 1,024 | Below the peer; 85% of the disk: met |
+| `dd`, first 5 s, MB/s | | | 1,669; 1,307 | |
+| 2 GiB GET, first read, MB/s | 1,839; 1,883; 2,200 | 757; 1,749; 1,961 | MinIO cluster 1,050; 954; 1,012 | No loss: met |
+| Second read | 2,368; 2,089; 2,705 | 2,248; 2,174; 2,222 | 1,115; 989; 916 | |
+| Manifest wins/s | 314; 291; 265 | 263; 284; 293 | SeaweedFS cluster 90; 104; 84, with about 355 timeouts each | 2.5 times: met |
+| 4 KiB PUT/s, new | 18,910; 19,632; 12,620 | 19,006; 20,534; 19,865 | SeaweedFS cluster 5,926; 5,655; 5,776 | 4 times: **missed** |
+| Aged | 18,552; 18,150; 12,166 | 22,028; 20,605; 19,820 | | |
+| 4 KiB GET/s, new | 65,716; 72,118; 49,392 | 51,104; 56,888; 56,256 | MinIO single 28,515; 28,428; 25,204 | |
+| Aged | 67,967; 63,939; 33,752 | 63,918; 61,999; 64,026 | | 2.5 times: **missed** |
+| HEAD/s, new | 78,879; 89,958; 54,568 | 65,274; 77,534; 72,168 | MinIO single 38,832; 38,844; 37,488 | |
+| Aged | 77,389; 73,881; 52,341 | 76,218; 78,118; 82,999 | | |
+| DELETE/s, new | 31,182; 32,172; 14,932 | 27,467; 30,937; 30,849 | SeaweedFS cluster 12,949; 13,208; 13,260 | |
+| Aged | 29,500; 29,776; 20,122 | 38,342; 34,648; 34,483 | | |
+| One client, 4 KiB PUT/s | 397; 369; 393 | 360; 420; 373 | MinIO single 486; 375; 460 | |
+| One client, 4 KiB GET/s | 1,368; 1,442; 1,454 | 1,160; 1,238; 1,133 | MinIO single 1,498; 1,268; 1,340 | |
+| Page among dead entries, ms | 3.44; 3.45; 4.57 | 5.14; 4.49; 4.87 | | No loss: met |
+| Complete of 10,000 parts, ms | 8.18; 6.06; 7.96 | 11.27; 9.07; 6.23 | | No loss: met |
+| 1,000 simultaneous downloads at 300 KB/s, 8 cores | 98.2; 98.0; 97.8% of the offered rate | | | 90%: met |
+| A second customer's p99, ms: listing / worst operation | 15/144; 22/132; 63/127 | | | Met |
+
+[fair-shares.md](fair-shares.md) has the slow uploads.
+
+**Slower than 1a5c041**, on the medians: the aged 4 KiB PUT by 12% and the aged DELETE by 15%, both also in the two quiet rounds; the 32 MiB PUT by 25%, with
+overlapping ranges; and the 8 MiB parts, the new 4 KiB PUT and the aged HEAD by 5 to 6%, inside the noise. We traced none of them. 1a5c041 gains with age and c9a3b7c does not.
+
+The main job on 8 cores is below the 47,500 of [25e7508](main-job-doubling.md). So is 1a5c041 below its 33,100 there, and `dd` below its 25 GB, so most of the difference is probably the host's.
+
+### The same loads from `rangestore bench`
+
+One run each, on the same host. Its nightly backup was not run.
+
+| Load | c9a3b7c | 1a5c041 |
+|---|---|---|
+| Manifest wins/s | 268 | 310 |
+| Page; Complete, ms | 4.1; 7.8 | **1.7**; 8.2 |
+| 4 KiB PUT/s; GET/s | 16,746; **29,027** | 20,644; 30,269 |
+| 2 GiB GET, MB/s | 2,510 | |
+| 32 MiB PUT; GET, MiB/s | **259**; 6,050 | |
+| 8 MiB parts for 5 s, MiB/s | 1,070 | |
+
+The 4 KiB GET is under half of the other generator's rate on both commits. The 32 MiB PUT followed `dd` and the 2 GiB upload, so the disk was probably throttled.
+This generator's page was faster on 1a5c041, unlike the other's. None of the three was traced.
+
 ## The sitting beside the peers, f7796e6
 
 061925b differs only in the size of the append window, and 005be2d in the graceful stop. No Rangestore run had a wrong answer. Runs are in order. In the first round
