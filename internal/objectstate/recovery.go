@@ -70,13 +70,10 @@ func (t *transaction) checkDeletionHold(v *version) error {
 	return makeHoldError("deleting versions")
 }
 
-// checkAbortHold keeps the parts of an upload that a lost CompleteUpload may have turned into a locked version.
-func (t *transaction) checkAbortHold(bucket *pb.BucketConfig, uploadID []byte) error {
-	if !t.state.Recovery.GetHoldsDeletions() || bucket.GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED ||
-		!t.mayHaveLostCompletion(uploadID) || t.getUpload(t.key, uploadID) == nil {
-		return nil
-	}
-	return makeHoldError("aborting earlier uploads")
+// arePartsHeld reports whether an open upload must keep its parts, because a lost CompleteUpload may have made them a locked version.
+func (t *transaction) arePartsHeld(uploadID []byte) bool {
+	return t.state.Recovery.GetHoldsDeletions() && t.mayHaveLostCompletion(uploadID) &&
+		t.getBucket().GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED && t.getUpload(t.key, uploadID) != nil
 }
 
 func makeHoldError(action string) error {
@@ -84,11 +81,12 @@ func makeHoldError(action string) error {
 		"%s is suspended after a metadata recovery, until an operator runs `rangestore range resume-deletions`", action)
 }
 
-// IsVersionDeletion reports whether an encoded command can delete a version in a bucket whose versioning is enabled.
+// IsVersionDeletion reports whether an encoded command can delete a version in a bucket whose versioning is enabled,
+// or the upload that a lost CompleteUpload has turned into one.
 func IsVersionDeletion(encoded []byte) bool {
 	command := &pb.Command{}
 	return CommandSchema.DecodeCommand(encoded, command) == nil &&
-		(command.GetApplyLifecycle() != nil || !selectsCurrent(command.GetDeleteObject().GetVersion()))
+		(command.GetApplyLifecycle() != nil || command.GetAbortUpload() != nil || !selectsCurrent(command.GetDeleteObject().GetVersion()))
 }
 
 func (r *reader) mayHaveLostCompletion(uploadID []byte) bool {

@@ -169,6 +169,44 @@ func TestHoldRefusesToAbortAnUploadFromBeforeARecovery(t *testing.T) {
 	require.Zero(t, store.CountRecords(keys.ColumnUpload))
 }
 
+func TestHoldKeepsThePartsOfAnUploadFromBeforeARecovery(t *testing.T) {
+	for name, makeCommand := range map[string]func(uploadID []byte, parts []*pb.Part) *pb.Command{
+		"part with other content": func(uploadID []byte, _ []*pb.Part) *pb.Command {
+			return objectstatetest.NewCommitPart(makeTime(0), uploadID, objectstatetest.NewPart(1, 5, startUptime, testVolumeID))
+		},
+		"completion with fewer parts": func(uploadID []byte, parts []*pb.Part) *pb.Command {
+			return objectstatetest.NewComplete(makeTime(0), uploadID, parts[:1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := newLockedStore(t)
+			createUpload := func() (uploadID []byte, parts []*pb.Part) {
+				uploadID = applySuccessfully(t, store, "image", objectstatetest.NewCreateUpload(makeTime(0), nil)).UploadId
+				for index := range uint32(2) {
+					parts = append(parts, objectstatetest.NewPart(index+1, 5, startUptime, testVolumeID))
+					applySuccessfully(t, store, "image", objectstatetest.NewCommitPart(makeTime(0), uploadID, parts[index]))
+				}
+				return uploadID, parts
+			}
+			resumedID, resumedParts := createUpload()
+			uploadID, parts := createUpload()
+			recoverRanges(t, store, firstEpoch)
+			require.EqualValues(t, object.AccessDenied, store.ApplyCommand(makeKey("image"), makeCommand(uploadID, parts)).Error.GetCode())
+
+			retried := objectstatetest.NewPart(2, 5, startUptime, testVolumeID)
+			retried.Md5 = parts[1].Md5
+			applySuccessfully(t, store, "image", objectstatetest.NewCommitPart(makeTime(0), uploadID, retried))
+			parts = append(parts, objectstatetest.NewPart(3, 5, startUptime, testVolumeID))
+			applySuccessfully(t, store, "image", objectstatetest.NewCommitPart(makeTime(0), uploadID, parts[2]))
+			applySuccessfully(t, store, "image", objectstatetest.NewComplete(makeTime(0), uploadID, parts))
+
+			applySuccessfully(t, store, "image", makeCommand(createUpload()))
+			resumeDeletions(t, store, firstEpoch)
+			applySuccessfully(t, store, "image", makeCommand(resumedID, resumedParts))
+		})
+	}
+}
+
 func TestRecoveryQuarantinesLostWritesOfAnyUptime(t *testing.T) {
 	store := newLockedStore(t)
 	advanceFloors(t, store, makeTime(0), hour)

@@ -130,8 +130,8 @@ func (t *transaction) executeOperation(bucket *pb.BucketConfig) (*pb.Outcome, er
 	case *pb.Command_CompleteUpload:
 		return t.completeUpload(bucket, operation.CompleteUpload)
 	case *pb.Command_AbortUpload:
-		if err := t.checkAbortHold(bucket, operation.AbortUpload.GetUploadId()); err != nil {
-			return nil, err
+		if t.arePartsHeld(operation.AbortUpload.GetUploadId()) {
+			return nil, makeHoldError("aborting earlier uploads")
 		}
 		return &pb.Outcome{}, t.abortUpload(t.key, operation.AbortUpload.GetUploadId())
 	case *pb.Command_DeleteObject:

@@ -208,7 +208,8 @@ func (p *planner) getComparableProgress(c *candidate, candidates []*candidate) u
 func (p *planner) findFirstUncertainProgress(c *candidate, candidates []*candidate) uint64 {
 	committedProgress := c.committedProgress
 	for _, other := range candidates {
-		if other.history.GetEpoch() == c.history.GetEpoch() && bytes.Equal(other.rangeStart, c.rangeStart) && !c.hasDivergedFrom(other.makeMark()) {
+		if other.history.GetEpoch() == c.history.GetEpoch() && bytes.Equal(other.rangeStart, c.rangeStart) &&
+			other.lastTerm <= c.lastTerm && !c.hasDivergedFrom(other.makeMark()) {
 			committedProgress = max(committedProgress, other.committedProgress)
 		}
 	}

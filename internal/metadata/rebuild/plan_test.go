@@ -112,6 +112,10 @@ func TestPlanRanges(t *testing.T) {
 			in.addSurvivor("x", "az", 10, 23, 4)
 			in.addMark("az", 10, 4)
 		}, []string{"az archive 20"}},
+		"an unconfirmed replica of a later term proves no step of a deposed leader committed": {func(in *planInput) {
+			in.addSurvivor("x", "az", 20, 25, 4)
+			in.addSurvivor("y", "az", 23, 23, 5).IsUnconfirmed = true
+		}, []string{"az x 25 uncertain=21"}},
 		"the log of a deposed leader does not displace a later term": {func(in *planInput) {
 			in.addSurvivor("x", "az", 11, 30, 4)
 			in.addSurvivor("y", "az", 10, 12, 5)

@@ -311,6 +311,7 @@ func TestOnlyUncertainVersionDeletionsEndTheLogOfASurvivor(t *testing.T) {
 		"version":           {deletion, 5, true},
 		"null version":      {objectstatetest.NewDelete(testTime, &pb.VersionID{IsNull: true}), 4, true},
 		"lifecycle":         {&pb.Command{Operation: &pb.Command_ApplyLifecycle{ApplyLifecycle: &pb.ApplyLifecycle{}}}, 5, true},
+		"abort":             {objectstatetest.NewAbort(testTime, make([]byte, object.IDSize)), 5, true},
 		"committed version": {deletion, 6, false},
 		"delete marker":     {objectstatetest.NewDelete(testTime, nil), 5, false},
 		"upload":            {objectstatetest.NewCreateUpload(testTime, nil), 5, false},
