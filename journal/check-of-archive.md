@@ -66,7 +66,22 @@ It read the source, and ran no new history on a cluster.
 Read without a finding: every removal of a version passes the hold in `removeVersion`, a bucket with a version or upload cannot be deleted, a second recovery renews the hold,
 and `resume-deletions` names each range's epoch. Retiring an archive volume deletes no blob, and `recover` lists blobs from the disks, not from the volume records.
 
-Not fixed: uploading a part number of such an upload again, or completing it with fewer parts, still discards parts. Both need a client that continues an upload which it has completed.
+Left to the fourth pass: uploading a part number of such an upload again, or completing it with fewer parts, still discarded parts. Both need a client that continues an upload which it has completed.
+
+## Fourth pass
+
+It read the source, and reproduced each fault in a unit test, not on a cluster. All three affect only changes within the reported interval.
+
+| Fault | Kind | Fix |
+|---|---|---|
+| During the hold, a part with other content or a completion with fewer parts discarded parts of an upload whose completion was lost. | Lost data | Both get 403. A part with the same MD5 is accepted, because clients retry parts across the outage. |
+| A rebuild replayed a deposed leader's uncommitted abort, although its successor may have completed the upload. | Lost data | The log ends before such an abort. |
+| An unconfirmed replica of a later term counted as proof that a deposed leader's entries were committed, so a refused deletion could be replayed. | Early release | Only replicas whose last term is no later count. |
+
+Suspending garbage collection during the hold was rejected: no request can restore a discarded part. The price of the refusal is that a client which really changes a part must start a new upload.
+
+Left: a rebuild still replays an uncommitted part replacement or completion. That discards bytes only if the client sent different content or part lists to two leaders.
+Ending the log at every such command would discard nearly all of a survivor's unproven log.
 
 ## Left
 
