@@ -57,3 +57,10 @@ Descriptors and volume records hold addresses, so that no node needs a table of 
 directory. The price is that a store or disk keeps its advertised address. We first accepted that outright, then saw that
 it breaks reopening a `dev` directory on other ports and opening the committed format fixture. `--address-map` translates
 at dial time and nowhere else.
+
+## A call at the idle timeout
+
+`TestStaleMemberWithTheLastCopyRestoresIt` failed once under the race detector, with a blob missing from a listing. The first guess, that repair had dropped the
+last copy, was wrong. One of 3,112 further runs failed and gave the cause: the test sleeps for exactly the idle timeout, and the monitor closed a connection
+that a call had just taken, so a live node counted as unreachable. An idle connection now leaves its slot first, and closes at least 500 ms later, once it has no call.
+`TestCallAtTheIdleTimeoutSucceeds` forces that order.

@@ -64,16 +64,13 @@ func (c *clientConnection) runConnection() {
 	go func() { c.stopConnection(c.exchangeFrames(ctx)) }()
 	cause := <-c.stop
 	cancel()
-	isIdle, err := errors.Is(cause, errIdleConnection), wrapUnreachable(c.address, cause)
-	if isIdle {
-		c.slot.Store(nil)
-	}
+	err := wrapUnreachable(c.address, cause)
 	// A call that is added after failCalls finds the queue closed.
 	c.queue.closeQueue(err)
 	c.calls.failCalls(err)
-	if !isIdle {
+	if c.slot.Load() == c {
 		time.Sleep(redialBackoff)
-		c.slot.Store(nil)
+		c.slot.CompareAndSwap(c, nil)
 	}
 }
 
@@ -131,6 +128,18 @@ func (c *clientConnection) checkLiveness() {
 			_ = c.queue.enqueueFrame(frameHeader{kind: framePing}, nil, buffer.Slice{})
 		}
 	case c.idleIntervals >= maxIdleIntervals:
-		c.stopConnection(errIdleConnection)
+		if isDetached := c.slot.CompareAndSwap(c, nil); isDetached {
+			time.AfterFunc(livenessInterval, c.closeWhenUnused)
+		}
 	}
+}
+
+// closeWhenUnused replaces the monitor for a connection that has left its slot. A caller may have taken it just before.
+func (c *clientConnection) closeWhenUnused() {
+	if c.calls.callCount.Load() == 0 {
+		c.stopConnection(errIdleConnection)
+		return
+	}
+	c.checkLiveness()
+	time.AfterFunc(livenessInterval, c.closeWhenUnused)
 }
