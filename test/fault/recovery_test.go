@@ -181,6 +181,9 @@ func (d *disaster) eraseAndRecover(nodes []*cluster.Node) {
 	ranges, err := d.cluster.RecoverRanges(d.Context())
 	require.NoError(d, err)
 	require.NotEmpty(d, ranges, "rebuilt ranges")
+	for _, current := range d.losslessWorkloads {
+		current.GetClient().RecordRecoveryEnd()
+	}
 	sourceCounts, completeUntil := map[string]int{}, recovery.FailureStart
 	for _, rebuilt := range ranges {
 		sourceCounts[rebuilt.Space+" from "+rebuilt.Source]++

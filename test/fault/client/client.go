@@ -60,6 +60,8 @@ type Client struct {
 	skewCount        int
 	successCount     atomic.Int64
 	areDeletionsHeld atomic.Bool
+	recoveryEnd      atomic.Int64 // history time
+	uploads          sync.Map     // uploadKey to *uploadState
 }
 
 type endpoint struct {
@@ -109,9 +111,6 @@ func (c *Client) GetServerTime() time.Time {
 	return c.history.GetWallTime(c.history.GetTime()).Add(time.Duration(c.clockOffset.Load()))
 }
 
-// SetDeletionsHeld sets history.Operation.MayBeHeld for later deletions of versions.
-func (c *Client) SetDeletionsHeld(areHeld bool) { c.areDeletionsHeld.Store(areHeld) }
-
 // Send performs and records a request. affinity selects the first endpoint to
 // try and the header that carries the token.
 func (c *Client) Send(affinity int, request history.Request) *history.Operation {
@@ -120,7 +119,7 @@ func (c *Client) Send(affinity int, request history.Request) *history.Operation 
 		operation.Error = c.GetError().Error()
 		return operation
 	}
-	operation.MayBeHeld = (request.Kind == history.AbortUpload || request.Kind.IsDelete() && request.VersionID != "") && c.areDeletionsHeld.Load()
+	operation.MayBeHeld = c.evaluateHold(&request)
 	call := newCall(operation, affinity)
 	if request.Kind == history.PutObject || request.Kind == history.UploadPart {
 		call.body = selectRange(request.Content.Generate(), &request)
@@ -162,6 +161,7 @@ func (c *Client) Send(affinity int, request history.Request) *history.Operation 
 	if !request.Kind.IsRead() {
 		operation.Call = start
 	}
+	c.recordUpload(operation)
 	c.recordOperation(operation)
 	return operation
 }

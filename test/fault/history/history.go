@@ -167,7 +167,8 @@ type Operation struct {
 	OtherAttempts []Attempt `json:",omitzero"`
 	// IsTimedOut is set if no attempt had a definitive response within the operation timeout.
 	IsTimedOut bool `json:",omitzero"`
-	// MayBeHeld marks a version deletion or an abort that was called between a loss of metadata and `range resume-deletions`.
+	// MayBeHeld marks a request between a loss of metadata and `range resume-deletions` that deletes a version,
+	// or can discard a part of an upload from before the recovery.
 	MayBeHeld bool `json:",omitzero"`
 }
 
