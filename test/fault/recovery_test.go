@@ -181,6 +181,7 @@ func (d *disaster) eraseAndRecover(nodes []*cluster.Node) {
 	ranges, err := d.cluster.RecoverRanges(d.Context())
 	require.NoError(d, err)
 	require.NotEmpty(d, ranges, "rebuilt ranges")
+	recovery.RecoveryEnd = recorded.GetTime()
 	for _, current := range d.losslessWorkloads {
 		current.GetClient().RecordRecoveryEnd()
 	}

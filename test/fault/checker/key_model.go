@@ -73,7 +73,7 @@ func (s *keyState) applyExchange(current exchange, policy deletionPolicy) Rule {
 	case request.VersionID != "":
 		return s.applyVersionRequest(current, policy)
 	case request.UploadID != "":
-		return s.applyUploadRequest(current)
+		return s.applyUploadRequest(current, policy)
 	case request.Kind == history.PutObject:
 		return s.applyPut(current)
 	case request.Kind == history.GetObject && s.getCurrent().etag == "":
@@ -193,7 +193,7 @@ func (s *keyState) applyDeletion(deletion exchange, index int, policy deletionPo
 	return ""
 }
 
-func (s *keyState) applyUploadRequest(current exchange) Rule {
+func (s *keyState) applyUploadRequest(current exchange, policy deletionPolicy) Rule {
 	request, response := &current.operation.Request, &current.Response
 	index := slices.Index(s.uploadIDs, request.UploadID)
 	if index < 0 {
@@ -205,6 +205,8 @@ func (s *keyState) applyUploadRequest(current exchange) Rule {
 		}
 	}
 	switch {
+	case request.Kind == history.AbortUpload && response.Code == "AccessDenied":
+		return requireRule(policy != deletionsAllowed, UnexpectedResponse)
 	case !response.IsSuccess():
 		return LostUpload
 	case request.Kind == history.UploadPart:

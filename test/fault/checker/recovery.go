@@ -16,6 +16,8 @@ const MaxArchiveLag = 10 * time.Second
 type Recovery struct {
 	// FailureStart and FailureEnd enclose the exits of the nodes whose disks were erased.
 	FailureStart, FailureEnd time.Duration
+	// RecoveryEnd follows the exit of `rangestore recover`.
+	RecoveryEnd time.Duration
 	// ResumeStart and ResumeEnd enclose the run of `rangestore range resume-deletions`.
 	ResumeStart, ResumeEnd time.Duration
 	// RebuiltSpans are those that the command reported for the history's bucket.
@@ -165,6 +167,10 @@ func (c *keyChecker) getDeletionPolicy(current exchange, isAfterFailure bool) de
 	// A response may repeat the outcome of an earlier attempt, so the operation's first call counts.
 	switch call := current.operation.Call; {
 	case !c.isRebuilt || !isAfterFailure || call > c.ResumeEnd:
+		return deletionsAllowed
+	case current.operation.Request.Kind == history.AbortUpload && slices.ContainsFunc(c.exchanges, func(creation exchange) bool {
+		return creation.Response.UploadID == current.operation.Request.UploadID && creation.operation.Call > c.RecoveryEnd
+	}):
 		return deletionsAllowed
 	case call > c.FailureEnd && current.Return < c.ResumeStart:
 		return deletionsHeld

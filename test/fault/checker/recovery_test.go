@@ -11,7 +11,7 @@ import (
 
 // makeRecovery returns a failure from 100 to 110 that is reported to lose the writes from 50 on. Deletions resume from 200 to 210.
 func makeRecovery() Recovery {
-	return Recovery{FailureStart: 100, FailureEnd: 110, ResumeStart: 200, ResumeEnd: 210,
+	return Recovery{FailureStart: 100, FailureEnd: 110, RecoveryEnd: 115, ResumeStart: 200, ResumeEnd: 210,
 		RebuiltSpans: []RebuiltSpan{{Span{"k", "l"}, 50}}}
 }
 
@@ -118,6 +118,9 @@ func TestCheckRecoveryOfUploads(t *testing.T) {
 	newPart := func(call time.Duration) *history.Operation {
 		return newOperation(call, call+1, history.Request{Kind: history.UploadPart, UploadID: "u1", PartNumber: 1}, history.Response{ETag: "p"})
 	}
+	newRefusedAbort := func(call time.Duration, uploadID string) *history.Operation {
+		return newFailure(call, call+1, history.Request{Kind: history.AbortUpload, UploadID: uploadID}, "AccessDenied")
+	}
 	completion := history.Request{Kind: history.CompleteUpload, UploadID: "u1", PartETags: []string{"p"}}
 	listing := newOperation(120, 121, history.Request{Kind: history.ListUploads},
 		history.Response{Page: &history.Page{Entries: []history.Entry{{Key: "k", VersionID: "u1"}}}})
@@ -127,6 +130,9 @@ func TestCheckRecoveryOfUploads(t *testing.T) {
 		{"lost part", "", operations{newPart(60), newFailure(120, 121, completion, "InvalidPart")}},
 		{"old part is lost", ExcessLoss, operations{newPart(10), newFailure(120, 121, completion, "InvalidPart")}},
 		{"old upload is lost", ExcessLoss, operations{newPart(60), newFailure(120, 121, completion, "NoSuchUpload")}},
+		{"held abort", "", operations{newRefusedAbort(116, "u1"), listing}},
+		{"held abort of a later upload", UnexpectedResponse, operations{newCreation(120, "u2"), newRefusedAbort(130, "u2")}},
+		{"held abort after the hold", UnexpectedResponse, operations{newRefusedAbort(211, "u1")}},
 		{"reused upload ID", ReusedID, operations{newCreation(60, "u2"), listing, newCreation(130, "u2")}},
 	})
 }
