@@ -179,13 +179,27 @@ func TestRecoverOntoFewerNodesAtOtherAddresses(t *testing.T) {
 	}
 }
 
+// waitForStablePlacement returns the ranges once the balancer has moved no replica for 5 s.
+func waitForStablePlacement(t *testing.T, cluster *devtest.Cluster) (ranges []admin.Range) {
+	for range 30 {
+		cluster.WaitUntilHealthy(t)
+		previous := ranges
+		ranges = runJSON[[]admin.Range](t, cluster, "range", "list")
+		if slices.EqualFunc(previous, ranges, func(left, right admin.Range) bool { return slices.Equal(left.Replicas, right.Replicas) }) {
+			return ranges
+		}
+		time.Sleep(5 * time.Second)
+	}
+	t.Fatal("replicas still move after 150 s")
+	return nil
+}
+
 func TestRecoverRebuildsOnlyRangesWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	for _, content := range []string{"(system records)", "(volume records)", bucket} {
 		t.Run(content, func(t *testing.T) {
 			d := startDisaster(t, devtest.Options{MetadataNodeCount: 5})
-			d.cluster.WaitUntilHealthy(t)
-			ranges := runJSON[[]admin.Range](t, d.cluster, "range", "list")
+			ranges := waitForStablePlacement(t, d.cluster)
 			erased := ranges[slices.IndexFunc(ranges, func(listed admin.Range) bool { return listed.Content == content })].Replicas[1:]
 			d.putObject("a write just before")
 			d.cluster.WaitUntilHealthy(t)
