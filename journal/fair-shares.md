@@ -164,3 +164,16 @@ On the idle host, one run of an intermediate build gave 71 / 166 for downloads (
 Three copies of those uploads need 580 MB/s. In a further series this build reached 99%, and ba8b9ee 99% and then 95% with 15 SlowDown, once the disk was always busy at 450 MB/s.
 
 The main job, 15 s, alternately: ba8b9ee gave 41,443, 47,615 and 47,608 parts/s at 166, 135 and 139 µs. With only these changes it gave 36,736, 54,425 and 52,672 at 166, 135 and 131 µs. All gates held.
+
+### Overload on 0b6e85f: missed
+
+The runs above used a few cores of a shared host. These ran on an idle host of 32 cores, with parts of 256 KiB and a timeout of 2 s. The target is 80%.
+
+| Run | At 3 times the peak | At 7.2 to 7.8 times | Timeouts there | vCPU wait, s |
+|---|---|---|---|---|
+| 1 | 75% | 57% | 12,842 | 3 |
+| 2 | 105% | 40% | 87,132 | 136 |
+| 3 | 72% | 56% | 9,338 | 1 |
+
+The peaks were 1,075 to 1,517 parts/s. We have not traced this. Two guesses: the lower peaks of the shared host flattered the earlier ratios, and since 5a5aca2
+a refused upload whose body is still arriving gets a goroutine and is drained, where it was reset for 35 µs. Next: alternate that commit with its parent on an idle host.
