@@ -72,3 +72,9 @@ Left:
   metadata alone. Only a lease from the storage majority would end that. No test cuts real links during a recovery.
 - No command merges an export. Exports are not written, or are deleted, above 85% of the disk.
 - A fence can still miss 16 absent witnesses of 31.
+
+## A null version that is locked after an uncommitted write
+
+A leader logged a DELETE in an unversioned bucket alone, and stopped. Its successors enabled versioning and object lock, set a COMPLIANCE retention on the null version, and were
+erased within 150 ms. The rebuild replayed the DELETE, which names no version, and the locked version was gone: 1 of 18 buckets in one run on a cluster.
+Enabling object lock now waits for the archive of the bucket's object ranges too, which then supersedes such a log. Ending the log at every write would discard most of it.

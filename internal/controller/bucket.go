@@ -154,8 +154,11 @@ func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRe
 
 func (t *term) waitForArchiveIfRequired(change *pb.BucketChange) error {
 	var isRequired bool
+	var bucket *pb.Bucket
 	err := t.readView(func(view statemachine.View) (err error) {
-		isRequired, err = systemstate.RequiresArchivedState(view, change)
+		if isRequired, err = systemstate.RequiresArchivedState(view, change); err == nil && isRequired && change.GetSetObjectLock() != nil {
+			bucket, err = systemstate.ReadBucketHeader(view, change.Name)
+		}
 		return err
 	})
 	if err != nil || !isRequired {
@@ -163,6 +166,15 @@ func (t *term) waitForArchiveIfRequired(change *pb.BucketChange) error {
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, archiveTimeout)
 	defer cancel()
+	if bucket != nil {
+		// Otherwise a rebuild could replay a deposed leader's unversioned write, which removes a null version that is locked later.
+		err := t.visitRanges(keys.GetBucketSpan(bucket.Id), func(ctx context.Context, remaining keys.Span) (keys.RangeKey, error) {
+			return t.archiveRange(ctx, remaining.Start)
+		})
+		if err != nil {
+			return object.NewError(object.ServiceUnavailable, "the versioning of bucket %q is not archived yet: %v", change.Name, err)
+		}
+	}
 	span := keys.SpaceSystem.GetSpan()
 	return t.waitUntilArchived(ctx, &pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End})
 }

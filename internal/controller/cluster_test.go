@@ -142,6 +142,9 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 		node.controller = New(Options{Store: node, Clock: &node.clock, Logger: c.logger, Keyring: newTestKeyring(c.logger)})
 		node.controller.proposeObject, node.controller.queryObject = c.proposeObject, c.queryObject
 		node.controller.querySystem, node.controller.waitUntilArchived = c.querySystem, c.waitUntilArchived
+		node.controller.archiveRange = func(ctx context.Context, _ keys.RangeKey) (keys.RangeKey, error) {
+			return keys.SpaceObject.GetSpan().End, c.waitUntilArchived(ctx, nil)
+		}
 		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }
 		node.controller.newVolumePlanner = func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner { return emptyVolumePlanner{} }
 		c.nodes = append(c.nodes, node)

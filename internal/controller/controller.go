@@ -77,6 +77,7 @@ type Controller struct {
 	announceContacts  func(context.Context, *pb.NodeReport, *pb.Contacts)
 	checkWitness      func(ctx context.Context, address string) error
 	waitUntilArchived func(context.Context, *pb.RangeDescriptor) error
+	archiveRange      func(context.Context, keys.RangeKey) (endKey keys.RangeKey, err error)
 	newVolumePlanner  func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner
 
 	leadershipChanged chan struct{}
@@ -87,7 +88,7 @@ type Controller struct {
 func New(options Options) *Controller {
 	return &Controller{
 		store: options.Store, clock: options.Clock, logger: options.Logger, announceContacts: options.AnnounceContacts,
-		querySystem: options.Metadata.QuerySystem, waitUntilArchived: options.WaitUntilArchived,
+		querySystem: options.Metadata.QuerySystem, waitUntilArchived: options.WaitUntilArchived, archiveRange: options.Metadata.WaitUntilArchived,
 		keyring: options.Keyring, meter: options.Meter,
 		proposeObject: options.Metadata.Propose, queryObject: options.Metadata.Query, checkWitness: options.CheckWitness,
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {

@@ -33,9 +33,8 @@ type replicaAnswer struct {
 	err          error
 }
 
-// runConfirmedQuery answers a query from the records of a majority, because a damaged replica may
-// have lost or changed records without noticing.
-func (s *service) runConfirmedQuery(ctx context.Context, key keys.RangeKey, query []byte) ([]byte, error) {
+// readVoters returns the voters of the range of key after a read barrier.
+func (s *service) readVoters(key keys.RangeKey) (*replica.Voters, error) {
 	barrier := make(chan error, 1)
 	s.Store.Read(key, func(view statemachine.View, err error) {
 		if err == nil {
@@ -46,7 +45,26 @@ func (s *service) runConfirmedQuery(ctx context.Context, key keys.RangeKey, quer
 	if err := <-barrier; err != nil {
 		return nil, err
 	}
-	voters, err := s.Store.GetVoters(key)
+	return s.Store.GetVoters(key)
+}
+
+func (s *service) runArchiveBarrier(ctx context.Context, key keys.RangeKey) ([]byte, error) {
+	voters, err := s.readVoters(key)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	if err := s.WaitUntilArchived(ctx, voters.Range); err != nil {
+		return nil, err
+	}
+	return (&pb.Outcome{RangeEndKey: voters.Range.EndKey}).MarshalVT()
+}
+
+// runConfirmedQuery answers a query from the records of a majority, because a damaged replica may
+// have lost or changed records without noticing.
+func (s *service) runConfirmedQuery(ctx context.Context, key keys.RangeKey, query []byte) ([]byte, error) {
+	voters, err := s.readVoters(key)
 	if err != nil {
 		return nil, err
 	}

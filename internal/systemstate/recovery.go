@@ -107,3 +107,8 @@ func RequiresArchivedState(view statemachine.View, change *pb.BucketChange) (boo
 func ReadFindings(view statemachine.View) ([]*pb.RecoveryFinding, error) {
 	return scanRecords[pb.RecoveryFinding](view, makeRecordKey(kindFinding, ""), makeRecordKey(kindFinding+1, ""), maxListedFindingCount)
 }
+
+// ReadBucketHeader returns the record that has the ID of the named bucket.
+func ReadBucketHeader(view statemachine.View, name string) (*pb.Bucket, error) {
+	return readBucketHeader(view, name)
+}

@@ -1,0 +1,88 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+)
+
+func TestUncommittedDeletionKeepsANullVersionThatWasLockedLater(t *testing.T) {
+	o := startOutageWithOptions(t, devtest.Options{})
+	ctx, c, key := t.Context(), o.client, new("key")
+	visitBuckets := func(visit func(name *string)) {
+		var group sync.WaitGroup
+		for index := range 18 {
+			group.Go(func() { visit(new(fmt.Sprint("plain-", index))) })
+		}
+		group.Wait()
+	}
+	visitBuckets(func(name *string) {
+		_, err := c.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: name})
+		assert.NoError(t, err)
+	})
+	for index := range 18 {
+		o.cluster.RunCommand(t, "range", "split", "--bucket", fmt.Sprint("plain-", index), "--key", "a")
+	}
+	o.cluster.WaitUntilHealthy(t)
+	visitBuckets(func(name *string) {
+		_, err := c.PutObject(ctx, &s3.PutObjectInput{Bucket: name, Key: key, Body: strings.NewReader("content")})
+		assert.NoError(t, err)
+	})
+	time.Sleep(3 * time.Second)
+	o.waitUntilArchived()
+	visitBuckets(func(name *string) {
+		_, err := c.HeadObject(ctx, &s3.HeadObjectInput{Bucket: name, Key: key})
+		assert.NoError(t, err)
+	})
+	for _, name := range metadataNames[1:] {
+		o.cluster.GetNode(name).SendSignal(syscall.SIGSTOP)
+	}
+	time.Sleep(20 * time.Millisecond)
+	visitBuckets(func(name *string) {
+		limited, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+		defer cancel()
+		_, err := c.DeleteObject(limited, &s3.DeleteObjectInput{Bucket: name, Key: key})
+		assert.Error(t, err)
+	})
+	killNodes(o.cluster, metadataNames...)
+	startNodes(t, o.cluster, metadataNames[1:]...)
+	visitBuckets(func(name *string) {
+		_, err := c.HeadObject(ctx, &s3.HeadObjectInput{Bucket: name, Key: key})
+		assert.NoError(t, err)
+	})
+	startedAt := time.Now()
+	visitBuckets(func(name *string) {
+		_, err := c.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{Bucket: name,
+			VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}})
+		assert.NoError(t, err)
+		_, err = c.PutObjectLockConfiguration(ctx, &s3.PutObjectLockConfigurationInput{Bucket: name,
+			ObjectLockConfiguration: &types.ObjectLockConfiguration{ObjectLockEnabled: types.ObjectLockEnabledEnabled}})
+		assert.NoError(t, err)
+		_, err = c.PutObjectRetention(ctx, &s3.PutObjectRetentionInput{Bucket: name, Key: key, VersionId: new("null"),
+			Retention: &types.ObjectLockRetention{Mode: types.ObjectLockRetentionModeCompliance, RetainUntilDate: new(time.Now().Add(time.Hour))}})
+		assert.NoError(t, err)
+	})
+	killNodes(o.cluster, metadataNames[1:]...)
+	t.Log("locking took", time.Since(startedAt))
+	require.False(t, t.Failed())
+	eraseNodes(t, o.cluster, metadataNames[1:]...)
+	startNodes(t, o.cluster, metadataNames[0])
+	for _, rebuilt := range o.runRecover().Ranges {
+		t.Log(rebuilt.Buckets, rebuilt.Source, rebuilt.LostEntryCount)
+	}
+	visitBuckets(func(name *string) {
+		_, err := c.HeadObject(ctx, &s3.HeadObjectInput{Bucket: name, Key: key, VersionId: new("null")})
+		assert.NoError(t, err, "locked null version in %s", *name)
+	})
+}
