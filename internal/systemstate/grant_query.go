@@ -8,7 +8,8 @@ import (
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
-func readBucketHeader(view statemachine.View, name string) (*pb.Bucket, error) {
+// ReadBucketHeader returns the record that has the ID of the named bucket.
+func ReadBucketHeader(view statemachine.View, name string) (*pb.Bucket, error) {
 	return readBucket(view, &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}})
 }
 
@@ -16,7 +17,7 @@ func readBucketHeader(view statemachine.View, name string) (*pb.Bucket, error) {
 func MarkInactiveGrants(view statemachine.View, accessKeys []*pb.AccessKey) error {
 	for _, key := range accessKeys {
 		for _, grant := range key.Grants {
-			bucket, err := readBucketHeader(view, grant.Bucket)
+			bucket, err := ReadBucketHeader(view, grant.Bucket)
 			if err != nil {
 				return err
 			}
@@ -32,7 +33,7 @@ func CheckGrant(view statemachine.View, keyID string, grant *pb.Grant) (rejectio
 	if key == nil {
 		return nil, err
 	}
-	bucket, err := readBucketHeader(view, grant.Bucket)
+	bucket, err := ReadBucketHeader(view, grant.Bucket)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +46,7 @@ func ListForeignGrants(view statemachine.View, creation *pb.BucketChange, creato
 	if outcome, err := readOutcome(view, creation.RequestId); err != nil || outcome != nil {
 		return nil, err
 	}
-	if bucket, err := readBucketHeader(view, creation.Name); err != nil || bucket != nil {
+	if bucket, err := ReadBucketHeader(view, creation.Name); err != nil || bucket != nil {
 		return nil, err
 	}
 	accessKeys, err := ReadAccessKeys(view)

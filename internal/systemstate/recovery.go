@@ -98,7 +98,7 @@ func RequiresArchivedState(view statemachine.View, change *pb.BucketChange) (boo
 		tombstone, err := readRecord[pb.Bucket](view, makeRecordKey(kindDeletedBucket, change.Name))
 		return tombstone != nil, err
 	}
-	bucket, err := readBucketHeader(view, change.GetName())
+	bucket, err := ReadBucketHeader(view, change.GetName())
 	config := bucket.GetConfig()
 	return change.GetSetObjectLock() != nil && !config.GetIsLockEnabled() && config.GetVersioning() == pb.Versioning_VERSIONING_ENABLED, err
 }
@@ -106,9 +106,4 @@ func RequiresArchivedState(view statemachine.View, change *pb.BucketChange) (boo
 // ReadFindings returns the oldest findings of reconciliation.
 func ReadFindings(view statemachine.View) ([]*pb.RecoveryFinding, error) {
 	return scanRecords[pb.RecoveryFinding](view, makeRecordKey(kindFinding, ""), makeRecordKey(kindFinding+1, ""), maxListedFindingCount)
-}
-
-// ReadBucketHeader returns the record that has the ID of the named bucket.
-func ReadBucketHeader(view statemachine.View, name string) (*pb.Bucket, error) {
-	return readBucketHeader(view, name)
 }
