@@ -20,8 +20,10 @@ const (
 	Base Version = 2
 	// Third is the version of the third release. A cluster of version Base reaches it through `upgrade finalize`.
 	Third Version = 3
+	// Fourth is the version of the fourth release, which an older cluster reaches through `upgrade finalize`.
+	Fourth Version = 4
 	// Latest is the highest version that this build supports, and that of a new cluster.
-	Latest Version = Third
+	Latest Version = Fourth
 )
 
 // ErrUnsupported marks a command or a record of a newer build. It is not damage.

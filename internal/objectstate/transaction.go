@@ -51,6 +51,9 @@ func (t *transaction) isFormat1Command() bool { return t.version == 0 }
 // predatesVersion3 reports whether the command must have exactly the effect that it has in the second release.
 func (t *transaction) predatesVersion3() bool { return t.version < clusterversion.Third }
 
+// predatesVersion4 reports whether the command must have exactly the effect that it has in the third release.
+func (t *transaction) predatesVersion4() bool { return t.version < clusterversion.Fourth }
+
 // beginCommand merges the version and the time of a command into the range state.
 func (t *transaction) beginCommand(version clusterversion.Version, sample *pb.CommandTime) {
 	if version >= clusterversion.Third && !t.keepsTraces() {
