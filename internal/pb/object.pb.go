@@ -839,7 +839,9 @@ type RequestToken struct {
 	// The uptime (upper bound) at which this attempt reached the gateway.
 	StartedUptimeUs int64 `protobuf:"varint,4,opt,name=started_uptime_us,json=startedUptimeUs,proto3" json:"started_uptime_us,omitempty"`
 	// The gateway generated the token, so no client can present it again.
-	IsGenerated   bool `protobuf:"varint,5,opt,name=is_generated,json=isGenerated,proto3" json:"is_generated,omitempty"`
+	IsGenerated bool `protobuf:"varint,5,opt,name=is_generated,json=isGenerated,proto3" json:"is_generated,omitempty"`
+	// The ID that an item of DeleteObjects has below cluster version 4, under which an earlier attempt may have its outcome.
+	FormerId      []byte `protobuf:"bytes,6,opt,name=former_id,json=formerId,proto3" json:"former_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +909,13 @@ func (x *RequestToken) GetIsGenerated() bool {
 		return x.IsGenerated
 	}
 	return false
+}
+
+func (x *RequestToken) GetFormerId() []byte {
+	if x != nil {
+		return x.FormerId
+	}
+	return nil
 }
 
 // Precondition holds unquoted ETags or "*".
@@ -1487,11 +1496,13 @@ func (*Command_RecountUsage) isCommand_Operation() {}
 
 // PutObject stores one part with number 1; its content ID is its write ID.
 type PutObject struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attributes    *ObjectAttributes      `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Part          *Part                  `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Attributes *ObjectAttributes      `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Part       *Part                  `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	// Set for a copy whose source has the same key. From cluster version 4.
+	ExpectedSource *ExpectedSource `protobuf:"bytes,3,opt,name=expected_source,json=expectedSource,proto3" json:"expected_source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PutObject) Reset() {
@@ -1538,6 +1549,85 @@ func (x *PutObject) GetPart() *Part {
 	return nil
 }
 
+func (x *PutObject) GetExpectedSource() *ExpectedSource {
+	if x != nil {
+		return x.ExpectedSource
+	}
+	return nil
+}
+
+// ExpectedSource is the version that a copy has read. If selector now finds another one, the command gets Conflict, which
+// is not recorded as the outcome of its token.
+type ExpectedSource struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Selector *VersionID             `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Etag     *ETag                  `protobuf:"bytes,3,opt,name=etag,proto3" json:"etag,omitempty"`
+	// The version must also still have the tags of the command.
+	HasCopiedTags bool `protobuf:"varint,4,opt,name=has_copied_tags,json=hasCopiedTags,proto3" json:"has_copied_tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpectedSource) Reset() {
+	*x = ExpectedSource{}
+	mi := &file_object_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectedSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectedSource) ProtoMessage() {}
+
+func (x *ExpectedSource) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectedSource.ProtoReflect.Descriptor instead.
+func (*ExpectedSource) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ExpectedSource) GetSelector() *VersionID {
+	if x != nil {
+		return x.Selector
+	}
+	return nil
+}
+
+func (x *ExpectedSource) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ExpectedSource) GetEtag() *ETag {
+	if x != nil {
+		return x.Etag
+	}
+	return nil
+}
+
+func (x *ExpectedSource) GetHasCopiedTags() bool {
+	if x != nil {
+		return x.HasCopiedTags
+	}
+	return false
+}
+
+// From cluster version 4, the precondition of the command is stored with the upload, and its completion must satisfy it too.
 type CreateUpload struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Attributes *ObjectAttributes      `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
@@ -1550,7 +1640,7 @@ type CreateUpload struct {
 
 func (x *CreateUpload) Reset() {
 	*x = CreateUpload{}
-	mi := &file_object_proto_msgTypes[11]
+	mi := &file_object_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1652,7 @@ func (x *CreateUpload) String() string {
 func (*CreateUpload) ProtoMessage() {}
 
 func (x *CreateUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[11]
+	mi := &file_object_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1665,7 @@ func (x *CreateUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpload.ProtoReflect.Descriptor instead.
 func (*CreateUpload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{11}
+	return file_object_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateUpload) GetAttributes() *ObjectAttributes {
@@ -1609,7 +1699,7 @@ type CommitPart struct {
 
 func (x *CommitPart) Reset() {
 	*x = CommitPart{}
-	mi := &file_object_proto_msgTypes[12]
+	mi := &file_object_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1711,7 @@ func (x *CommitPart) String() string {
 func (*CommitPart) ProtoMessage() {}
 
 func (x *CommitPart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[12]
+	mi := &file_object_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1724,7 @@ func (x *CommitPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPart.ProtoReflect.Descriptor instead.
 func (*CommitPart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{12}
+	return file_object_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitPart) GetUploadId() []byte {
@@ -1662,7 +1752,7 @@ type PartRun struct {
 
 func (x *PartRun) Reset() {
 	*x = PartRun{}
-	mi := &file_object_proto_msgTypes[13]
+	mi := &file_object_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1764,7 @@ func (x *PartRun) String() string {
 func (*PartRun) ProtoMessage() {}
 
 func (x *PartRun) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[13]
+	mi := &file_object_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1777,7 @@ func (x *PartRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRun.ProtoReflect.Descriptor instead.
 func (*PartRun) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{13}
+	return file_object_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartRun) GetFirst() uint32 {
@@ -1726,7 +1816,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_object_proto_msgTypes[14]
+	mi := &file_object_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1828,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[14]
+	mi := &file_object_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1841,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{14}
+	return file_object_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CompleteUpload) GetUploadId() []byte {
@@ -1826,7 +1916,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_object_proto_msgTypes[15]
+	mi := &file_object_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1928,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[15]
+	mi := &file_object_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1941,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{15}
+	return file_object_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AbortUpload) GetUploadId() []byte {
@@ -1872,7 +1962,7 @@ type DeleteObject struct {
 
 func (x *DeleteObject) Reset() {
 	*x = DeleteObject{}
-	mi := &file_object_proto_msgTypes[16]
+	mi := &file_object_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1974,7 @@ func (x *DeleteObject) String() string {
 func (*DeleteObject) ProtoMessage() {}
 
 func (x *DeleteObject) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[16]
+	mi := &file_object_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1987,7 @@ func (x *DeleteObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObject.ProtoReflect.Descriptor instead.
 func (*DeleteObject) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{16}
+	return file_object_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteObject) GetVersion() *VersionID {
@@ -1926,7 +2016,7 @@ type PutRetention struct {
 
 func (x *PutRetention) Reset() {
 	*x = PutRetention{}
-	mi := &file_object_proto_msgTypes[17]
+	mi := &file_object_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2028,7 @@ func (x *PutRetention) String() string {
 func (*PutRetention) ProtoMessage() {}
 
 func (x *PutRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[17]
+	mi := &file_object_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2041,7 @@ func (x *PutRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRetention.ProtoReflect.Descriptor instead.
 func (*PutRetention) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{17}
+	return file_object_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutRetention) GetVersion() *VersionID {
@@ -1985,7 +2075,7 @@ type PutLegalHold struct {
 
 func (x *PutLegalHold) Reset() {
 	*x = PutLegalHold{}
-	mi := &file_object_proto_msgTypes[18]
+	mi := &file_object_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2087,7 @@ func (x *PutLegalHold) String() string {
 func (*PutLegalHold) ProtoMessage() {}
 
 func (x *PutLegalHold) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[18]
+	mi := &file_object_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2100,7 @@ func (x *PutLegalHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutLegalHold.ProtoReflect.Descriptor instead.
 func (*PutLegalHold) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{18}
+	return file_object_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PutLegalHold) GetVersion() *VersionID {
@@ -2037,7 +2127,7 @@ type PutTags struct {
 
 func (x *PutTags) Reset() {
 	*x = PutTags{}
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2139,7 @@ func (x *PutTags) String() string {
 func (*PutTags) ProtoMessage() {}
 
 func (x *PutTags) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2152,7 @@ func (x *PutTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTags.ProtoReflect.Descriptor instead.
 func (*PutTags) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{19}
+	return file_object_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PutTags) GetVersion() *VersionID {
@@ -2089,7 +2179,7 @@ type AdvanceFloor struct {
 
 func (x *AdvanceFloor) Reset() {
 	*x = AdvanceFloor{}
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2191,7 @@ func (x *AdvanceFloor) String() string {
 func (*AdvanceFloor) ProtoMessage() {}
 
 func (x *AdvanceFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2204,7 @@ func (x *AdvanceFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceFloor.ProtoReflect.Descriptor instead.
 func (*AdvanceFloor) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{20}
+	return file_object_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AdvanceFloor) GetLagUs() int64 {
@@ -2136,7 +2226,7 @@ type GarbageID struct {
 
 func (x *GarbageID) Reset() {
 	*x = GarbageID{}
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2238,7 @@ func (x *GarbageID) String() string {
 func (*GarbageID) ProtoMessage() {}
 
 func (x *GarbageID) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2251,7 @@ func (x *GarbageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GarbageID.ProtoReflect.Descriptor instead.
 func (*GarbageID) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{21}
+	return file_object_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GarbageID) GetRangeKey() []byte {
@@ -2189,7 +2279,7 @@ type RemoveGarbage struct {
 
 func (x *RemoveGarbage) Reset() {
 	*x = RemoveGarbage{}
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2291,7 @@ func (x *RemoveGarbage) String() string {
 func (*RemoveGarbage) ProtoMessage() {}
 
 func (x *RemoveGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2304,7 @@ func (x *RemoveGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGarbage.ProtoReflect.Descriptor instead.
 func (*RemoveGarbage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{22}
+	return file_object_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveGarbage) GetRecords() []*GarbageID {
@@ -2239,7 +2329,7 @@ type MoveChunk struct {
 
 func (x *MoveChunk) Reset() {
 	*x = MoveChunk{}
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2341,7 @@ func (x *MoveChunk) String() string {
 func (*MoveChunk) ProtoMessage() {}
 
 func (x *MoveChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2354,7 @@ func (x *MoveChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveChunk.ProtoReflect.Descriptor instead.
 func (*MoveChunk) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{23}
+	return file_object_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveChunk) GetChunk() *ChunkReference {
@@ -2307,7 +2397,7 @@ type ExpireRecords struct {
 
 func (x *ExpireRecords) Reset() {
 	*x = ExpireRecords{}
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2409,7 @@ func (x *ExpireRecords) String() string {
 func (*ExpireRecords) ProtoMessage() {}
 
 func (x *ExpireRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2422,7 @@ func (x *ExpireRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRecords.ProtoReflect.Descriptor instead.
 func (*ExpireRecords) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{24}
+	return file_object_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpireRecords) GetCursor() []byte {
@@ -2361,7 +2451,7 @@ type ApplyLifecycle struct {
 
 func (x *ApplyLifecycle) Reset() {
 	*x = ApplyLifecycle{}
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2463,7 @@ func (x *ApplyLifecycle) String() string {
 func (*ApplyLifecycle) ProtoMessage() {}
 
 func (x *ApplyLifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2476,7 @@ func (x *ApplyLifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyLifecycle.ProtoReflect.Descriptor instead.
 func (*ApplyLifecycle) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{25}
+	return file_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ApplyLifecycle) GetCursor() []byte {
@@ -2424,7 +2514,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2526,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2539,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Outcome) GetError() *Error {
@@ -2530,7 +2620,7 @@ type LifecycleEffect struct {
 
 func (x *LifecycleEffect) Reset() {
 	*x = LifecycleEffect{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2632,7 @@ func (x *LifecycleEffect) String() string {
 func (*LifecycleEffect) ProtoMessage() {}
 
 func (x *LifecycleEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2645,7 @@ func (x *LifecycleEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleEffect.ProtoReflect.Descriptor instead.
 func (*LifecycleEffect) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LifecycleEffect) GetRuleId() string {
@@ -2606,7 +2696,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2708,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2721,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TokenRecord) GetObjectKey() []byte {
@@ -2665,7 +2755,7 @@ type TokenRecords struct {
 
 func (x *TokenRecords) Reset() {
 	*x = TokenRecords{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2767,7 @@ func (x *TokenRecords) String() string {
 func (*TokenRecords) ProtoMessage() {}
 
 func (x *TokenRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2780,7 @@ func (x *TokenRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecords.ProtoReflect.Descriptor instead.
 func (*TokenRecords) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TokenRecords) GetRecords() []*TokenRecord {
@@ -2711,7 +2801,7 @@ type ScanTokens struct {
 
 func (x *ScanTokens) Reset() {
 	*x = ScanTokens{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2813,7 @@ func (x *ScanTokens) String() string {
 func (*ScanTokens) ProtoMessage() {}
 
 func (x *ScanTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2826,7 @@ func (x *ScanTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanTokens.ProtoReflect.Descriptor instead.
 func (*ScanTokens) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ScanTokens) GetStartSuffix() []byte {
@@ -2758,7 +2848,7 @@ type TokenPage struct {
 
 func (x *TokenPage) Reset() {
 	*x = TokenPage{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2860,7 @@ func (x *TokenPage) String() string {
 func (*TokenPage) ProtoMessage() {}
 
 func (x *TokenPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2873,7 @@ func (x *TokenPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenPage.ProtoReflect.Descriptor instead.
 func (*TokenPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TokenPage) GetRecords() []*TokenRecord {
@@ -2828,7 +2918,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2930,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2943,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Query) GetOperation() isQuery_Operation {
@@ -3032,7 +3122,7 @@ type CopyClaim struct {
 
 func (x *CopyClaim) Reset() {
 	*x = CopyClaim{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3134,7 @@ func (x *CopyClaim) String() string {
 func (*CopyClaim) ProtoMessage() {}
 
 func (x *CopyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3147,7 @@ func (x *CopyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyClaim.ProtoReflect.Descriptor instead.
 func (*CopyClaim) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CopyClaim) GetRequestId() []byte {
@@ -3093,7 +3183,7 @@ type CopyClaimResult struct {
 
 func (x *CopyClaimResult) Reset() {
 	*x = CopyClaimResult{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3195,7 @@ func (x *CopyClaimResult) String() string {
 func (*CopyClaimResult) ProtoMessage() {}
 
 func (x *CopyClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3208,7 @@ func (x *CopyClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyClaimResult.ProtoReflect.Descriptor instead.
 func (*CopyClaimResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CopyClaimResult) GetError() *Error {
@@ -3153,7 +3243,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3255,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3268,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ByteRange) GetFirst() int64 {
@@ -3211,7 +3301,7 @@ type GetObject struct {
 
 func (x *GetObject) Reset() {
 	*x = GetObject{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3313,7 @@ func (x *GetObject) String() string {
 func (*GetObject) ProtoMessage() {}
 
 func (x *GetObject) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3326,7 @@ func (x *GetObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObject.ProtoReflect.Descriptor instead.
 func (*GetObject) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetObject) GetVersion() *VersionID {
@@ -3281,7 +3371,7 @@ type GetParts struct {
 
 func (x *GetParts) Reset() {
 	*x = GetParts{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3383,7 @@ func (x *GetParts) String() string {
 func (*GetParts) ProtoMessage() {}
 
 func (x *GetParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3396,7 @@ func (x *GetParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetParts.ProtoReflect.Descriptor instead.
 func (*GetParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetParts) GetContentId() []byte {
@@ -3349,7 +3439,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3451,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3464,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Upload) GetUploadId() []byte {
@@ -3421,7 +3511,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3523,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3536,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *List) GetKind() ListKind {
@@ -3514,7 +3604,7 @@ type ListEntry struct {
 
 func (x *ListEntry) Reset() {
 	*x = ListEntry{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3616,7 @@ func (x *ListEntry) String() string {
 func (*ListEntry) ProtoMessage() {}
 
 func (x *ListEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3629,7 @@ func (x *ListEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntry.ProtoReflect.Descriptor instead.
 func (*ListEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListEntry) GetKey() []byte {
@@ -3645,7 +3735,7 @@ type ListResult struct {
 
 func (x *ListResult) Reset() {
 	*x = ListResult{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3747,7 @@ func (x *ListResult) String() string {
 func (*ListResult) ProtoMessage() {}
 
 func (x *ListResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3760,7 @@ func (x *ListResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResult.ProtoReflect.Descriptor instead.
 func (*ListResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListResult) GetEntries() []*ListEntry {
@@ -3701,7 +3791,7 @@ type ChunkOwner struct {
 
 func (x *ChunkOwner) Reset() {
 	*x = ChunkOwner{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3713,7 +3803,7 @@ func (x *ChunkOwner) String() string {
 func (*ChunkOwner) ProtoMessage() {}
 
 func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3726,7 +3816,7 @@ func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkOwner.ProtoReflect.Descriptor instead.
 func (*ChunkOwner) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ChunkOwner) GetRangeKey() []byte {
@@ -3768,7 +3858,7 @@ type ChunkReference struct {
 
 func (x *ChunkReference) Reset() {
 	*x = ChunkReference{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3780,7 +3870,7 @@ func (x *ChunkReference) String() string {
 func (*ChunkReference) ProtoMessage() {}
 
 func (x *ChunkReference) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3793,7 +3883,7 @@ func (x *ChunkReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReference.ProtoReflect.Descriptor instead.
 func (*ChunkReference) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ChunkReference) GetOwner() *ChunkOwner {
@@ -3831,7 +3921,7 @@ type CheckChunks struct {
 
 func (x *CheckChunks) Reset() {
 	*x = CheckChunks{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +3933,7 @@ func (x *CheckChunks) String() string {
 func (*CheckChunks) ProtoMessage() {}
 
 func (x *CheckChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +3946,7 @@ func (x *CheckChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunks.ProtoReflect.Descriptor instead.
 func (*CheckChunks) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CheckChunks) GetVolumeId() uint64 {
@@ -3890,7 +3980,7 @@ type CheckGarbage struct {
 
 func (x *CheckGarbage) Reset() {
 	*x = CheckGarbage{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3992,7 @@ func (x *CheckGarbage) String() string {
 func (*CheckGarbage) ProtoMessage() {}
 
 func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +4005,7 @@ func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckGarbage.ProtoReflect.Descriptor instead.
 func (*CheckGarbage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{45}
+	return file_object_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CheckGarbage) GetRecords() []*GarbageID {
@@ -3955,7 +4045,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4057,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4070,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{46}
+	return file_object_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *QueryResult) GetError() *Error {
@@ -4173,13 +4263,14 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\t \x01(\rR\tpartCount\x12'\n" +
 	"\x0freplaces_object\x18\n" +
-	" \x01(\bR\x0ereplacesObject\"\xac\x01\n" +
+	" \x01(\bR\x0ereplacesObject\"\xc9\x01\n" +
 	"\fRequestToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x1b\n" +
 	"\twindow_us\x18\x03 \x01(\x03R\bwindowUs\x12*\n" +
 	"\x11started_uptime_us\x18\x04 \x01(\x03R\x0fstartedUptimeUs\x12!\n" +
-	"\fis_generated\x18\x05 \x01(\bR\visGenerated\"M\n" +
+	"\fis_generated\x18\x05 \x01(\bR\visGenerated\x12\x1b\n" +
+	"\tformer_id\x18\x06 \x01(\fR\bformerId\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
 	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\x88\x0f\n" +
@@ -4220,12 +4311,18 @@ const file_object_proto_rawDesc = "" +
 	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
 	"\x11source_version_id\x18\x1b \x01(\tR\x0fsourceVersionId\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
-	"\toperation\"o\n" +
+	"\toperation\"\xb4\x01\n" +
 	"\tPutObject\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
 	"attributes\x12$\n" +
-	"\x04part\x18\x02 \x01(\v2\x10.rangestore.PartR\x04part\"\x94\x01\n" +
+	"\x04part\x18\x02 \x01(\v2\x10.rangestore.PartR\x04part\x12C\n" +
+	"\x0fexpected_source\x18\x03 \x01(\v2\x1a.rangestore.ExpectedSourceR\x0eexpectedSource\"\xad\x01\n" +
+	"\x0eExpectedSource\x121\n" +
+	"\bselector\x18\x01 \x01(\v2\x15.rangestore.VersionIDR\bselector\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12$\n" +
+	"\x04etag\x18\x03 \x01(\v2\x10.rangestore.ETagR\x04etag\x12&\n" +
+	"\x0fhas_copied_tags\x18\x04 \x01(\bR\rhasCopiedTags\"\x94\x01\n" +
 	"\fCreateUpload\x12<\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1c.rangestore.ObjectAttributesR\n" +
@@ -4483,7 +4580,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
 	(LegalHold)(0),           // 1: rangestore.LegalHold
@@ -4501,165 +4598,169 @@ var file_object_proto_goTypes = []any{
 	(*Precondition)(nil),     // 13: rangestore.Precondition
 	(*Command)(nil),          // 14: rangestore.Command
 	(*PutObject)(nil),        // 15: rangestore.PutObject
-	(*CreateUpload)(nil),     // 16: rangestore.CreateUpload
-	(*CommitPart)(nil),       // 17: rangestore.CommitPart
-	(*PartRun)(nil),          // 18: rangestore.PartRun
-	(*CompleteUpload)(nil),   // 19: rangestore.CompleteUpload
-	(*AbortUpload)(nil),      // 20: rangestore.AbortUpload
-	(*DeleteObject)(nil),     // 21: rangestore.DeleteObject
-	(*PutRetention)(nil),     // 22: rangestore.PutRetention
-	(*PutLegalHold)(nil),     // 23: rangestore.PutLegalHold
-	(*PutTags)(nil),          // 24: rangestore.PutTags
-	(*AdvanceFloor)(nil),     // 25: rangestore.AdvanceFloor
-	(*GarbageID)(nil),        // 26: rangestore.GarbageID
-	(*RemoveGarbage)(nil),    // 27: rangestore.RemoveGarbage
-	(*MoveChunk)(nil),        // 28: rangestore.MoveChunk
-	(*ExpireRecords)(nil),    // 29: rangestore.ExpireRecords
-	(*ApplyLifecycle)(nil),   // 30: rangestore.ApplyLifecycle
-	(*Outcome)(nil),          // 31: rangestore.Outcome
-	(*LifecycleEffect)(nil),  // 32: rangestore.LifecycleEffect
-	(*TokenRecord)(nil),      // 33: rangestore.TokenRecord
-	(*TokenRecords)(nil),     // 34: rangestore.TokenRecords
-	(*ScanTokens)(nil),       // 35: rangestore.ScanTokens
-	(*TokenPage)(nil),        // 36: rangestore.TokenPage
-	(*Query)(nil),            // 37: rangestore.Query
-	(*CopyClaim)(nil),        // 38: rangestore.CopyClaim
-	(*CopyClaimResult)(nil),  // 39: rangestore.CopyClaimResult
-	(*ByteRange)(nil),        // 40: rangestore.ByteRange
-	(*GetObject)(nil),        // 41: rangestore.GetObject
-	(*GetParts)(nil),         // 42: rangestore.GetParts
-	(*Upload)(nil),           // 43: rangestore.Upload
-	(*List)(nil),             // 44: rangestore.List
-	(*ListEntry)(nil),        // 45: rangestore.ListEntry
-	(*ListResult)(nil),       // 46: rangestore.ListResult
-	(*ChunkOwner)(nil),       // 47: rangestore.ChunkOwner
-	(*ChunkReference)(nil),   // 48: rangestore.ChunkReference
-	(*CheckChunks)(nil),      // 49: rangestore.CheckChunks
-	(*CheckGarbage)(nil),     // 50: rangestore.CheckGarbage
-	(*QueryResult)(nil),      // 51: rangestore.QueryResult
-	(RetentionMode)(0),       // 52: rangestore.RetentionMode
-	(*Attribute)(nil),        // 53: rangestore.Attribute
-	(*CommandTime)(nil),      // 54: rangestore.CommandTime
-	(*Empty)(nil),            // 55: rangestore.Empty
-	(*BucketConfig)(nil),     // 56: rangestore.BucketConfig
-	(*Error)(nil),            // 57: rangestore.Error
-	(*RollBackKeys)(nil),     // 58: rangestore.RollBackKeys
-	(*ResumeRange)(nil),      // 59: rangestore.ResumeRange
-	(*MarkRecovered)(nil),    // 60: rangestore.MarkRecovered
-	(*ReconcileRange)(nil),   // 61: rangestore.ReconcileRange
-	(Versioning)(0),          // 62: rangestore.Versioning
-	(*RollbackOutcome)(nil),  // 63: rangestore.RollbackOutcome
-	(*GetUsage)(nil),         // 64: rangestore.GetUsage
-	(*PlanRollback)(nil),     // 65: rangestore.PlanRollback
-	(*InspectRange)(nil),     // 66: rangestore.InspectRange
-	(*UsagePage)(nil),        // 67: rangestore.UsagePage
-	(*RollbackPlan)(nil),     // 68: rangestore.RollbackPlan
-	(*RangeInspection)(nil),  // 69: rangestore.RangeInspection
+	(*ExpectedSource)(nil),   // 16: rangestore.ExpectedSource
+	(*CreateUpload)(nil),     // 17: rangestore.CreateUpload
+	(*CommitPart)(nil),       // 18: rangestore.CommitPart
+	(*PartRun)(nil),          // 19: rangestore.PartRun
+	(*CompleteUpload)(nil),   // 20: rangestore.CompleteUpload
+	(*AbortUpload)(nil),      // 21: rangestore.AbortUpload
+	(*DeleteObject)(nil),     // 22: rangestore.DeleteObject
+	(*PutRetention)(nil),     // 23: rangestore.PutRetention
+	(*PutLegalHold)(nil),     // 24: rangestore.PutLegalHold
+	(*PutTags)(nil),          // 25: rangestore.PutTags
+	(*AdvanceFloor)(nil),     // 26: rangestore.AdvanceFloor
+	(*GarbageID)(nil),        // 27: rangestore.GarbageID
+	(*RemoveGarbage)(nil),    // 28: rangestore.RemoveGarbage
+	(*MoveChunk)(nil),        // 29: rangestore.MoveChunk
+	(*ExpireRecords)(nil),    // 30: rangestore.ExpireRecords
+	(*ApplyLifecycle)(nil),   // 31: rangestore.ApplyLifecycle
+	(*Outcome)(nil),          // 32: rangestore.Outcome
+	(*LifecycleEffect)(nil),  // 33: rangestore.LifecycleEffect
+	(*TokenRecord)(nil),      // 34: rangestore.TokenRecord
+	(*TokenRecords)(nil),     // 35: rangestore.TokenRecords
+	(*ScanTokens)(nil),       // 36: rangestore.ScanTokens
+	(*TokenPage)(nil),        // 37: rangestore.TokenPage
+	(*Query)(nil),            // 38: rangestore.Query
+	(*CopyClaim)(nil),        // 39: rangestore.CopyClaim
+	(*CopyClaimResult)(nil),  // 40: rangestore.CopyClaimResult
+	(*ByteRange)(nil),        // 41: rangestore.ByteRange
+	(*GetObject)(nil),        // 42: rangestore.GetObject
+	(*GetParts)(nil),         // 43: rangestore.GetParts
+	(*Upload)(nil),           // 44: rangestore.Upload
+	(*List)(nil),             // 45: rangestore.List
+	(*ListEntry)(nil),        // 46: rangestore.ListEntry
+	(*ListResult)(nil),       // 47: rangestore.ListResult
+	(*ChunkOwner)(nil),       // 48: rangestore.ChunkOwner
+	(*ChunkReference)(nil),   // 49: rangestore.ChunkReference
+	(*CheckChunks)(nil),      // 50: rangestore.CheckChunks
+	(*CheckGarbage)(nil),     // 51: rangestore.CheckGarbage
+	(*QueryResult)(nil),      // 52: rangestore.QueryResult
+	(RetentionMode)(0),       // 53: rangestore.RetentionMode
+	(*Attribute)(nil),        // 54: rangestore.Attribute
+	(*CommandTime)(nil),      // 55: rangestore.CommandTime
+	(*Empty)(nil),            // 56: rangestore.Empty
+	(*BucketConfig)(nil),     // 57: rangestore.BucketConfig
+	(*Error)(nil),            // 58: rangestore.Error
+	(*RollBackKeys)(nil),     // 59: rangestore.RollBackKeys
+	(*ResumeRange)(nil),      // 60: rangestore.ResumeRange
+	(*MarkRecovered)(nil),    // 61: rangestore.MarkRecovered
+	(*ReconcileRange)(nil),   // 62: rangestore.ReconcileRange
+	(Versioning)(0),          // 63: rangestore.Versioning
+	(*RollbackOutcome)(nil),  // 64: rangestore.RollbackOutcome
+	(*GetUsage)(nil),         // 65: rangestore.GetUsage
+	(*PlanRollback)(nil),     // 66: rangestore.PlanRollback
+	(*InspectRange)(nil),     // 67: rangestore.InspectRange
+	(*UsagePage)(nil),        // 68: rangestore.UsagePage
+	(*RollbackPlan)(nil),     // 69: rangestore.RollbackPlan
+	(*RangeInspection)(nil),  // 70: rangestore.RangeInspection
 }
 var file_object_proto_depIdxs = []int32{
-	0,  // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	52, // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	53, // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	53, // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
-	7,  // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
-	1,  // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
-	5,  // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
-	2,  // 7: rangestore.Part.encryption:type_name -> rangestore.PartEncryption
-	10, // 8: rangestore.Version.id:type_name -> rangestore.VersionID
-	6,  // 9: rangestore.Version.etag:type_name -> rangestore.ETag
-	8,  // 10: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
-	5,  // 11: rangestore.Version.checksum:type_name -> rangestore.Checksum
-	54, // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
-	12, // 13: rangestore.Command.token:type_name -> rangestore.RequestToken
-	13, // 14: rangestore.Command.precondition:type_name -> rangestore.Precondition
-	15, // 15: rangestore.Command.put_object:type_name -> rangestore.PutObject
-	16, // 16: rangestore.Command.create_upload:type_name -> rangestore.CreateUpload
-	17, // 17: rangestore.Command.commit_part:type_name -> rangestore.CommitPart
-	19, // 18: rangestore.Command.complete_upload:type_name -> rangestore.CompleteUpload
-	20, // 19: rangestore.Command.abort_upload:type_name -> rangestore.AbortUpload
-	21, // 20: rangestore.Command.delete_object:type_name -> rangestore.DeleteObject
-	22, // 21: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
-	23, // 22: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
-	24, // 23: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	55, // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	56, // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
-	25, // 26: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
-	27, // 27: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
-	29, // 28: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
-	30, // 29: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	57, // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
-	34, // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	55, // 32: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
-	58, // 33: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
-	59, // 34: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
-	28, // 35: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
-	60, // 36: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
-	61, // 37: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
-	8,  // 38: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	9,  // 39: rangestore.PutObject.part:type_name -> rangestore.Part
-	8,  // 40: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	5,  // 41: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	9,  // 42: rangestore.CommitPart.part:type_name -> rangestore.Part
-	18, // 43: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	18, // 44: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	5,  // 45: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	5,  // 46: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
-	10, // 47: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	10, // 48: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	7,  // 49: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	10, // 50: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,  // 51: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	10, // 52: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	53, // 53: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	26, // 54: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	48, // 55: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	57, // 56: rangestore.Outcome.error:type_name -> rangestore.Error
-	11, // 57: rangestore.Outcome.version:type_name -> rangestore.Version
-	62, // 58: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	9,  // 59: rangestore.Outcome.part:type_name -> rangestore.Part
-	63, // 60: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	32, // 61: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	11, // 62: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	33, // 63: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	33, // 64: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	41, // 65: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	42, // 66: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	44, // 67: rangestore.Query.list:type_name -> rangestore.List
-	49, // 68: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	35, // 69: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	64, // 70: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	65, // 71: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	66, // 72: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	50, // 73: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	12, // 74: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	57, // 75: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	10, // 76: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	40, // 77: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	5,  // 78: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	3,  // 79: rangestore.List.kind:type_name -> rangestore.ListKind
-	10, // 80: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,  // 81: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	45, // 82: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	47, // 83: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	48, // 84: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	26, // 85: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	57, // 86: rangestore.QueryResult.error:type_name -> rangestore.Error
-	11, // 87: rangestore.QueryResult.version:type_name -> rangestore.Version
-	62, // 88: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	9,  // 89: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	43, // 90: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	46, // 91: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,  // 92: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	36, // 93: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	67, // 94: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	68, // 95: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	69, // 96: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	31, // 97: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
+	53,  // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	54,  // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	54,  // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	7,   // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
+	1,   // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
+	5,   // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
+	2,   // 7: rangestore.Part.encryption:type_name -> rangestore.PartEncryption
+	10,  // 8: rangestore.Version.id:type_name -> rangestore.VersionID
+	6,   // 9: rangestore.Version.etag:type_name -> rangestore.ETag
+	8,   // 10: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
+	5,   // 11: rangestore.Version.checksum:type_name -> rangestore.Checksum
+	55,  // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
+	12,  // 13: rangestore.Command.token:type_name -> rangestore.RequestToken
+	13,  // 14: rangestore.Command.precondition:type_name -> rangestore.Precondition
+	15,  // 15: rangestore.Command.put_object:type_name -> rangestore.PutObject
+	17,  // 16: rangestore.Command.create_upload:type_name -> rangestore.CreateUpload
+	18,  // 17: rangestore.Command.commit_part:type_name -> rangestore.CommitPart
+	20,  // 18: rangestore.Command.complete_upload:type_name -> rangestore.CompleteUpload
+	21,  // 19: rangestore.Command.abort_upload:type_name -> rangestore.AbortUpload
+	22,  // 20: rangestore.Command.delete_object:type_name -> rangestore.DeleteObject
+	23,  // 21: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
+	24,  // 22: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
+	25,  // 23: rangestore.Command.put_tags:type_name -> rangestore.PutTags
+	56,  // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	57,  // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	26,  // 26: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
+	28,  // 27: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
+	30,  // 28: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
+	31,  // 29: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
+	58,  // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
+	35,  // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
+	56,  // 32: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
+	59,  // 33: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
+	60,  // 34: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	29,  // 35: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
+	61,  // 36: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
+	62,  // 37: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
+	8,   // 38: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	9,   // 39: rangestore.PutObject.part:type_name -> rangestore.Part
+	16,  // 40: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
+	10,  // 41: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
+	6,   // 42: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
+	8,   // 43: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	5,   // 44: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	9,   // 45: rangestore.CommitPart.part:type_name -> rangestore.Part
+	19,  // 46: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	19,  // 47: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	5,   // 48: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	5,   // 49: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
+	10,  // 50: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	10,  // 51: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	7,   // 52: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	10,  // 53: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,   // 54: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	10,  // 55: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	54,  // 56: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	27,  // 57: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	49,  // 58: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	58,  // 59: rangestore.Outcome.error:type_name -> rangestore.Error
+	11,  // 60: rangestore.Outcome.version:type_name -> rangestore.Version
+	63,  // 61: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	9,   // 62: rangestore.Outcome.part:type_name -> rangestore.Part
+	64,  // 63: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	33,  // 64: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	11,  // 65: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	34,  // 66: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	34,  // 67: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	42,  // 68: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	43,  // 69: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	45,  // 70: rangestore.Query.list:type_name -> rangestore.List
+	50,  // 71: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	36,  // 72: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	65,  // 73: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	66,  // 74: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	67,  // 75: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	51,  // 76: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	12,  // 77: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	58,  // 78: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	10,  // 79: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	41,  // 80: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	5,   // 81: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	3,   // 82: rangestore.List.kind:type_name -> rangestore.ListKind
+	10,  // 83: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 84: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	46,  // 85: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	48,  // 86: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	49,  // 87: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	27,  // 88: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	58,  // 89: rangestore.QueryResult.error:type_name -> rangestore.Error
+	11,  // 90: rangestore.QueryResult.version:type_name -> rangestore.Version
+	63,  // 91: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	9,   // 92: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	44,  // 93: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	47,  // 94: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,   // 95: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	37,  // 96: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	68,  // 97: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	69,  // 98: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	70,  // 99: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	32,  // 100: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -4700,8 +4801,8 @@ func file_object_proto_init() {
 		(*Command_ResumeDeletions)(nil),
 		(*Command_RecountUsage)(nil),
 	}
-	file_object_proto_msgTypes[14].OneofWrappers = []any{}
-	file_object_proto_msgTypes[32].OneofWrappers = []any{
+	file_object_proto_msgTypes[15].OneofWrappers = []any{}
+	file_object_proto_msgTypes[33].OneofWrappers = []any{
 		(*Query_GetObject)(nil),
 		(*Query_GetParts)(nil),
 		(*Query_List)(nil),
@@ -4713,14 +4814,14 @@ func file_object_proto_init() {
 		(*Query_CheckGarbage)(nil),
 		(*Query_FindOutcome)(nil),
 	}
-	file_object_proto_msgTypes[35].OneofWrappers = []any{}
+	file_object_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,6 +58,8 @@ type ObjectRangeState struct {
 	// Versions that were removed before this wall time may have left no trace. Set when format_version reaches 3.
 	TraceStartUs    int64  `protobuf:"varint,15,opt,name=trace_start_us,json=traceStartUs,proto3" json:"trace_start_us,omitempty"`
 	TraceWriteCount uint64 `protobuf:"varint,16,opt,name=trace_write_count,json=traceWriteCount,proto3" json:"trace_write_count,omitempty"`
+	// A token with a former_id has been recorded.
+	HasRenumberedTokens bool `protobuf:"varint,17,opt,name=has_renumbered_tokens,json=hasRenumberedTokens,proto3" json:"has_renumbered_tokens,omitempty"`
 	// For write IDs that began in these intervals, a missing record proves nothing. Sorted and disjoint.
 	Quarantines []*UptimeInterval `protobuf:"bytes,50,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
 	// Absent unless the range or an ancestor was rebuilt.
@@ -224,6 +226,13 @@ func (x *ObjectRangeState) GetTraceWriteCount() uint64 {
 	return 0
 }
 
+func (x *ObjectRangeState) GetHasRenumberedTokens() bool {
+	if x != nil {
+		return x.HasRenumberedTokens
+	}
+	return false
+}
+
 func (x *ObjectRangeState) GetQuarantines() []*UptimeInterval {
 	if x != nil {
 		return x.Quarantines
@@ -335,8 +344,10 @@ type UploadRecord struct {
 	IsRetentionBounded bool `protobuf:"varint,8,opt,name=is_retention_bounded,json=isRetentionBounded,proto3" json:"is_retention_bounded,omitempty"`
 	// The parts go through the part log into packs, whichever command commits them. From cluster version 3.
 	HasPackedParts bool `protobuf:"varint,9,opt,name=has_packed_parts,json=hasPackedParts,proto3" json:"has_packed_parts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the command that created the upload. From cluster version 4.
+	Precondition  *Precondition `protobuf:"bytes,10,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UploadRecord) Reset() {
@@ -402,6 +413,13 @@ func (x *UploadRecord) GetHasPackedParts() bool {
 		return x.HasPackedParts
 	}
 	return false
+}
+
+func (x *UploadRecord) GetPrecondition() *Precondition {
+	if x != nil {
+		return x.Precondition
+	}
+	return nil
 }
 
 // OutcomeRecord is the value of a request token and of a write ID fence.
@@ -602,7 +620,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xa0\a\n" +
+	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xd4\a\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -622,7 +640,8 @@ const file_object_record_proto_rawDesc = "" +
 	"\x19quota_fence_end_uptime_us\x18\r \x01(\x03R\x15quotaFenceEndUptimeUs\x12,\n" +
 	"\x12has_shared_content\x18\x0e \x01(\bR\x10hasSharedContent\x12$\n" +
 	"\x0etrace_start_us\x18\x0f \x01(\x03R\ftraceStartUs\x12*\n" +
-	"\x11trace_write_count\x18\x10 \x01(\x04R\x0ftraceWriteCount\x12<\n" +
+	"\x11trace_write_count\x18\x10 \x01(\x04R\x0ftraceWriteCount\x122\n" +
+	"\x15has_renumbered_tokens\x18\x11 \x01(\bR\x13hasRenumberedTokens\x12<\n" +
 	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\x126\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x12 \n" +
 	"\vusage_epoch\x18\x8d\x01 \x01(\x04R\n" +
@@ -635,13 +654,15 @@ const file_object_record_proto_rawDesc = "" +
 	"\x17retention_end_uptime_us\x18\x03 \x01(\x03R\x14retentionEndUptimeUs\x12F\n" +
 	"\x13requested_retention\x18\x04 \x01(\v2\x15.rangestore.RetentionR\x12requestedRetention\x12\x1f\n" +
 	"\vis_restored\x18\x14 \x01(\bR\n" +
-	"isRestored\"\xf8\x01\n" +
+	"isRestored\"\xb6\x02\n" +
 	"\fUploadRecord\x12&\n" +
 	"\x0finitiated_at_us\x18\x01 \x01(\x03R\rinitiatedAtUs\x12.\n" +
 	"\x13initiated_uptime_us\x18\x02 \x01(\x03R\x11initiatedUptimeUs\x124\n" +
 	"\adetails\x18\x03 \x01(\v2\x1a.rangestore.VersionDetailsR\adetails\x120\n" +
 	"\x14is_retention_bounded\x18\b \x01(\bR\x12isRetentionBounded\x12(\n" +
-	"\x10has_packed_parts\x18\t \x01(\bR\x0ehasPackedParts\"\xa5\x01\n" +
+	"\x10has_packed_parts\x18\t \x01(\bR\x0ehasPackedParts\x12<\n" +
+	"\fprecondition\x18\n" +
+	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\"\xa5\x01\n" +
 	"\rOutcomeRecord\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x19\n" +
@@ -683,7 +704,8 @@ var file_object_record_proto_goTypes = []any{
 	(*ObjectAttributes)(nil), // 8: rangestore.ObjectAttributes
 	(*Checksum)(nil),         // 9: rangestore.Checksum
 	(*Retention)(nil),        // 10: rangestore.Retention
-	(*Outcome)(nil),          // 11: rangestore.Outcome
+	(*Precondition)(nil),     // 11: rangestore.Precondition
+	(*Outcome)(nil),          // 12: rangestore.Outcome
 }
 var file_object_record_proto_depIdxs = []int32{
 	6,  // 0: rangestore.ObjectRangeState.quarantines:type_name -> rangestore.UptimeInterval
@@ -692,13 +714,14 @@ var file_object_record_proto_depIdxs = []int32{
 	9,  // 3: rangestore.VersionDetails.checksum:type_name -> rangestore.Checksum
 	10, // 4: rangestore.VersionDetails.requested_retention:type_name -> rangestore.Retention
 	1,  // 5: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
-	11, // 6: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
-	5,  // 7: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 6: rangestore.UploadRecord.precondition:type_name -> rangestore.Precondition
+	12, // 7: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
+	5,  // 8: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_object_record_proto_init() }

@@ -41,6 +41,7 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.HasSharedContent = m.HasSharedContent
 	r.TraceStartUs = m.TraceStartUs
 	r.TraceWriteCount = m.TraceWriteCount
+	r.HasRenumberedTokens = m.HasRenumberedTokens
 	r.Recovery = m.Recovery.CloneVT()
 	r.UsageEpoch = m.UsageEpoch
 	if rhs := m.UsageCursor; rhs != nil {
@@ -97,6 +98,7 @@ func (m *UploadRecord) CloneVT() *UploadRecord {
 	r.Details = m.Details.CloneVT()
 	r.IsRetentionBounded = m.IsRetentionBounded
 	r.HasPackedParts = m.HasPackedParts
+	r.Precondition = m.Precondition.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -236,6 +238,9 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 	if this.TraceWriteCount != that.TraceWriteCount {
 		return false
 	}
+	if this.HasRenumberedTokens != that.HasRenumberedTokens {
+		return false
+	}
 	if this.UnverifiedOffsetUs != that.UnverifiedOffsetUs {
 		return false
 	}
@@ -325,6 +330,9 @@ func (this *UploadRecord) EqualVT(that *UploadRecord) bool {
 		return false
 	}
 	if this.HasPackedParts != that.HasPackedParts {
+		return false
+	}
+	if !this.Precondition.EqualVT(that.Precondition) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -491,6 +499,18 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.HasRenumberedTokens {
+		i--
+		if m.HasRenumberedTokens {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.TraceWriteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TraceWriteCount))
@@ -703,6 +723,16 @@ func (m *UploadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Precondition != nil {
+		size, err := m.Precondition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.HasPackedParts {
 		i--
@@ -969,6 +999,9 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	if m.TraceWriteCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TraceWriteCount))
 	}
+	if m.HasRenumberedTokens {
+		n += 3
+	}
 	if m.UnverifiedOffsetUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnverifiedOffsetUs))
 	}
@@ -1041,6 +1074,10 @@ func (m *UploadRecord) SizeVT() (n int) {
 	}
 	if m.HasPackedParts {
 		n += 2
+	}
+	if m.Precondition != nil {
+		l = m.Precondition.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1463,6 +1500,26 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRenumberedTokens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRenumberedTokens = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)
@@ -1953,6 +2010,42 @@ func (m *UploadRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPackedParts = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Precondition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Precondition == nil {
+				m.Precondition = &Precondition{}
+			}
+			if err := m.Precondition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3528,11 +3528,13 @@ type SystemQuery struct {
 	//	*SystemQuery_GetWrappedClusterKey
 	//	*SystemQuery_GetRecoveryEpoch
 	Operation isSystemQuery_Operation `protobuf_oneof:"operation"`
-	// These two extend get_bucket.
+	// These extend get_bucket.
 	IncludesTags      bool `protobuf:"varint,20,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
 	IncludesLifecycle bool `protobuf:"varint,21,opt,name=includes_lifecycle,json=includesLifecycle,proto3" json:"includes_lifecycle,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The result has the bucket's pending_change, if any.
+	IncludesPendingChange bool `protobuf:"varint,22,opt,name=includes_pending_change,json=includesPendingChange,proto3" json:"includes_pending_change,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SystemQuery) Reset() {
@@ -3636,6 +3638,13 @@ func (x *SystemQuery) GetIncludesTags() bool {
 func (x *SystemQuery) GetIncludesLifecycle() bool {
 	if x != nil {
 		return x.IncludesLifecycle
+	}
+	return false
+}
+
+func (x *SystemQuery) GetIncludesPendingChange() bool {
+	if x != nil {
+		return x.IncludesPendingChange
 	}
 	return false
 }
@@ -4192,7 +4201,7 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
-	"\toperation\"\xa7\x03\n" +
+	"\toperation\"\xdf\x03\n" +
 	"\vSystemQuery\x12\x1f\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\tH\x00R\tgetBucket\x12<\n" +
@@ -4202,7 +4211,8 @@ const file_system_proto_rawDesc = "" +
 	"\x17get_wrapped_cluster_key\x18d \x01(\v2\x11.rangestore.EmptyH\x00R\x14getWrappedClusterKey\x12B\n" +
 	"\x12get_recovery_epoch\x18\x8c\x01 \x01(\v2\x11.rangestore.EmptyH\x00R\x10getRecoveryEpoch\x12#\n" +
 	"\rincludes_tags\x18\x14 \x01(\bR\fincludesTags\x12-\n" +
-	"\x12includes_lifecycle\x18\x15 \x01(\bR\x11includesLifecycleB\v\n" +
+	"\x12includes_lifecycle\x18\x15 \x01(\bR\x11includesLifecycle\x126\n" +
+	"\x17includes_pending_change\x18\x16 \x01(\bR\x15includesPendingChangeB\v\n" +
 	"\toperation\"p\n" +
 	"\vListBuckets\x12\x1d\n" +
 	"\n" +

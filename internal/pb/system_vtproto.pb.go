@@ -1268,6 +1268,7 @@ func (m *SystemQuery) CloneVT() *SystemQuery {
 	r := new(SystemQuery)
 	r.IncludesTags = m.IncludesTags
 	r.IncludesLifecycle = m.IncludesLifecycle
+	r.IncludesPendingChange = m.IncludesPendingChange
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
 			CloneVT() isSystemQuery_Operation
@@ -3823,6 +3824,9 @@ func (this *SystemQuery) EqualVT(that *SystemQuery) bool {
 		return false
 	}
 	if this.IncludesLifecycle != that.IncludesLifecycle {
+		return false
+	}
+	if this.IncludesPendingChange != that.IncludesPendingChange {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7421,6 +7425,18 @@ func (m *SystemQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.IncludesPendingChange {
+		i--
+		if m.IncludesPendingChange {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IncludesLifecycle {
 		i--
 		if m.IncludesLifecycle {
@@ -9263,6 +9279,9 @@ func (m *SystemQuery) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IncludesLifecycle {
+		n += 3
+	}
+	if m.IncludesPendingChange {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -17677,6 +17696,26 @@ func (m *SystemQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesLifecycle = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesPendingChange", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesPendingChange = bool(v != 0)
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetWrappedClusterKey", wireType)
