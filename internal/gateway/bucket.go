@@ -11,24 +11,27 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// GetBucket reads the published record of a bucket linearizably, without its tags and lifecycle.
+// GetBucket reads the published record of a bucket linearizably, without its tags and lifecycle. Some ranges may
+// already apply a newer configuration; see readEffectiveConfig.
 func (g *Gateway) GetBucket(ctx context.Context, name string) (*pb.Bucket, error) {
-	return g.queryBucket(ctx, name, &pb.SystemQuery{})
+	result, err := g.queryBucket(ctx, name, &pb.SystemQuery{})
+	if err != nil {
+		return nil, err
+	}
+	return result.Buckets[0], nil
 }
 
 // GetBucketTags returns the tags of a bucket.
 func (g *Gateway) GetBucketTags(ctx context.Context, name string) ([]*pb.Attribute, error) {
-	bucket, err := g.queryBucket(ctx, name, &pb.SystemQuery{IncludesTags: true})
-	return bucket.GetTags(), err
+	result, err := g.queryBucket(ctx, name, &pb.SystemQuery{IncludesTags: true})
+	if err != nil {
+		return nil, err
+	}
+	return result.Buckets[0].Tags, nil
 }
 
-// GetBucketLifecycle returns the lifecycle configuration of a bucket, or nil.
-func (g *Gateway) GetBucketLifecycle(ctx context.Context, name string) (*pb.Lifecycle, error) {
-	bucket, err := g.queryBucket(ctx, name, &pb.SystemQuery{IncludesLifecycle: true})
-	return bucket.GetConfig().GetLifecycle(), err
-}
-
-func (g *Gateway) queryBucket(ctx context.Context, name string, query *pb.SystemQuery) (*pb.Bucket, error) {
+// queryBucket returns a result with exactly one bucket, or an error.
+func (g *Gateway) queryBucket(ctx context.Context, name string, query *pb.SystemQuery) (*pb.SystemResult, error) {
 	query.Operation = &pb.SystemQuery_GetBucket{GetBucket: name}
 	result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), query)
 	if err != nil {
@@ -45,7 +48,7 @@ func (g *Gateway) queryBucket(ctx context.Context, name string, query *pb.System
 	if err := checkNamedGrant(ctx, name, bucket); err != nil {
 		return nil, err
 	}
-	return bucket, nil
+	return result, nil
 }
 
 // ListBuckets returns, in name order, the first maxCount of the buckets that selection selects and isVisible accepts.

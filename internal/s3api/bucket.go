@@ -181,12 +181,12 @@ func (c *call) listVisibleBuckets(prefix, afterName string, maxCount int) ([]*pb
 }
 
 func (c *call) getVersioning() error {
-	bucket, err := c.getBucket()
+	versioning, err := c.server.gateway.GetBucketVersioning(c.Context, c.bucket)
 	if err != nil {
 		return err
 	}
 	c.document.startDocument("VersioningConfiguration")
-	c.document.writeOptionalText("Status", versioningNames[bucket.Config.GetVersioning()])
+	c.document.writeOptionalText("Status", versioningNames[versioning])
 	return c.sendDocument()
 }
 

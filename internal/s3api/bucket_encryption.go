@@ -12,11 +12,11 @@ import (
 const noBlockedType, customerKeyType = "NONE", "SSE-C"
 
 func (c *call) getBucketEncryption() error {
-	bucket, err := c.getBucket()
+	encryption, err := c.server.gateway.GetBucketEncryption(c.Context, c.bucket)
 	if err != nil {
 		return err
 	}
-	encryption, w := bucket.Config.GetEncryption(), &c.document
+	w := &c.document
 	w.startDocument("ServerSideEncryptionConfiguration")
 	w.openElement("Rule")
 	w.openElement("ApplyServerSideEncryptionByDefault")

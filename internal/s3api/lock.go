@@ -131,17 +131,17 @@ func (c *call) putLegalHold() error {
 }
 
 func (c *call) getLockConfiguration() error {
-	bucket, err := c.getBucket()
+	isEnabled, retention, err := c.server.gateway.GetBucketLock(c.Context, c.bucket)
 	if err != nil {
 		return err
 	}
-	if !bucket.Config.GetIsLockEnabled() {
+	if !isEnabled {
 		return object.NewError(lockConfigurationNotFound, "The bucket %q does not have object lock enabled.", c.bucket)
 	}
 	w := &c.document
 	w.startDocument("ObjectLockConfiguration")
 	w.writeText("ObjectLockEnabled", "Enabled")
-	if retention := bucket.Config.DefaultRetention; retention != nil {
+	if retention != nil {
 		w.writeRaw("<Rule><DefaultRetention>")
 		w.writeText("Mode", retentionModeNames[retention.Mode])
 		w.writeOptionalInteger("Days", retention.Days)

@@ -168,6 +168,18 @@ func readBucket(view statemachine.View, query *pb.SystemQuery) (*pb.Bucket, erro
 	return bucket, nil
 }
 
+// readPendingConfig returns nil, or the pending change of the queried bucket with only the configuration of its target.
+func readPendingConfig(view statemachine.View, query *pb.SystemQuery) (*pb.PendingBucketChange, error) {
+	pending, err := readRecord[pb.PendingBucketChange](view, makeRecordKey(kindPendingChange, query.GetGetBucket()))
+	if pending == nil {
+		return nil, err
+	}
+	if !query.IncludesLifecycle {
+		pending.Target.Config.Lifecycle = nil
+	}
+	return &pb.PendingBucketChange{Target: &pb.Bucket{Config: pending.Target.Config}}, nil
+}
+
 // listBuckets reads only the records that it returns.
 func listBuckets(view statemachine.View, list *pb.ListBuckets) (buckets []*pb.Bucket, err error) {
 	state, err := ReadState(view)

@@ -170,3 +170,17 @@ func TestMaxRetentionIsNotSetBelowTheDefault(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 	}
 }
+
+func TestBucketQueryReportsThePendingConfiguration(t *testing.T) {
+	r := newTestRange(t)
+	r.runChanges(makeCreate("b"))
+	lifecycle := &pb.Lifecycle{Rules: []*pb.LifecycleRule{{Id: "a", ExpirationDays: 1}}}
+	begun, err := r.beginChange(makeChange(&pb.BucketChange{Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}}))
+	require.NoError(t, err)
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: "b"}, IncludesLifecycle: true, IncludesPendingChange: true}
+	result := r.querySystem(query)
+	require.Nil(t, result.Buckets[0].Config.Lifecycle)
+	require.True(t, lifecycle.EqualVT(result.PendingChange.GetTarget().GetConfig().GetLifecycle()))
+	r.advanceChange(begun.PendingChange, false)
+	require.Nil(t, r.querySystem(query).PendingChange)
+}

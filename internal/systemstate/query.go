@@ -47,6 +47,9 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 			rejection = object.NewError(object.NoSuchBucket, "no bucket is named %.64q", query.GetGetBucket())
 		} else {
 			result.Buckets = []*pb.Bucket{bucket}
+			if err == nil && query.IncludesPendingChange {
+				result.PendingChange, err = readPendingConfig(view, query)
+			}
 		}
 	}
 	if err != nil {
