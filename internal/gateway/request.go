@@ -150,6 +150,8 @@ type CreateUploadRequest struct {
 	Attributes *pb.ObjectAttributes
 	// Checksum holds the algorithm and type, or is nil.
 	Checksum *pb.Checksum
+	// Precondition must hold both now and when the upload is completed.
+	Precondition *pb.Precondition
 }
 
 // UploadName names an open multipart upload.

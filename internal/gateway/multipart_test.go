@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func formatETag(etag *pb.ETag) string {
+	return string(object.AppendETag(nil, etag.Digest, etag.PartCount))
+}
+
+// prepareCompletion creates an upload of testName with one part.
+func prepareCompletion(t *testing.T, g *Gateway, precondition *pb.Precondition, content string) *CompleteUploadRequest {
+	id, err := g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName, Precondition: precondition})
+	require.NoError(t, err)
+	name := UploadName{ObjectName: testName, UploadID: id}
+	part, err := g.UploadPart(t.Context(), &UploadPartRequest{UploadName: name, PartNumber: 1, Body: makeBody([]byte(content))})
+	require.NoError(t, err)
+	return &CompleteUploadRequest{UploadName: name, Parts: []CompletedPart{{Number: 1, ETag: formatETag(&pb.ETag{Digest: part.MD5[:]})}}}
+}
+
+func TestPreconditionOfAnUploadDecidesItsCompletion(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	precondition := &pb.Precondition{IfNoneMatch: []string{"*"}}
+	// The second winner repeats the content, so it must consume the ETag.
+	for range 2 {
+		cluster.clusterVersion = clusterversion.Fourth
+		winner, loser := prepareCompletion(t, g, precondition, "winner"), prepareCompletion(t, g, precondition, "loser")
+		result, err := g.CompleteUpload(t.Context(), winner)
+		require.NoError(t, err)
+		_, err = g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName, Precondition: precondition})
+		require.ErrorIs(t, err, object.PreconditionFailed)
+		repeated, err := g.CompleteUpload(t.Context(), winner)
+		require.NoError(t, err)
+		require.Equal(t, result.VersionID, repeated.VersionID)
+
+		cluster.clusterVersion = clusterversion.Third // This gateway has not seen the upgrade yet.
+		_, err = g.CompleteUpload(t.Context(), loser)
+		require.ErrorIs(t, err, object.PreconditionFailed)
+		requireContent(t, g, nil, []byte("winner"))
+		precondition = &pb.Precondition{IfMatch: []string{formatETag(result.Version.Etag)}}
+	}
+	_, err := g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName, Precondition: precondition})
+	require.ErrorIs(t, err, object.NotImplemented)
+}
