@@ -7,11 +7,15 @@ import (
 	"fmt"
 
 	"github.com/rangestore/rangestore/internal/checksum"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// CopyObject stores the bytes of the source as a new version, which inherits no lock.
+// maxSelfCopyCount bounds how often one request copies a key onto itself while other writes change it.
+const maxSelfCopyCount = 4
+
+// CopyObject stores the bytes of the source as a new version, which inherits no lock. A copy onto the key of its source is atomic.
 func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (CopyObjectResult, error) {
 	source := &request.Source
 	changesAttributes := request.ReplaceHeaders || request.NamesStorageClass || request.ChecksumAlgorithm != checksum.None ||
@@ -28,7 +32,7 @@ func (g *Gateway) CopyObject(ctx context.Context, request *CopyObjectRequest) (C
 	}
 	attempt := &copyAttempt{gateway: g, target: request.ObjectName, token: token, source: source}
 	outcome, err := g.copyOnce(ctx, &request.Caller, attempt, func() (*pb.Outcome, error) {
-		return g.copyObject(ctx, request, attempt)
+		return g.copyUnchangedSource(ctx, request, *attempt)
 	})
 	if err != nil {
 		return CopyObjectResult{}, err
@@ -66,12 +70,50 @@ func (g *Gateway) copyOnce(
 	return g.proposeInBucket(ctx, caller, target, rejection)
 }
 
+// copyUnchangedSource repeats a copy onto the key of its source until that has not changed between the read and the commit.
+func (g *Gateway) copyUnchangedSource(ctx context.Context, request *CopyObjectRequest, attempt copyAttempt) (*pb.Outcome, error) {
+	for range maxSelfCopyCount {
+		// The release of the previous claim may still read its copyAttempt.
+		next := attempt
+		outcome, err := g.copyObject(ctx, request, &next)
+		if !errors.Is(err, object.Conflict) {
+			return outcome, err
+		}
+		attempt = next
+	}
+	return nil, object.NewError(object.SlowDown, "key %q changed during each of %d attempts to copy it onto itself", request.Key, maxSelfCopyCount)
+}
+
+// describeExpectedSource returns what must not change until the copy of version commits, or nil for a source with another key.
+func (g *Gateway) describeExpectedSource(request *CopyObjectRequest, version *pb.Version) (*pb.ExpectedSource, error) {
+	if request.Source.ObjectName != request.ObjectName {
+		return nil, nil
+	}
+	selector, err := parseVersionID(request.Source.VersionID)
+	switch {
+	case err != nil:
+		return nil, err
+	case g.cluster.GetClusterVersion() >= clusterversion.Fourth:
+		return &pb.ExpectedSource{Selector: selector, Sequence: version.Id.Sequence, Etag: version.Etag, HasCopiedTags: !request.ReplaceTags}, nil
+	case selector.GetSequence() == 0:
+		return nil, object.NewError(object.NotImplemented, "a copy of the current or null version of key %q onto that key needs cluster version %d",
+			request.Key, clusterversion.Fourth)
+	default:
+		// No write replaces the content of a numbered version.
+		return nil, nil
+	}
+}
+
 func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, attempt *copyAttempt) (*pb.Outcome, error) {
 	source, err := g.openCopySource(ctx, &request.Source, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer source.Body.Close()
+	expectedSource, err := g.describeExpectedSource(request, source.Version)
+	if err != nil {
+		return nil, err
+	}
 	attributes := &pb.ObjectAttributes{
 		Headers: source.Version.Attributes.GetHeaders(), Tags: source.Version.Attributes.GetTags(),
 		Retention: request.Attributes.GetRetention(), LegalHold: request.Attributes.GetLegalHold(),
@@ -86,7 +128,7 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 		body.ChecksumAlgorithm = cmp.Or(request.ChecksumAlgorithm, source.Version.Checksum.GetAlgorithm())
 		return g.putObject(ctx, &PutObjectRequest{
 			Caller: request.Caller, ObjectName: request.ObjectName, Attributes: attributes, Precondition: request.Precondition, Body: body,
-		}, attempt.token, source.VersionID)
+		}, attempt.token, source.VersionID, expectedSource)
 	})
 	if err == nil && attempt.token.IsGenerated {
 		// No record holds this outcome, so a repeated proposal gets it without the source.

@@ -33,8 +33,9 @@ func (a *copyAttempt) reportStart(openedVersionID string) {
 		return
 	}
 	a.hasReportedStart = true
-	if !a.token.IsGenerated && a.source.VersionID == "" {
+	if (!a.token.IsGenerated || a.source.ObjectName == a.target) && a.source.VersionID == "" {
 		// Another attempt, which found another current version, may commit first, even while this one holds the claim.
+		// A copy onto its own key is repeated with the new current version.
 		openedVersionID = ""
 	}
 	a.source.OnStart(openedVersionID)

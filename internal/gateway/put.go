@@ -13,7 +13,7 @@ func (g *Gateway) PutObject(ctx context.Context, request *PutObjectRequest) (Ver
 	if err != nil {
 		return VersionResult{}, err
 	}
-	outcome, err := g.putObject(ctx, request, token, "")
+	outcome, err := g.putObject(ctx, request, token, "", nil)
 	if err != nil {
 		return VersionResult{}, err
 	}
@@ -26,7 +26,7 @@ func makePutCommand(attributes *pb.ObjectAttributes, precondition *pb.Preconditi
 }
 
 func (g *Gateway) putObject(
-	ctx context.Context, request *PutObjectRequest, token *pb.RequestToken, sourceVersionID string,
+	ctx context.Context, request *PutObjectRequest, token *pb.RequestToken, sourceVersionID string, expectedSource *pb.ExpectedSource,
 ) (*pb.Outcome, error) {
 	if len(request.Precondition.GetIfMatch())+len(request.Precondition.GetIfNoneMatch()) > 0 {
 		if err := g.checkPrecondition(ctx, request, token); err != nil {
@@ -41,7 +41,7 @@ func (g *Gateway) putObject(
 	write.part.Number = 1
 	write.command.Token, write.command.Precondition = token, request.Precondition
 	attributes := request.CustomerKey.addVerifier(request.Attributes)
-	write.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: attributes, Part: &write.part}}
+	write.command.Operation = &pb.Command_PutObject{PutObject: &pb.PutObject{Attributes: attributes, Part: &write.part, ExpectedSource: expectedSource}}
 	write.command.IsRetentionBounded, write.command.SourceVersionId = !request.MayConfigureLock, sourceVersionID
 	outcome, err := write.storeAndCommitPart(ctx)
 	write.releaseWrite()

@@ -2,6 +2,7 @@ package objectstate
 
 import (
 	"crypto/md5"
+	"slices"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -69,6 +70,9 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 	if err != nil {
 		return nil, err
 	}
+	if request.ExpectedSource != nil && !t.hasExpectedSource(request) {
+		return nil, errSourceChanged
+	}
 	if err := t.lockNewVersion(bucket, details, t.command.IsRetentionBounded); err != nil {
 		return nil, err
 	}
@@ -82,4 +86,15 @@ func (t *transaction) addPutVersion(bucket *pb.BucketConfig, request *pb.PutObje
 	}
 	t.savePutPart(part, v.sequence)
 	return v, nil
+}
+
+// errSourceChanged is not recorded under the token, with which the gateway repeats the copy.
+var errSourceChanged = object.NewError(object.Conflict, "the source of the copy has changed since it was read")
+
+// hasExpectedSource reports whether a copy onto its own key would read the same version, ETag and tags now.
+func (t *transaction) hasExpectedSource(request *pb.PutObject) bool {
+	expected := request.ExpectedSource
+	v, err := t.findVersion(t.key, expected.Selector)
+	return err == nil && v.sequence == expected.Sequence && v.describeOutcome().Etag.EqualVT(expected.Etag) &&
+		(!expected.HasCopiedTags || slices.EqualFunc(v.details.Attributes.GetTags(), request.Attributes.GetTags(), (*pb.Attribute).EqualVT))
 }

@@ -2,6 +2,7 @@ package objectstate
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/keys"
@@ -109,8 +110,9 @@ func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte,
 	if outcome, err = execute(bucket); err != nil {
 		outcome = makeRejection(err)
 	}
-	outcome.Versioning = bucket.Versioning
-	t.recordToken(token, bodyMD5, outcome)
+	if outcome.Versioning = bucket.Versioning; !errors.Is(err, errSourceChanged) {
+		t.recordToken(token, bodyMD5, outcome)
+	}
 	return outcome, true
 }
 

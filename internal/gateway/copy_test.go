@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+var currentTestVersion = VersionName{ObjectName: testName}
+
+func makeSelfCopy(caller Caller, sourceVersionID string) *CopyObjectRequest {
+	source := CopySource{VersionName: VersionName{ObjectName: testName, VersionID: sourceVersionID}}
+	return &CopyObjectRequest{Caller: caller, ObjectName: testName, Source: source, ReplaceHeaders: true}
+}
+
+// runBeforeNextWrite calls hook once, before the next chunk is stored. The hook's own writes need another gateway.
+func (c *fakeCluster) runBeforeNextWrite(hook func()) {
+	c.beforeWrite = func(int) {
+		c.beforeWrite = nil
+		hook()
+	}
+}
+
+func TestSelfCopyRevertsNoConcurrentWrite(t *testing.T) {
+	for _, caller := range []Caller{{}, testCaller} {
+		for _, sourceVersionID := range []string{"", nullVersionID} {
+			cluster, g := newFakeCluster(t)
+			cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_SUSPENDED })
+			putBytes(t, g, testName.Key, []byte("old"))
+			cluster.runBeforeNextWrite(func() { putBytes(t, cluster.newGateway(0), testName.Key, []byte("new")) })
+			_, err := g.CopyObject(t.Context(), makeSelfCopy(caller, sourceVersionID))
+			require.NoError(t, err)
+			cluster.sweepChunks()
+			requireContent(t, g, nil, []byte("new"))
+		}
+	}
+}
+
+func TestSelfCopyKeepsConcurrentTagsAndDeletion(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	other := cluster.newGateway(0)
+	putBytes(t, g, testName.Key, []byte("old"))
+	cluster.runBeforeNextWrite(func() {
+		_, err := other.PutTags(t.Context(), Caller{}, currentTestVersion, []*pb.Attribute{{Name: "a"}})
+		require.NoError(t, err)
+	})
+	_, err := g.CopyObject(t.Context(), makeSelfCopy(Caller{}, ""))
+	require.NoError(t, err)
+	head, err := g.HeadObject(t.Context(), &GetObjectRequest{VersionName: currentTestVersion})
+	require.NoError(t, err)
+	require.Len(t, head.Version.Attributes.GetTags(), 1)
+
+	cluster.runBeforeNextWrite(func() {
+		_, err := other.DeleteObject(t.Context(), &DeleteObjectRequest{VersionName: currentTestVersion})
+		require.NoError(t, err)
+	})
+	_, err = g.CopyObject(t.Context(), makeSelfCopy(testCaller, ""))
+	require.ErrorIs(t, err, object.NoSuchKey)
+}
+
+func TestSelfCopyEvaluatesItsSourceConditionAgain(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	request := makeSelfCopy(testCaller, "")
+	request.Source.Conditions.IfMatch = []string{formatETag(putBytes(t, g, testName.Key, []byte("old")).Version.Etag)}
+	cluster.runBeforeNextWrite(func() { putBytes(t, cluster.newGateway(0), testName.Key, []byte("new")) })
+	_, err := g.CopyObject(t.Context(), request)
+	require.ErrorIs(t, err, object.PreconditionFailed)
+	requireContent(t, g, nil, []byte("new"))
+}
+
+func TestSelfCopyOfABusyKeyCanBeRetried(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	putBytes(t, g, testName.Key, []byte("old"))
+	var overwriteKey func()
+	overwriteKey = func() {
+		putBytes(t, cluster.newGateway(0), testName.Key, []byte("new"))
+		cluster.runBeforeNextWrite(overwriteKey)
+	}
+	cluster.runBeforeNextWrite(overwriteKey)
+	_, err := g.CopyObject(t.Context(), makeSelfCopy(testCaller, ""))
+	require.ErrorIs(t, err, object.SlowDown)
+	cluster.beforeWrite = nil
+	_, err = g.CopyObject(t.Context(), makeSelfCopy(testCaller, ""))
+	require.NoError(t, err)
+	requireContent(t, g, nil, []byte("new"))
+}
+
+func TestSelfCopyBeforeVersion4NeedsANumberedSource(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	cluster.clusterVersion = clusterversion.Third
+	source := putBytes(t, g, testName.Key, []byte("old"))
+	_, err := g.CopyObject(t.Context(), makeSelfCopy(Caller{}, ""))
+	require.ErrorIs(t, err, object.NotImplemented)
+	_, err = g.CopyObject(t.Context(), makeSelfCopy(Caller{}, source.VersionID))
+	require.NoError(t, err)
+}

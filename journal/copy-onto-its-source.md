@@ -1,0 +1,11 @@
+# A copy of a key onto itself reverted concurrent writes
+
+**Found.** Two independent checks, of S3 clients and of the object state machine. `rclone touch` during an acknowledged PUT or DELETE brought the old content back, even with `x-amz-copy-source-if-match`.
+
+**Cause.** The gateway read the source, and later committed an unconditional PutObject. A source with `versionId=null`, and the copied tags, had the same race.
+
+**Fix.** The command names the version, the ETag and the tags that were read. If one has changed, apply fences the write and records nothing under the token, and the gateway starts again from the read, which evaluates the source conditions again. An `If-Match` on the source's ETag would have needed no new field, but it consumes the ETag and misses a rewrite of equal content.
+
+**Test.** The `TestSelfCopy` tests in `internal/gateway`.
+
+**Cost.** A copy that loses the race 4 times gets `503 SlowDown`. Before `upgrade finalize`, a copy of the current or the null version onto its own key gets 501.
