@@ -133,7 +133,7 @@ type DeleteItem struct {
 	BypassGovernance bool
 	KeepsNullVersion bool
 	// Refusal, unless nil, is the item's result: the caller has rejected it. Keeping such items in
-	// the list keeps the indexes, which scope the request token, equal across retries.
+	// the list keeps the ranks, which scope the request token, equal across retries.
 	Refusal error
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
@@ -47,11 +48,45 @@ func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, c
 		return &pb.RequestToken{Id: id[:], WindowUs: generatedTokenWindow.Microseconds(), IsGenerated: true}, nil
 	}
 	return &pb.RequestToken{
-		Id:              digestFields(token, window.String(), caller.AccessKeyID, getOperationName(command), strconv.Itoa(itemIndex))[:tokenIDSize],
+		Id:              deriveTokenID(caller, itemIndex, command),
 		Fingerprint:     digestFields(encodeStableFields(command), copySource+caller.CustomerKey.getFingerprintText(caller))[:fingerprintSize],
 		WindowUs:        window.Microseconds(),
 		StartedUptimeUs: getLatestUptime(now),
 	}, nil
+}
+
+// deriveTokenID returns the ID of the client's token in the scope of one item of an operation.
+func deriveTokenID(caller *Caller, itemIndex int, command *pb.Command) []byte {
+	token, window := caller.getToken()
+	return digestFields(token, window.String(), caller.AccessKeyID, getOperationName(command), strconv.Itoa(itemIndex))[:tokenIDSize]
+}
+
+// deleteScope distinguishes the tokens of the deletions in one request. DeleteObject has the zero value.
+type deleteScope struct {
+	// position counts the items of DeleteObjects from 1. It scopes their tokens below cluster version 4.
+	position int
+	// rank counts the items with the same key from 1, and does not depend on their order in the request.
+	rank int
+}
+
+func listDeleteScopes(items []DeleteItem) []deleteScope {
+	order, scopes := make([]int, len(items)), make([]deleteScope, len(items))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(leftIndex, rightIndex int) int {
+		left, right := &items[leftIndex], &items[rightIndex]
+		return cmp.Or(strings.Compare(left.Key, right.Key), strings.Compare(left.VersionID, right.VersionID),
+			slices.Compare(left.Precondition.GetIfMatch(), right.Precondition.GetIfMatch()))
+	})
+	rank := 0
+	for sortedIndex, index := range order {
+		if rank++; sortedIndex > 0 && items[order[sortedIndex-1]].Key != items[index].Key {
+			rank = 1
+		}
+		scopes[index] = deleteScope{position: index + 1, rank: rank}
+	}
+	return scopes
 }
 
 // deriveChangeID returns the request ID of a bucket change that has no request ID or date yet.

@@ -32,7 +32,7 @@ func (g *Gateway) DeleteObject(ctx context.Context, request *DeleteObjectRequest
 		Key: request.Key, VersionID: request.VersionID, Precondition: request.Precondition,
 		BypassGovernance: request.BypassGovernance, KeepsNullVersion: request.KeepsNullVersion,
 	}
-	return g.deleteItem(ctx, &request.Caller, request.Bucket, 0, &item)
+	return g.deleteItem(ctx, &request.Caller, request.Bucket, deleteScope{}, &item)
 }
 
 // DeleteObjects applies the items in no particular order and returns one result for each. If any
@@ -41,7 +41,7 @@ func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket strin
 	if _, err := g.resolveBucket(ctx, bucket); err != nil {
 		return nil, err
 	}
-	results := make([]DeleteResult, len(items))
+	results, scopes := make([]DeleteResult, len(items)), listDeleteScopes(items)
 	var startedCount atomic.Int64
 	workers, ctx := errgroup.WithContext(ctx)
 	for range min(len(items), maxDeleteConcurrency) {
@@ -55,8 +55,7 @@ func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket strin
 				if result.Err = items[index].Refusal; result.Err != nil {
 					continue
 				}
-				// Item index 0 belongs to DeleteObject.
-				result.VersionResult, result.Err = g.deleteItem(ctx, &caller, bucket, index+1, &items[index])
+				result.VersionResult, result.Err = g.deleteItem(ctx, &caller, bucket, scopes[index], &items[index])
 				if result.Err != nil && (!isRejection(result.Err) || object.GetCode(result.Err) == object.NoSuchBucket) {
 					return result.Err
 				}
@@ -79,15 +78,23 @@ func isRejection(err error) bool {
 	}
 }
 
-func (g *Gateway) deleteItem(ctx context.Context, caller *Caller, bucket string, itemIndex int, item *DeleteItem) (VersionResult, error) {
+func (g *Gateway) deleteItem(ctx context.Context, caller *Caller, bucket string, scope deleteScope, item *DeleteItem) (VersionResult, error) {
 	versionID, err := parseVersionID(item.VersionID)
 	if err != nil {
 		return VersionResult{}, err
 	}
-	outcome, err := g.mutateObject(ctx, caller, ObjectName{Bucket: bucket, Key: item.Key}, itemIndex, &pb.Command{
+	command := &pb.Command{
 		Precondition: item.Precondition, KeepsNullVersion: item.KeepsNullVersion,
 		Operation: &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{Version: versionID, BypassGovernance: item.BypassGovernance}},
-	})
+	}
+	if err := g.prepareMutation(caller, scope.position, command); err != nil {
+		return VersionResult{}, err
+	}
+	if token := command.Token; scope.rank != 0 && !token.IsGenerated && g.cluster.GetClusterVersion() >= clusterversion.Fourth {
+		// The sign keeps a rank from having the ID of a position.
+		token.Id, token.FormerId = deriveTokenID(caller, -scope.rank, command), token.Id
+	}
+	outcome, err := g.proposeInBucket(ctx, caller, ObjectName{Bucket: bucket, Key: item.Key}, command)
 	if err != nil {
 		return VersionResult{}, err
 	}
@@ -166,6 +173,6 @@ func (g *Gateway) updateVersion(ctx context.Context, caller *Caller, name Versio
 	if *versionField, err = parseVersionID(name.VersionID); err != nil {
 		return VersionResult{}, err
 	}
-	outcome, err := g.mutateObject(ctx, caller, name.ObjectName, 0, command)
+	outcome, err := g.mutateObject(ctx, caller, name.ObjectName, command)
 	return describeVersion(outcome.GetVersion(), outcome.GetVersioning()), err
 }

@@ -48,7 +48,11 @@ func (r *reader) findToken(key keys.RangeKey, token *pb.RequestToken, bodyMD5 []
 	if token == nil {
 		return nil, nil
 	}
-	return evaluateToken(token, r.getOutcomeRecord(key, kindToken, token.Id), bodyMD5, uptime)
+	record := r.getOutcomeRecord(key, kindToken, token.Id)
+	if len(token.FormerId) > 0 && record.GetExpiryUptimeUs() < uptime {
+		record = r.getOutcomeRecord(key, kindToken, token.FormerId)
+	}
+	return evaluateToken(token, record, bodyMD5, uptime)
 }
 
 // findOwnToken is findToken for the command's key. It reads nothing for a new generated token.
@@ -79,6 +83,7 @@ func (t *transaction) recordToken(token *pb.RequestToken, bodyMD5 []byte, outcom
 	if token == nil {
 		return
 	}
+	t.state.HasRenumberedTokens = t.state.HasRenumberedTokens || len(token.FormerId) > 0
 	t.setOutcomeRecord(t.key, kindToken, token.Id, &pb.OutcomeRecord{
 		ExpiryUptimeUs: getCommitDeadline(token) + token.WindowUs + tokenExpiryMargin,
 		Fingerprint:    token.Fingerprint,
@@ -106,6 +111,10 @@ func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte,
 	bucket := t.getBucket()
 	if err := t.checkBucketWritable(bucket); err != nil {
 		return makeRejection(err), false
+	}
+	if t.state.HasRenumberedTokens && t.predatesVersion4() && t.command.GetDeleteObject() != nil && token != nil && !token.IsGenerated {
+		// Another attempt may have its outcome under an ID that this command does not know.
+		return makeRejection(object.NewError(object.SlowDown, "the cluster version was raised during the deletion")), false
 	}
 	if outcome, err = execute(bucket); err != nil {
 		outcome = makeRejection(err)
