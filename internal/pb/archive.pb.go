@@ -149,11 +149,13 @@ func (x *ArchivePosition) GetProgress() uint64 {
 
 // ArchiveTime is a committed time sample. Its position includes every command that was acknowledged before it.
 type ArchiveTime struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WallUs        int64                  `protobuf:"varint,1,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
-	UptimeUs      int64                  `protobuf:"varint,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	WallUs   int64                  `protobuf:"varint,1,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
+	UptimeUs int64                  `protobuf:"varint,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	// wall_us is at most this far ahead of the real time. The name of a log does not repeat it.
+	UnverifiedOffsetUs int64 `protobuf:"varint,3,opt,name=unverified_offset_us,json=unverifiedOffsetUs,proto3" json:"unverified_offset_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ArchiveTime) Reset() {
@@ -196,6 +198,13 @@ func (x *ArchiveTime) GetWallUs() int64 {
 func (x *ArchiveTime) GetUptimeUs() int64 {
 	if x != nil {
 		return x.UptimeUs
+	}
+	return 0
+}
+
+func (x *ArchiveTime) GetUnverifiedOffsetUs() int64 {
+	if x != nil {
+		return x.UnverifiedOffsetUs
 	}
 	return 0
 }
@@ -390,7 +399,7 @@ func (x *ArchiveTail) GetTime() *ArchiveTime {
 type ArchiveBase struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	// Only the epoch and the eras.
+	// Only the epoch, the eras and the loss.
 	History      *History     `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
 	Progress     uint64       `protobuf:"varint,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	MachineState []byte       `protobuf:"bytes,4,opt,name=machine_state,json=machineState,proto3" json:"machine_state,omitempty"`
@@ -923,10 +932,11 @@ const file_archive_proto_rawDesc = "" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06era_id\x18\x03 \x01(\x06R\x05eraId\x12\x1a\n" +
-	"\bprogress\x18\x04 \x01(\x04R\bprogress\"C\n" +
+	"\bprogress\x18\x04 \x01(\x04R\bprogress\"u\n" +
 	"\vArchiveTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
-	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\"\xed\x02\n" +
+	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x120\n" +
+	"\x14unverified_offset_us\x18\x03 \x01(\x03R\x12unverifiedOffsetUs\"\xed\x02\n" +
 	"\x0eArchiveSegment\x12-\n" +
 	"\x03end\x18\x01 \x01(\v2\x1b.rangestore.ArchivePositionR\x03end\x12%\n" +
 	"\x0estart_progress\x18\x02 \x01(\x04R\rstartProgress\x12&\n" +

@@ -47,6 +47,7 @@ func (m *ArchiveTime) CloneVT() *ArchiveTime {
 	r := new(ArchiveTime)
 	r.WallUs = m.WallUs
 	r.UptimeUs = m.UptimeUs
+	r.UnverifiedOffsetUs = m.UnverifiedOffsetUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -352,6 +353,9 @@ func (this *ArchiveTime) EqualVT(that *ArchiveTime) bool {
 		return false
 	}
 	if this.UptimeUs != that.UptimeUs {
+		return false
+	}
+	if this.UnverifiedOffsetUs != that.UnverifiedOffsetUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -790,6 +794,11 @@ func (m *ArchiveTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnverifiedOffsetUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedOffsetUs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.UptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeUs))
@@ -1483,6 +1492,9 @@ func (m *ArchiveTime) SizeVT() (n int) {
 	if m.UptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeUs))
 	}
+	if m.UnverifiedOffsetUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedOffsetUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1912,6 +1924,25 @@ func (m *ArchiveTime) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)
+			}
+			m.UnverifiedOffsetUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedOffsetUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -189,9 +189,11 @@ type FencedReplicaRecord struct {
 	IsRelocated bool   `protobuf:"varint,5,opt,name=is_relocated,json=isRelocated,proto3" json:"is_relocated,omitempty"`
 	FenceEpoch  uint64 `protobuf:"varint,6,opt,name=fence_epoch,json=fenceEpoch,proto3" json:"fence_epoch,omitempty"`
 	// The recovery with fence_epoch had the replica among its possible sources, so it is deleted without an export.
-	IsSurveyed    bool `protobuf:"varint,7,opt,name=is_surveyed,json=isSurveyed,proto3" json:"is_surveyed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSurveyed bool `protobuf:"varint,7,opt,name=is_surveyed,json=isSurveyed,proto3" json:"is_surveyed,omitempty"`
+	// With is_surveyed: a rebuild may omit commands of the log, so the log is exported.
+	HasUnappliedCommands bool `protobuf:"varint,8,opt,name=has_unapplied_commands,json=hasUnappliedCommands,proto3" json:"has_unapplied_commands,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FencedReplicaRecord) Reset() {
@@ -269,6 +271,13 @@ func (x *FencedReplicaRecord) GetFenceEpoch() uint64 {
 func (x *FencedReplicaRecord) GetIsSurveyed() bool {
 	if x != nil {
 		return x.IsSurveyed
+	}
+	return false
+}
+
+func (x *FencedReplicaRecord) GetHasUnappliedCommands() bool {
+	if x != nil {
+		return x.HasUnappliedCommands
 	}
 	return false
 }
@@ -702,17 +711,20 @@ type RangePlan struct {
 	// The approximate logical size of the source in bytes.
 	Size     int64  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	Progress uint64 `protobuf:"varint,5,opt,name=progress,proto3" json:"progress,omitempty"`
-	// The wall time up to which the archive has the span, or 0.
+	// A lower bound on the real time up to which the archive has the span, or 0.
 	ArchivedAtUs int64 `protobuf:"varint,6,opt,name=archived_at_us,json=archivedAtUs,proto3" json:"archived_at_us,omitempty"`
 	// How many later log entries the storage nodes have witnessed. They are lost.
 	LostEntryCount uint64 `protobuf:"varint,7,opt,name=lost_entry_count,json=lostEntryCount,proto3" json:"lost_entry_count,omitempty"`
 	// Why the source is not the newest state that was archived or has survived. Only an operator may accept these.
 	Defects []string `protobuf:"bytes,8,rep,name=defects,proto3" json:"defects,omitempty"`
-	// From this progress on, no step of the source is known to be committed. The rebuild ends before
-	// the first of them that deletes a version, because a later leader may have overwritten it and locked the version.
+	// From this progress on, no step of the source is proven committed, and the rebuild applies none.
 	FirstUncertainProgress uint64 `protobuf:"varint,9,opt,name=first_uncertain_progress,json=firstUncertainProgress,proto3" json:"first_uncertain_progress,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// How many steps beyond progress are in the log of a surviving replica. They may have been acknowledged.
+	UnprovenEntryCount uint64 `protobuf:"varint,10,opt,name=unproven_entry_count,json=unprovenEntryCount,proto3" json:"unproven_entry_count,omitempty"`
+	// History.loss of the source.
+	EarlierLoss   *RangeLoss `protobuf:"bytes,11,opt,name=earlier_loss,json=earlierLoss,proto3" json:"earlier_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangePlan) Reset() {
@@ -806,6 +818,20 @@ func (x *RangePlan) GetFirstUncertainProgress() uint64 {
 		return x.FirstUncertainProgress
 	}
 	return 0
+}
+
+func (x *RangePlan) GetUnprovenEntryCount() uint64 {
+	if x != nil {
+		return x.UnprovenEntryCount
+	}
+	return 0
+}
+
+func (x *RangePlan) GetEarlierLoss() *RangeLoss {
+	if x != nil {
+		return x.EarlierLoss
+	}
+	return nil
 }
 
 type PlanResponse struct {
@@ -1023,7 +1049,7 @@ const file_rebuild_proto_rawDesc = "" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\"7\n" +
 	"\vFenceRecord\x12(\n" +
-	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\x9e\x02\n" +
+	"\x06fences\x18\x01 \x03(\v2\x10.rangestore.MarkR\x06fences\"\xd4\x02\n" +
 	"\x13FencedReplicaRecord\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.rangestore.AppliedRecordR\aapplied\x12\x1d\n" +
@@ -1034,7 +1060,8 @@ const file_rebuild_proto_rawDesc = "" +
 	"\vfence_epoch\x18\x06 \x01(\x04R\n" +
 	"fenceEpoch\x12\x1f\n" +
 	"\vis_surveyed\x18\a \x01(\bR\n" +
-	"isSurveyed\"\xc1\x03\n" +
+	"isSurveyed\x124\n" +
+	"\x16has_unapplied_commands\x18\b \x01(\bR\x14hasUnappliedCommands\"\xc1\x03\n" +
 	"\x10SurvivingReplica\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12-\n" +
 	"\ahistory\x18\x02 \x01(\v2\x13.rangestore.HistoryR\ahistory\x12\x1a\n" +
@@ -1070,7 +1097,7 @@ const file_rebuild_proto_rawDesc = "" +
 	"\x11storage_addresses\x18\x01 \x03(\tR\x10storageAddresses\x12&\n" +
 	"\x05spans\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05spans\x12/\n" +
 	"\x06stores\x18\x03 \x03(\v2\x17.rangestore.StoreSurveyR\x06stores\x12@\n" +
-	"\x0efailed_sources\x18\x04 \x03(\v2\x19.rangestore.RebuildSourceR\rfailedSources\"\xc8\x02\n" +
+	"\x0efailed_sources\x18\x04 \x03(\v2\x19.rangestore.RebuildSourceR\rfailedSources\"\xb4\x03\n" +
 	"\tRangePlan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x121\n" +
@@ -1080,7 +1107,10 @@ const file_rebuild_proto_rawDesc = "" +
 	"\x0earchived_at_us\x18\x06 \x01(\x03R\farchivedAtUs\x12(\n" +
 	"\x10lost_entry_count\x18\a \x01(\x04R\x0elostEntryCount\x12\x18\n" +
 	"\adefects\x18\b \x03(\tR\adefects\x128\n" +
-	"\x18first_uncertain_progress\x18\t \x01(\x04R\x16firstUncertainProgress\"h\n" +
+	"\x18first_uncertain_progress\x18\t \x01(\x04R\x16firstUncertainProgress\x120\n" +
+	"\x14unproven_entry_count\x18\n" +
+	" \x01(\x04R\x12unprovenEntryCount\x128\n" +
+	"\fearlier_loss\x18\v \x01(\v2\x15.rangestore.RangeLossR\vearlierLoss\"h\n" +
 	"\fPlanResponse\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.rangestore.RangePlanR\x06ranges\x12)\n" +
 	"\x10listing_failures\x18\x02 \x03(\tR\x0flistingFailures\"\xd0\x01\n" +
@@ -1132,6 +1162,7 @@ var file_rebuild_proto_goTypes = []any{
 	(BootObstacle)(0),            // 18: rangestore.BootObstacle
 	(*RangeReport)(nil),          // 19: rangestore.RangeReport
 	(*ArchivePosition)(nil),      // 20: rangestore.ArchivePosition
+	(*RangeLoss)(nil),            // 21: rangestore.RangeLoss
 }
 var file_rebuild_proto_depIdxs = []int32{
 	13, // 0: rangestore.FenceRequest.fences:type_name -> rangestore.Mark
@@ -1151,15 +1182,16 @@ var file_rebuild_proto_depIdxs = []int32{
 	6,  // 14: rangestore.PlanRequest.stores:type_name -> rangestore.StoreSurvey
 	7,  // 15: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
 	7,  // 16: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
-	9,  // 17: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
-	9,  // 18: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
-	6,  // 19: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
-	14, // 20: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 17: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
+	9,  // 18: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
+	9,  // 19: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
+	6,  // 20: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
+	14, // 21: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_rebuild_proto_init() }

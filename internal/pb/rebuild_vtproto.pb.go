@@ -103,6 +103,7 @@ func (m *FencedReplicaRecord) CloneVT() *FencedReplicaRecord {
 	r.IsRelocated = m.IsRelocated
 	r.FenceEpoch = m.FenceEpoch
 	r.IsSurveyed = m.IsSurveyed
+	r.HasUnappliedCommands = m.HasUnappliedCommands
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -281,6 +282,8 @@ func (m *RangePlan) CloneVT() *RangePlan {
 	r.ArchivedAtUs = m.ArchivedAtUs
 	r.LostEntryCount = m.LostEntryCount
 	r.FirstUncertainProgress = m.FirstUncertainProgress
+	r.UnprovenEntryCount = m.UnprovenEntryCount
+	r.EarlierLoss = m.EarlierLoss.CloneVT()
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -516,6 +519,9 @@ func (this *FencedReplicaRecord) EqualVT(that *FencedReplicaRecord) bool {
 		return false
 	}
 	if this.IsSurveyed != that.IsSurveyed {
+		return false
+	}
+	if this.HasUnappliedCommands != that.HasUnappliedCommands {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -819,6 +825,12 @@ func (this *RangePlan) EqualVT(that *RangePlan) bool {
 		}
 	}
 	if this.FirstUncertainProgress != that.FirstUncertainProgress {
+		return false
+	}
+	if this.UnprovenEntryCount != that.UnprovenEntryCount {
+		return false
+	}
+	if !this.EarlierLoss.EqualVT(that.EarlierLoss) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1127,6 +1139,16 @@ func (m *FencedReplicaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnappliedCommands {
+		i--
+		if m.HasUnappliedCommands {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsSurveyed {
 		i--
@@ -1611,6 +1633,21 @@ func (m *RangePlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierLoss != nil {
+		size, err := m.EarlierLoss.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.UnprovenEntryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnprovenEntryCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.FirstUncertainProgress != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUncertainProgress))
 		i--
@@ -1942,6 +1979,9 @@ func (m *FencedReplicaRecord) SizeVT() (n int) {
 	if m.IsSurveyed {
 		n += 2
 	}
+	if m.HasUnappliedCommands {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2146,6 +2186,13 @@ func (m *RangePlan) SizeVT() (n int) {
 	}
 	if m.FirstUncertainProgress != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUncertainProgress))
+	}
+	if m.UnprovenEntryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnprovenEntryCount))
+	}
+	if m.EarlierLoss != nil {
+		l = m.EarlierLoss.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2710,6 +2757,26 @@ func (m *FencedReplicaRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSurveyed = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnappliedCommands", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnappliedCommands = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3969,6 +4036,61 @@ func (m *RangePlan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenEntryCount", wireType)
+			}
+			m.UnprovenEntryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnprovenEntryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierLoss", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EarlierLoss == nil {
+				m.EarlierLoss = &RangeLoss{}
+			}
+			if err := m.EarlierLoss.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -818,6 +818,96 @@ func (x *RecoveredRanges) GetVolumeEpoch() uint64 {
 	return 0
 }
 
+// RelinkChunksRequest names a target of a re-encoding, whose MoveChunk commands a recovery may have lost.
+type RelinkChunksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId      uint64                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelinkChunksRequest) Reset() {
+	*x = RelinkChunksRequest{}
+	mi := &file_reconciliation_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelinkChunksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelinkChunksRequest) ProtoMessage() {}
+
+func (x *RelinkChunksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reconciliation_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelinkChunksRequest.ProtoReflect.Descriptor instead.
+func (*RelinkChunksRequest) Descriptor() ([]byte, []int) {
+	return file_reconciliation_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RelinkChunksRequest) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+type RelinkChunksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chunks whose part records name the volume again.
+	ChunkCount    uint64 `protobuf:"varint,1,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelinkChunksResponse) Reset() {
+	*x = RelinkChunksResponse{}
+	mi := &file_reconciliation_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelinkChunksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelinkChunksResponse) ProtoMessage() {}
+
+func (x *RelinkChunksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reconciliation_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelinkChunksResponse.ProtoReflect.Descriptor instead.
+func (*RelinkChunksResponse) Descriptor() ([]byte, []int) {
+	return file_reconciliation_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RelinkChunksResponse) GetChunkCount() uint64 {
+	if x != nil {
+		return x.ChunkCount
+	}
+	return 0
+}
+
 var File_reconciliation_proto protoreflect.FileDescriptor
 
 const file_reconciliation_proto_rawDesc = "" +
@@ -879,7 +969,12 @@ const file_reconciliation_proto_rawDesc = "" +
 	"\x12unreconciled_count\x18\x01 \x01(\rR\x11unreconciledCount\x12\x1d\n" +
 	"\n" +
 	"held_count\x18\x02 \x01(\rR\theldCount\x12!\n" +
-	"\fvolume_epoch\x18\x03 \x01(\x04R\vvolumeEpochB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\fvolume_epoch\x18\x03 \x01(\x04R\vvolumeEpoch\"2\n" +
+	"\x13RelinkChunksRequest\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\"7\n" +
+	"\x14RelinkChunksResponse\x12\x1f\n" +
+	"\vchunk_count\x18\x01 \x01(\x04R\n" +
+	"chunkCountB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_reconciliation_proto_rawDescOnce sync.Once
@@ -893,30 +988,32 @@ func file_reconciliation_proto_rawDescGZIP() []byte {
 	return file_reconciliation_proto_rawDescData
 }
 
-var file_reconciliation_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_reconciliation_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_reconciliation_proto_goTypes = []any{
-	(*MarkRecovered)(nil),   // 0: rangestore.MarkRecovered
-	(*RangeRecovery)(nil),   // 1: rangestore.RangeRecovery
-	(*ReconcileRange)(nil),  // 2: rangestore.ReconcileRange
-	(*InspectRange)(nil),    // 3: rangestore.InspectRange
-	(*RangeInspection)(nil), // 4: rangestore.RangeInspection
-	(*BucketCopy)(nil),      // 5: rangestore.BucketCopy
-	(*ClusterRecovery)(nil), // 6: rangestore.ClusterRecovery
-	(*AdvanceRecovery)(nil), // 7: rangestore.AdvanceRecovery
-	(*ReconcileBucket)(nil), // 8: rangestore.ReconcileBucket
-	(*RecoveryFinding)(nil), // 9: rangestore.RecoveryFinding
-	(*Reconciliation)(nil),  // 10: rangestore.Reconciliation
-	(*RecoveredRanges)(nil), // 11: rangestore.RecoveredRanges
-	(*TimeSample)(nil),      // 12: rangestore.TimeSample
-	(*BucketConfig)(nil),    // 13: rangestore.BucketConfig
+	(*MarkRecovered)(nil),        // 0: rangestore.MarkRecovered
+	(*RangeRecovery)(nil),        // 1: rangestore.RangeRecovery
+	(*ReconcileRange)(nil),       // 2: rangestore.ReconcileRange
+	(*InspectRange)(nil),         // 3: rangestore.InspectRange
+	(*RangeInspection)(nil),      // 4: rangestore.RangeInspection
+	(*BucketCopy)(nil),           // 5: rangestore.BucketCopy
+	(*ClusterRecovery)(nil),      // 6: rangestore.ClusterRecovery
+	(*AdvanceRecovery)(nil),      // 7: rangestore.AdvanceRecovery
+	(*ReconcileBucket)(nil),      // 8: rangestore.ReconcileBucket
+	(*RecoveryFinding)(nil),      // 9: rangestore.RecoveryFinding
+	(*Reconciliation)(nil),       // 10: rangestore.Reconciliation
+	(*RecoveredRanges)(nil),      // 11: rangestore.RecoveredRanges
+	(*RelinkChunksRequest)(nil),  // 12: rangestore.RelinkChunksRequest
+	(*RelinkChunksResponse)(nil), // 13: rangestore.RelinkChunksResponse
+	(*TimeSample)(nil),           // 14: rangestore.TimeSample
+	(*BucketConfig)(nil),         // 15: rangestore.BucketConfig
 }
 var file_reconciliation_proto_depIdxs = []int32{
 	1,  // 0: rangestore.RangeInspection.recovery:type_name -> rangestore.RangeRecovery
-	12, // 1: rangestore.RangeInspection.sample:type_name -> rangestore.TimeSample
+	14, // 1: rangestore.RangeInspection.sample:type_name -> rangestore.TimeSample
 	5,  // 2: rangestore.RangeInspection.copies:type_name -> rangestore.BucketCopy
-	13, // 3: rangestore.BucketCopy.config:type_name -> rangestore.BucketConfig
-	12, // 4: rangestore.AdvanceRecovery.reconciled_sample:type_name -> rangestore.TimeSample
-	13, // 5: rangestore.ReconcileBucket.config:type_name -> rangestore.BucketConfig
+	15, // 3: rangestore.BucketCopy.config:type_name -> rangestore.BucketConfig
+	14, // 4: rangestore.AdvanceRecovery.reconciled_sample:type_name -> rangestore.TimeSample
+	15, // 5: rangestore.ReconcileBucket.config:type_name -> rangestore.BucketConfig
 	9,  // 6: rangestore.Reconciliation.findings:type_name -> rangestore.RecoveryFinding
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
@@ -938,7 +1035,7 @@ func file_reconciliation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reconciliation_proto_rawDesc), len(file_reconciliation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3131,6 +3131,7 @@ type SystemCommand struct {
 	//	*SystemCommand_AdvanceRecovery
 	//	*SystemCommand_ReconcileBucket
 	//	*SystemCommand_DeleteFindings
+	//	*SystemCommand_AcknowledgeLoss
 	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
 	// System range: every command but begin_term is refused unless this is the current controller.
 	ControllerId uint64 `protobuf:"fixed64,20,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
@@ -3359,6 +3360,15 @@ func (x *SystemCommand) GetDeleteFindings() uint64 {
 	return 0
 }
 
+func (x *SystemCommand) GetAcknowledgeLoss() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_AcknowledgeLoss); ok {
+			return x.AcknowledgeLoss
+		}
+	}
+	return 0
+}
+
 func (x *SystemCommand) GetControllerId() uint64 {
 	if x != nil {
 		return x.ControllerId
@@ -3477,6 +3487,12 @@ type SystemCommand_DeleteFindings struct {
 	DeleteFindings uint64 `protobuf:"varint,143,opt,name=delete_findings,json=deleteFindings,proto3,oneof"`
 }
 
+type SystemCommand_AcknowledgeLoss struct {
+	// From cluster version 4, for the system range and volume ranges: ends the report of the loss in rebuilds up to this epoch.
+	// It needs no controller_id, and returns range_end_key.
+	AcknowledgeLoss uint64 `protobuf:"varint,144,opt,name=acknowledge_loss,json=acknowledgeLoss,proto3,oneof"`
+}
+
 func (*SystemCommand_PutVolume) isSystemCommand_Operation() {}
 
 func (*SystemCommand_BeginTerm) isSystemCommand_Operation() {}
@@ -3516,6 +3532,8 @@ func (*SystemCommand_AdvanceRecovery) isSystemCommand_Operation() {}
 func (*SystemCommand_ReconcileBucket) isSystemCommand_Operation() {}
 
 func (*SystemCommand_DeleteFindings) isSystemCommand_Operation() {}
+
+func (*SystemCommand_AcknowledgeLoss) isSystemCommand_Operation() {}
 
 type SystemQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4167,8 +4185,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xe9\n" +
-	"\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x97\v\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4196,7 +4213,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0emark_recovered\x18\x8c\x01 \x01(\v2\x19.rangestore.MarkRecoveredH\x00R\rmarkRecovered\x12I\n" +
 	"\x10advance_recovery\x18\x8d\x01 \x01(\v2\x1b.rangestore.AdvanceRecoveryH\x00R\x0fadvanceRecovery\x12I\n" +
 	"\x10reconcile_bucket\x18\x8e\x01 \x01(\v2\x1b.rangestore.ReconcileBucketH\x00R\x0freconcileBucket\x12*\n" +
-	"\x0fdelete_findings\x18\x8f\x01 \x01(\x04H\x00R\x0edeleteFindings\x12#\n" +
+	"\x0fdelete_findings\x18\x8f\x01 \x01(\x04H\x00R\x0edeleteFindings\x12,\n" +
+	"\x10acknowledge_loss\x18\x90\x01 \x01(\x04H\x00R\x0facknowledgeLoss\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x15 \x01(\fR\trequestId\x12)\n" +
@@ -4531,6 +4549,7 @@ func file_system_proto_init() {
 		(*SystemCommand_AdvanceRecovery)(nil),
 		(*SystemCommand_ReconcileBucket)(nil),
 		(*SystemCommand_DeleteFindings)(nil),
+		(*SystemCommand_AcknowledgeLoss)(nil),
 	}
 	file_system_proto_msgTypes[28].OneofWrappers = []any{
 		(*SystemQuery_GetBucket)(nil),

@@ -1261,6 +1261,15 @@ func (m *SystemCommand_DeleteFindings) CloneVT() isSystemCommand_Operation {
 	return r
 }
 
+func (m *SystemCommand_AcknowledgeLoss) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_AcknowledgeLoss)(nil)
+	}
+	r := new(SystemCommand_AcknowledgeLoss)
+	r.AcknowledgeLoss = m.AcknowledgeLoss
+	return r
+}
+
 func (m *SystemQuery) CloneVT() *SystemQuery {
 	if m == nil {
 		return (*SystemQuery)(nil)
@@ -3780,6 +3789,23 @@ func (this *SystemCommand_DeleteFindings) EqualVT(thatIface isSystemCommand_Oper
 		return false
 	}
 	if this.DeleteFindings != that.DeleteFindings {
+		return false
+	}
+	return true
+}
+
+func (this *SystemCommand_AcknowledgeLoss) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_AcknowledgeLoss)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AcknowledgeLoss != that.AcknowledgeLoss {
 		return false
 	}
 	return true
@@ -7370,6 +7396,20 @@ func (m *SystemCommand_DeleteFindings) MarshalToSizedBufferVT(dAtA []byte) (int,
 	dAtA[i] = 0xf8
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_AcknowledgeLoss) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_AcknowledgeLoss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcknowledgeLoss))
+	i--
+	dAtA[i] = 0x9
+	i--
+	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
 func (m *SystemCommand_ReplaceWrappedKey) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -9254,6 +9294,15 @@ func (m *SystemCommand_DeleteFindings) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.DeleteFindings))
+	return n
+}
+func (m *SystemCommand_AcknowledgeLoss) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.AcknowledgeLoss))
 	return n
 }
 func (m *SystemCommand_ReplaceWrappedKey) SizeVT() (n int) {
@@ -17446,6 +17495,26 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Operation = &SystemCommand_DeleteFindings{DeleteFindings: v}
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgeLoss", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &SystemCommand_AcknowledgeLoss{AcknowledgeLoss: v}
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceWrappedKey", wireType)

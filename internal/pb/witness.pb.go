@@ -145,6 +145,8 @@ type History struct {
 	BootIds []uint64 `protobuf:"fixed64,3,rep,packed,name=boot_ids,json=bootIds,proto3" json:"boot_ids,omitempty"`
 	// A mark that the history does not contain. The range serves nothing while it is set.
 	ForgottenMark *Mark `protobuf:"bytes,4,opt,name=forgotten_mark,json=forgottenMark,proto3" json:"forgotten_mark,omitempty"`
+	// Set by the last rebuild. No command has it, so a release that does not know it only passes it on.
+	Loss          *RangeLoss `protobuf:"bytes,140,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,102 @@ func (x *History) GetForgottenMark() *Mark {
 	return nil
 }
 
+func (x *History) GetLoss() *RangeLoss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+// RangeLoss is what a range may lack after the rebuilds since deletions were last resumed.
+type RangeLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the last rebuild.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The range has every write that was acknowledged before this real time. 0 if unknown.
+	CompleteUntilUs int64 `protobuf:"varint,2,opt,name=complete_until_us,json=completeUntilUs,proto3" json:"complete_until_us,omitempty"`
+	// The sums of these fields of RangePlan.
+	LostEntryCount     uint64   `protobuf:"varint,3,opt,name=lost_entry_count,json=lostEntryCount,proto3" json:"lost_entry_count,omitempty"`
+	UnprovenEntryCount uint64   `protobuf:"varint,4,opt,name=unproven_entry_count,json=unprovenEntryCount,proto3" json:"unproven_entry_count,omitempty"`
+	Defects            []string `protobuf:"bytes,5,rep,name=defects,proto3" json:"defects,omitempty"`
+	// The source of the last rebuild: "archive", "replica" or "none".
+	Source        string `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeLoss) Reset() {
+	*x = RangeLoss{}
+	mi := &file_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeLoss) ProtoMessage() {}
+
+func (x *RangeLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeLoss.ProtoReflect.Descriptor instead.
+func (*RangeLoss) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RangeLoss) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RangeLoss) GetCompleteUntilUs() int64 {
+	if x != nil {
+		return x.CompleteUntilUs
+	}
+	return 0
+}
+
+func (x *RangeLoss) GetLostEntryCount() uint64 {
+	if x != nil {
+		return x.LostEntryCount
+	}
+	return 0
+}
+
+func (x *RangeLoss) GetUnprovenEntryCount() uint64 {
+	if x != nil {
+		return x.UnprovenEntryCount
+	}
+	return 0
+}
+
+func (x *RangeLoss) GetDefects() []string {
+	if x != nil {
+		return x.Defects
+	}
+	return nil
+}
+
+func (x *RangeLoss) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 // Mark states that the keys of a span have durably reached a progress.
 type Mark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -222,14 +320,16 @@ type Mark struct {
 	Term    uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
 	Index   uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
 	// With a position: History.eras.
-	Eras          []*Era `protobuf:"bytes,10,rep,name=eras,proto3" json:"eras,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Eras []*Era `protobuf:"bytes,10,rep,name=eras,proto3" json:"eras,omitempty"`
+	// See Claim.archived_progress.
+	ArchivedProgress uint64 `protobuf:"varint,140,opt,name=archived_progress,json=archivedProgress,proto3" json:"archived_progress,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +341,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +354,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{2}
+	return file_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Mark) GetStartKey() []byte {
@@ -327,6 +427,13 @@ func (x *Mark) GetEras() []*Era {
 	return nil
 }
 
+func (x *Mark) GetArchivedProgress() uint64 {
+	if x != nil {
+		return x.ArchivedProgress
+	}
+	return 0
+}
+
 // HistoryChange is a log entry that package replica applies itself.
 type HistoryChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -348,7 +455,7 @@ type HistoryChange struct {
 
 func (x *HistoryChange) Reset() {
 	*x = HistoryChange{}
-	mi := &file_witness_proto_msgTypes[3]
+	mi := &file_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +467,7 @@ func (x *HistoryChange) String() string {
 func (*HistoryChange) ProtoMessage() {}
 
 func (x *HistoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[3]
+	mi := &file_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +480,7 @@ func (x *HistoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryChange.ProtoReflect.Descriptor instead.
 func (*HistoryChange) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{3}
+	return file_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HistoryChange) GetBootIds() []uint64 {
@@ -440,16 +547,18 @@ type Claim struct {
 	History  *History               `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	Progress uint64                 `protobuf:"varint,4,opt,name=progress,proto3" json:"progress,omitempty"`
 	// From cluster version 3: the last applied entry.
-	RangeId       uint64 `protobuf:"varint,5,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RangeId uint64 `protobuf:"varint,5,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Term    uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Index   uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	// The archive has restored this progress, so bytes that only earlier states reference may be deleted. 0 if unknown.
+	ArchivedProgress uint64 `protobuf:"varint,140,opt,name=archived_progress,json=archivedProgress,proto3" json:"archived_progress,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_witness_proto_msgTypes[4]
+	mi := &file_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +570,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[4]
+	mi := &file_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +583,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{4}
+	return file_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Claim) GetStartKey() []byte {
@@ -526,6 +635,13 @@ func (x *Claim) GetIndex() uint64 {
 	return 0
 }
 
+func (x *Claim) GetArchivedProgress() uint64 {
+	if x != nil {
+		return x.ArchivedProgress
+	}
+	return 0
+}
+
 type WitnessRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Claims []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
@@ -537,7 +653,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_witness_proto_msgTypes[5]
+	mi := &file_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +665,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[5]
+	mi := &file_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +678,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{5}
+	return file_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WitnessRequest) GetClaims() []*Claim {
@@ -591,7 +707,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_witness_proto_msgTypes[6]
+	mi := &file_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +719,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[6]
+	mi := &file_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +732,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{6}
+	return file_witness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WitnessResponse) GetConflicts() []*Mark {
@@ -647,7 +763,7 @@ type BootRequest struct {
 
 func (x *BootRequest) Reset() {
 	*x = BootRequest{}
-	mi := &file_witness_proto_msgTypes[7]
+	mi := &file_witness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +775,7 @@ func (x *BootRequest) String() string {
 func (*BootRequest) ProtoMessage() {}
 
 func (x *BootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[7]
+	mi := &file_witness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +788,7 @@ func (x *BootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootRequest.ProtoReflect.Descriptor instead.
 func (*BootRequest) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{7}
+	return file_witness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BootRequest) GetEntry() *BootEntry {
@@ -710,7 +826,7 @@ type BootResponse struct {
 
 func (x *BootResponse) Reset() {
 	*x = BootResponse{}
-	mi := &file_witness_proto_msgTypes[8]
+	mi := &file_witness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +838,7 @@ func (x *BootResponse) String() string {
 func (*BootResponse) ProtoMessage() {}
 
 func (x *BootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[8]
+	mi := &file_witness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +851,7 @@ func (x *BootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootResponse.ProtoReflect.Descriptor instead.
 func (*BootResponse) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{8}
+	return file_witness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BootResponse) GetEntry() *BootEntry {
@@ -773,7 +889,7 @@ type WitnessFrame struct {
 
 func (x *WitnessFrame) Reset() {
 	*x = WitnessFrame{}
-	mi := &file_witness_proto_msgTypes[9]
+	mi := &file_witness_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +901,7 @@ func (x *WitnessFrame) String() string {
 func (*WitnessFrame) ProtoMessage() {}
 
 func (x *WitnessFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[9]
+	mi := &file_witness_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +914,7 @@ func (x *WitnessFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessFrame.ProtoReflect.Descriptor instead.
 func (*WitnessFrame) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{9}
+	return file_witness_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WitnessFrame) GetClusterId() uint64 {
@@ -840,7 +956,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_witness_proto_msgTypes[10]
+	mi := &file_witness_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +968,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[10]
+	mi := &file_witness_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +981,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{10}
+	return file_witness_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Witness) GetAddress() string {
@@ -899,7 +1015,7 @@ type WitnessList struct {
 
 func (x *WitnessList) Reset() {
 	*x = WitnessList{}
-	mi := &file_witness_proto_msgTypes[11]
+	mi := &file_witness_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1027,7 @@ func (x *WitnessList) String() string {
 func (*WitnessList) ProtoMessage() {}
 
 func (x *WitnessList) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[11]
+	mi := &file_witness_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1040,7 @@ func (x *WitnessList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessList.ProtoReflect.Descriptor instead.
 func (*WitnessList) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{11}
+	return file_witness_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WitnessList) GetWitnesses() []*Witness {
@@ -947,7 +1063,7 @@ type RangeCheck struct {
 
 func (x *RangeCheck) Reset() {
 	*x = RangeCheck{}
-	mi := &file_witness_proto_msgTypes[12]
+	mi := &file_witness_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1075,7 @@ func (x *RangeCheck) String() string {
 func (*RangeCheck) ProtoMessage() {}
 
 func (x *RangeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[12]
+	mi := &file_witness_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1088,7 @@ func (x *RangeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCheck.ProtoReflect.Descriptor instead.
 func (*RangeCheck) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{12}
+	return file_witness_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RangeCheck) GetIsRolledBack() bool {
@@ -1000,7 +1116,7 @@ type ResumeRange struct {
 
 func (x *ResumeRange) Reset() {
 	*x = ResumeRange{}
-	mi := &file_witness_proto_msgTypes[13]
+	mi := &file_witness_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1128,7 @@ func (x *ResumeRange) String() string {
 func (*ResumeRange) ProtoMessage() {}
 
 func (x *ResumeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[13]
+	mi := &file_witness_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1141,7 @@ func (x *ResumeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRange.ProtoReflect.Descriptor instead.
 func (*ResumeRange) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{13}
+	return file_witness_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResumeRange) GetQuarantine() *UptimeInterval {
@@ -1046,7 +1162,7 @@ type UptimeInterval struct {
 
 func (x *UptimeInterval) Reset() {
 	*x = UptimeInterval{}
-	mi := &file_witness_proto_msgTypes[14]
+	mi := &file_witness_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1174,7 @@ func (x *UptimeInterval) String() string {
 func (*UptimeInterval) ProtoMessage() {}
 
 func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[14]
+	mi := &file_witness_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1187,7 @@ func (x *UptimeInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UptimeInterval.ProtoReflect.Descriptor instead.
 func (*UptimeInterval) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{14}
+	return file_witness_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UptimeInterval) GetStartUs() int64 {
@@ -1096,12 +1212,20 @@ const file_witness_proto_rawDesc = "" +
 	"rangestore\x1a\x0eevidence.proto\"<\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
-	"\x0estart_progress\x18\x02 \x01(\x04R\rstartProgress\"\x98\x01\n" +
+	"\x0estart_progress\x18\x02 \x01(\x04R\rstartProgress\"\xc4\x01\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x04eras\x18\x02 \x03(\v2\x0f.rangestore.EraR\x04eras\x12\x19\n" +
 	"\bboot_ids\x18\x03 \x03(\x06R\abootIds\x127\n" +
-	"\x0eforgotten_mark\x18\x04 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\"\x9f\x02\n" +
+	"\x0eforgotten_mark\x18\x04 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\x12*\n" +
+	"\x04loss\x18\x8c\x01 \x01(\v2\x15.rangestore.RangeLossR\x04loss\"\xdb\x01\n" +
+	"\tRangeLoss\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
+	"\x11complete_until_us\x18\x02 \x01(\x03R\x0fcompleteUntilUs\x12(\n" +
+	"\x10lost_entry_count\x18\x03 \x01(\x04R\x0elostEntryCount\x120\n" +
+	"\x14unproven_entry_count\x18\x04 \x01(\x04R\x12unprovenEntryCount\x12\x18\n" +
+	"\adefects\x18\x05 \x03(\tR\adefects\x12\x16\n" +
+	"\x06source\x18\x06 \x01(\tR\x06source\"\xcd\x02\n" +
 	"\x04Mark\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x14\n" +
@@ -1113,7 +1237,8 @@ const file_witness_proto_rawDesc = "" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\t \x01(\x04R\x05index\x12#\n" +
 	"\x04eras\x18\n" +
-	" \x03(\v2\x0f.rangestore.EraR\x04eras\"\xaa\x02\n" +
+	" \x03(\v2\x0f.rangestore.EraR\x04eras\x12,\n" +
+	"\x11archived_progress\x18\x8c\x01 \x01(\x04R\x10archivedProgress\"\xaa\x02\n" +
 	"\rHistoryChange\x12\x19\n" +
 	"\bboot_ids\x18\x01 \x03(\x06R\abootIds\x12\x15\n" +
 	"\x06era_id\x18\x02 \x01(\x06R\x05eraId\x12\x1f\n" +
@@ -1123,7 +1248,7 @@ const file_witness_proto_rawDesc = "" +
 	"\x0eforgotten_mark\x18\x05 \x01(\v2\x10.rangestore.MarkR\rforgottenMark\x122\n" +
 	"\x15clears_forgotten_mark\x18\x06 \x01(\bR\x13clearsForgottenMark\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12)\n" +
-	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\xcd\x01\n" +
+	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\xfb\x01\n" +
 	"\x05Claim\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12-\n" +
@@ -1131,7 +1256,8 @@ const file_witness_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x01(\x04R\bprogress\x12\x19\n" +
 	"\brange_id\x18\x05 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\a \x01(\x04R\x05index\"]\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x12,\n" +
+	"\x11archived_progress\x18\x8c\x01 \x01(\x04R\x10archivedProgress\"]\n" +
 	"\x0eWitnessRequest\x12)\n" +
 	"\x06claims\x18\x01 \x03(\v2\x11.rangestore.ClaimR\x06claims\x12 \n" +
 	"\fis_read_only\x18\x02 \x01(\bR\n" +
@@ -1192,48 +1318,50 @@ func file_witness_proto_rawDescGZIP() []byte {
 }
 
 var file_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_witness_proto_goTypes = []any{
 	(Suspension)(0),         // 0: rangestore.Suspension
 	(*Era)(nil),             // 1: rangestore.Era
 	(*History)(nil),         // 2: rangestore.History
-	(*Mark)(nil),            // 3: rangestore.Mark
-	(*HistoryChange)(nil),   // 4: rangestore.HistoryChange
-	(*Claim)(nil),           // 5: rangestore.Claim
-	(*WitnessRequest)(nil),  // 6: rangestore.WitnessRequest
-	(*WitnessResponse)(nil), // 7: rangestore.WitnessResponse
-	(*BootRequest)(nil),     // 8: rangestore.BootRequest
-	(*BootResponse)(nil),    // 9: rangestore.BootResponse
-	(*WitnessFrame)(nil),    // 10: rangestore.WitnessFrame
-	(*Witness)(nil),         // 11: rangestore.Witness
-	(*WitnessList)(nil),     // 12: rangestore.WitnessList
-	(*RangeCheck)(nil),      // 13: rangestore.RangeCheck
-	(*ResumeRange)(nil),     // 14: rangestore.ResumeRange
-	(*UptimeInterval)(nil),  // 15: rangestore.UptimeInterval
-	(*BootEntry)(nil),       // 16: rangestore.BootEntry
+	(*RangeLoss)(nil),       // 3: rangestore.RangeLoss
+	(*Mark)(nil),            // 4: rangestore.Mark
+	(*HistoryChange)(nil),   // 5: rangestore.HistoryChange
+	(*Claim)(nil),           // 6: rangestore.Claim
+	(*WitnessRequest)(nil),  // 7: rangestore.WitnessRequest
+	(*WitnessResponse)(nil), // 8: rangestore.WitnessResponse
+	(*BootRequest)(nil),     // 9: rangestore.BootRequest
+	(*BootResponse)(nil),    // 10: rangestore.BootResponse
+	(*WitnessFrame)(nil),    // 11: rangestore.WitnessFrame
+	(*Witness)(nil),         // 12: rangestore.Witness
+	(*WitnessList)(nil),     // 13: rangestore.WitnessList
+	(*RangeCheck)(nil),      // 14: rangestore.RangeCheck
+	(*ResumeRange)(nil),     // 15: rangestore.ResumeRange
+	(*UptimeInterval)(nil),  // 16: rangestore.UptimeInterval
+	(*BootEntry)(nil),       // 17: rangestore.BootEntry
 }
 var file_witness_proto_depIdxs = []int32{
 	1,  // 0: rangestore.History.eras:type_name -> rangestore.Era
-	3,  // 1: rangestore.History.forgotten_mark:type_name -> rangestore.Mark
-	1,  // 2: rangestore.Mark.eras:type_name -> rangestore.Era
-	3,  // 3: rangestore.HistoryChange.forgotten_mark:type_name -> rangestore.Mark
-	2,  // 4: rangestore.Claim.history:type_name -> rangestore.History
-	5,  // 5: rangestore.WitnessRequest.claims:type_name -> rangestore.Claim
-	3,  // 6: rangestore.WitnessResponse.conflicts:type_name -> rangestore.Mark
-	16, // 7: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
-	5,  // 8: rangestore.BootRequest.spans:type_name -> rangestore.Claim
-	16, // 9: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
-	3,  // 10: rangestore.BootResponse.marks:type_name -> rangestore.Mark
-	3,  // 11: rangestore.BootResponse.fences:type_name -> rangestore.Mark
-	3,  // 12: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
-	16, // 13: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
-	11, // 14: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
-	15, // 15: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 1: rangestore.History.forgotten_mark:type_name -> rangestore.Mark
+	3,  // 2: rangestore.History.loss:type_name -> rangestore.RangeLoss
+	1,  // 3: rangestore.Mark.eras:type_name -> rangestore.Era
+	4,  // 4: rangestore.HistoryChange.forgotten_mark:type_name -> rangestore.Mark
+	2,  // 5: rangestore.Claim.history:type_name -> rangestore.History
+	6,  // 6: rangestore.WitnessRequest.claims:type_name -> rangestore.Claim
+	4,  // 7: rangestore.WitnessResponse.conflicts:type_name -> rangestore.Mark
+	17, // 8: rangestore.BootRequest.entry:type_name -> rangestore.BootEntry
+	6,  // 9: rangestore.BootRequest.spans:type_name -> rangestore.Claim
+	17, // 10: rangestore.BootResponse.entry:type_name -> rangestore.BootEntry
+	4,  // 11: rangestore.BootResponse.marks:type_name -> rangestore.Mark
+	4,  // 12: rangestore.BootResponse.fences:type_name -> rangestore.Mark
+	4,  // 13: rangestore.WitnessFrame.marks:type_name -> rangestore.Mark
+	17, // 14: rangestore.WitnessFrame.boots:type_name -> rangestore.BootEntry
+	12, // 15: rangestore.WitnessList.witnesses:type_name -> rangestore.Witness
+	16, // 16: rangestore.ResumeRange.quarantine:type_name -> rangestore.UptimeInterval
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -1248,7 +1376,7 @@ func file_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
