@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"strings"
@@ -144,9 +145,9 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 		return err
 	}
 	tuneRuntime(int64(configuredMemory), int(f.Cores))
-	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})).With("node", f.Name)
-	auditWriter := auditlog.NewWriter(os.Stderr, logger.With("log", "audit"))
-	defer auditWriter.Close()
+	logWriter := auditlog.NewMainWriter(os.Stderr, func(stream io.Writer) *slog.Logger { return auditlog.DeriveLogger(f.newLogger(stream)) })
+	defer logWriter.Close()
+	logger := f.newLogger(logWriter)
 	localClock := new(clock.Local)
 	if f.TestClockOffsetFile != "" {
 		f.readClockOffset(localClock)
@@ -159,7 +160,7 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 	options := node.Options{Name: f.Name, FailureDomain: member.FailureDomain, Version: getVersion(), ListenAddress: member.Listen,
 		AdvertisedAddress: member.Advertise, AdminAddress: f.AdminListen, JoinAddresses: f.Join, AddressMap: f.AddressMap, Secret: secret,
 		StopDelay: f.StopDelay, MountGuard: member.getMountGuard(), Clock: localClock, Logger: logger, Canceled: ctx.Done(),
-		SecretFile: f.SecretFile, AuditLogger: auditWriter.NewLogger().With("node", f.Name)}
+		SecretFile: f.SecretFile, LogMetrics: logWriter.ListCollectors()}
 	for {
 		startedAt := time.Now()
 		running, err := start(options)
@@ -176,6 +177,10 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 		}
 		logger.Warn("node restarts with a new store")
 	}
+}
+
+func (f *nodeFlags) newLogger(destination io.Writer) *slog.Logger {
+	return slog.New(slog.NewJSONHandler(destination, &slog.HandlerOptions{Level: f.LogLevel})).With("node", f.Name)
 }
 
 // superviseNode returns once the node has stopped or failed. After a restartable failure it is closed.

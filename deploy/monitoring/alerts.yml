@@ -94,6 +94,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The spool of {{ $labels.instance }} fails, so slow uploads hold buffer memory. Check --spool-dir."
+      - alert: RangestoreLogFailing
+        expr: increase(rangestore_log_lost_records_total[15m]) > 0 or increase(rangestore_log_write_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.log }} log of {{ $labels.instance }} fails or drops records. Check its reader and its disk."
       - alert: RangestoreNodeSlow
         expr: max by (node, cause) (rangestore_node_slow) > 0
         for: 5m

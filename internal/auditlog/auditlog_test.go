@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"math"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 )
 
@@ -17,7 +21,7 @@ func TestStalledDestinationBlocksNoWriteAndLossIsCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var diagnostics bytes.Buffer
 		reader, destination := io.Pipe()
-		writer := NewWriter(destination, slog.New(slog.NewTextHandler(&diagnostics, nil)))
+		writer := NewWriter(destination, newTextLogger(&diagnostics))
 		record := append(make([]byte, maxPendingSize/16-1), '\n')
 		for range 20 {
 			_, _ = writer.Write(record)
@@ -27,7 +31,57 @@ func TestStalledDestinationBlocksNoWriteAndLossIsCounted(t *testing.T) {
 		content, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.Equal(t, 17*len(record), len(content))
-		require.Contains(t, diagnostics.String(), "lost_count=3 ")
+		require.Contains(t, diagnostics.String(), "lost_count=3\n")
+	})
+}
+
+func newTextLogger(stream io.Writer) *slog.Logger { return slog.New(slog.NewTextHandler(stream, nil)) }
+
+// boundedFile fails with ENOSPC, after a short write, once it has capacity bytes.
+type boundedFile struct {
+	content  []byte
+	capacity atomic.Int64
+}
+
+func (f *boundedFile) Write(data []byte) (int, error) {
+	size := min(len(data), int(f.capacity.Load())-len(f.content))
+	if f.content = append(f.content, data[:size]...); size < len(data) {
+		return size, syscall.ENOSPC
+	}
+	return size, nil
+}
+
+func TestFullDestinationGetsWholeRecordsAndTheLostCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var file boundedFile
+		file.capacity.Store(10)
+		writer := NewMainWriter(&file, newTextLogger)
+		record := strings.Repeat("r", maxPendingSize/16-1) + "\n"
+		for range 20 {
+			_, _ = writer.Write([]byte(record))
+			time.Sleep(time.Second)
+		}
+		require.EqualValues(t, 3, testutil.ToFloat64(writer.lostRecords))
+		require.Positive(t, testutil.ToFloat64(writer.writeFailures))
+		file.capacity.Store(math.MaxInt32)
+		time.Sleep(time.Second)
+		writer.Close()
+		reports := strings.ReplaceAll(string(file.content), record, "")
+		require.Equal(t, 17*len(record), len(file.content)-len(reports))
+		require.Regexp(t, "^time=.*no space left on device.*\ntime=.*lost_count=3\n$", reports)
+	})
+}
+
+func TestCloseReportsTheRecordsOfAFailingDestination(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var diagnostics bytes.Buffer
+		writer := NewWriter(new(boundedFile), newTextLogger(&diagnostics))
+		for range 3 {
+			_, _ = writer.Write([]byte("record\n"))
+			time.Sleep(time.Second)
+		}
+		writer.Close()
+		require.Contains(t, diagnostics.String(), "lost_count=3\n")
 	})
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -15,7 +14,7 @@ import (
 )
 
 func (n *Node) getAuditLogger() *slog.Logger {
-	return auditlog.DeriveLogger(cmp.Or(n.options.AuditLogger, n.options.Logger))
+	return auditlog.DeriveLogger(n.options.Logger)
 }
 
 // checkAccessLogPath keeps the names in the access log off the storage disks.
@@ -38,6 +37,7 @@ func (n *Node) openAccessLog(path string) (*slog.Logger, error) {
 		return nil, fmt.Errorf("open the access log: %w", err)
 	}
 	writer := auditlog.NewWriter(file, n.options.Logger.With("file", path))
+	n.metrics.MustRegister(writer.ListCollectors()...)
 	n.stopSteps = append(n.stopSteps, file.Close)
 	n.closeOnStop(writer.Close)
 	return writer.NewLogger().With("node", n.options.Name), nil

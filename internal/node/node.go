@@ -52,9 +52,9 @@ type Options struct {
 	Secret     []byte
 	SecretFile string
 	Clock      clock.Clock
+	// Logger receives the audit records too, and must not block. LogMetrics are those of its destination.
 	Logger     *slog.Logger
-	// AuditLogger receives the audit records of requests and lifecycle rules. It must not block, and defaults to Logger.
-	AuditLogger *slog.Logger
+	LogMetrics []prometheus.Collector
 	// MountGuard refuses the data directories whose disk is not mounted.
 	MountGuard mountpoint.Guard
 	// StopDelay gives load balancers time to see the failed readiness probe.
@@ -113,6 +113,7 @@ func startNode(options Options, role pb.NodeRole, startRole func(*Node) error) (
 	n.admission = admission.NewMetrics()
 	n.meter, n.trafficMetrics = starvation.NewMeter(), prometheus.NewRegistry()
 	n.metrics.MustRegister(n.admission, n.meter.NewCollector())
+	n.metrics.MustRegister(options.LogMetrics...)
 	n.startWorker(n.meter.Run)
 	err := n.startTransport()
 	if err == nil {
