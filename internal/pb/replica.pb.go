@@ -732,6 +732,67 @@ func (x *DescriptorQuery) GetGeneration() uint64 {
 	return 0
 }
 
+// CommitReport accompanies the answer to a DescriptorQuery. It names the last entry that the sender has applied.
+type CommitReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitReport) Reset() {
+	*x = CommitReport{}
+	mi := &file_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitReport) ProtoMessage() {}
+
+func (x *CommitReport) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitReport.ProtoReflect.Descriptor instead.
+func (*CommitReport) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CommitReport) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *CommitReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CommitReport) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // RaftBatch is everything that one store has queued for another. An empty one is a heartbeat.
 type RaftBatch struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -751,6 +812,8 @@ type RaftBatch struct {
 	RecoveryReports   []*RecoveryReport  `protobuf:"bytes,11,rep,name=recovery_reports,json=recoveryReports,proto3" json:"recovery_reports,omitempty"`
 	DescriptorQueries []*DescriptorQuery `protobuf:"bytes,12,rep,name=descriptor_queries,json=descriptorQueries,proto3" json:"descriptor_queries,omitempty"`
 	Descriptors       []*RangeDescriptor `protobuf:"bytes,13,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
+	// Earlier releases send none, and ignore them.
+	CommitReports []*CommitReport `protobuf:"bytes,16,rep,name=commit_reports,json=commitReports,proto3" json:"commit_reports,omitempty"`
 	// The sender is shutting down and accepts no leadership.
 	IsHandingOver bool `protobuf:"varint,14,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
 	// A write of the sender's log has not finished in time, so its ranges should fail over.
@@ -781,7 +844,7 @@ type RaftBatch struct {
 
 func (x *RaftBatch) Reset() {
 	*x = RaftBatch{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +856,7 @@ func (x *RaftBatch) String() string {
 func (*RaftBatch) ProtoMessage() {}
 
 func (x *RaftBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +869,7 @@ func (x *RaftBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftBatch.ProtoReflect.Descriptor instead.
 func (*RaftBatch) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftBatch) GetClusterId() uint64 {
@@ -896,6 +959,13 @@ func (x *RaftBatch) GetDescriptorQueries() []*DescriptorQuery {
 func (x *RaftBatch) GetDescriptors() []*RangeDescriptor {
 	if x != nil {
 		return x.Descriptors
+	}
+	return nil
+}
+
+func (x *RaftBatch) GetCommitReports() []*CommitReport {
+	if x != nil {
+		return x.CommitReports
 	}
 	return nil
 }
@@ -1005,7 +1075,7 @@ type TermProbe struct {
 
 func (x *TermProbe) Reset() {
 	*x = TermProbe{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1087,7 @@ func (x *TermProbe) String() string {
 func (*TermProbe) ProtoMessage() {}
 
 func (x *TermProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1100,7 @@ func (x *TermProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermProbe.ProtoReflect.Descriptor instead.
 func (*TermProbe) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TermProbe) GetRangeId() uint64 {
@@ -1082,7 +1152,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1164,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1177,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetRecord() *RangeRecord {
@@ -1162,7 +1232,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1244,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1257,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotRequest) GetToStoreId() uint64 {
@@ -1249,7 +1319,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1331,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1344,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotResponse) GetIsComplete() bool {
@@ -1295,7 +1365,7 @@ type ForwardedChangeResponse struct {
 
 func (x *ForwardedChangeResponse) Reset() {
 	*x = ForwardedChangeResponse{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1377,7 @@ func (x *ForwardedChangeResponse) String() string {
 func (*ForwardedChangeResponse) ProtoMessage() {}
 
 func (x *ForwardedChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1390,7 @@ func (x *ForwardedChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedChangeResponse.ProtoReflect.Descriptor instead.
 func (*ForwardedChangeResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForwardedChangeResponse) GetLocation() *RangeLocation {
@@ -1350,7 +1420,7 @@ type TombstoneRecord struct {
 
 func (x *TombstoneRecord) Reset() {
 	*x = TombstoneRecord{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1432,7 @@ func (x *TombstoneRecord) String() string {
 func (*TombstoneRecord) ProtoMessage() {}
 
 func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1445,7 @@ func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
 func (*TombstoneRecord) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{14}
+	return file_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TombstoneRecord) GetReplicaId() uint64 {
@@ -1469,7 +1539,11 @@ const file_replica_proto_rawDesc = "" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x8b\t\n" +
+	"generation\"S\n" +
+	"\fCommitReport\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xcc\t\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1487,7 +1561,8 @@ const file_replica_proto_rawDesc = "" +
 	" \x03(\v2\x1b.rangestore.RecoveryRequestR\x10recoveryRequests\x12E\n" +
 	"\x10recovery_reports\x18\v \x03(\v2\x1a.rangestore.RecoveryReportR\x0frecoveryReports\x12J\n" +
 	"\x12descriptor_queries\x18\f \x03(\v2\x1b.rangestore.DescriptorQueryR\x11descriptorQueries\x12=\n" +
-	"\vdescriptors\x18\r \x03(\v2\x1b.rangestore.RangeDescriptorR\vdescriptors\x12&\n" +
+	"\vdescriptors\x18\r \x03(\v2\x1b.rangestore.RangeDescriptorR\vdescriptors\x12?\n" +
+	"\x0ecommit_reports\x18\x10 \x03(\v2\x18.rangestore.CommitReportR\rcommitReports\x12&\n" +
 	"\x0fis_handing_over\x18\x0e \x01(\bR\risHandingOver\x12&\n" +
 	"\x0fis_disk_stalled\x18\x0f \x01(\bR\risDiskStalled\x12H\n" +
 	"\x11integrity_reports\x18\x1e \x03(\v2\x1b.rangestore.IntegrityReportR\x10integrityReports\x12#\n" +
@@ -1553,7 +1628,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_replica_proto_goTypes = []any{
 	(*StoreRecord)(nil),             // 0: rangestore.StoreRecord
 	(*RangeRecord)(nil),             // 1: rangestore.RangeRecord
@@ -1563,45 +1638,47 @@ var file_replica_proto_goTypes = []any{
 	(*RecoveryRequest)(nil),         // 5: rangestore.RecoveryRequest
 	(*RecoveryReport)(nil),          // 6: rangestore.RecoveryReport
 	(*DescriptorQuery)(nil),         // 7: rangestore.DescriptorQuery
-	(*RaftBatch)(nil),               // 8: rangestore.RaftBatch
-	(*TermProbe)(nil),               // 9: rangestore.TermProbe
-	(*SnapshotHeader)(nil),          // 10: rangestore.SnapshotHeader
-	(*SnapshotRequest)(nil),         // 11: rangestore.SnapshotRequest
-	(*SnapshotResponse)(nil),        // 12: rangestore.SnapshotResponse
-	(*ForwardedChangeResponse)(nil), // 13: rangestore.ForwardedChangeResponse
-	(*TombstoneRecord)(nil),         // 14: rangestore.TombstoneRecord
-	(*StoreIdentity)(nil),           // 15: rangestore.StoreIdentity
-	(*RangeDescriptor)(nil),         // 16: rangestore.RangeDescriptor
-	(*History)(nil),                 // 17: rangestore.History
-	(*ArchiveCheckpoint)(nil),       // 18: rangestore.ArchiveCheckpoint
-	(*IntegrityReport)(nil),         // 19: rangestore.IntegrityReport
-	(*RangeLocation)(nil),           // 20: rangestore.RangeLocation
+	(*CommitReport)(nil),            // 8: rangestore.CommitReport
+	(*RaftBatch)(nil),               // 9: rangestore.RaftBatch
+	(*TermProbe)(nil),               // 10: rangestore.TermProbe
+	(*SnapshotHeader)(nil),          // 11: rangestore.SnapshotHeader
+	(*SnapshotRequest)(nil),         // 12: rangestore.SnapshotRequest
+	(*SnapshotResponse)(nil),        // 13: rangestore.SnapshotResponse
+	(*ForwardedChangeResponse)(nil), // 14: rangestore.ForwardedChangeResponse
+	(*TombstoneRecord)(nil),         // 15: rangestore.TombstoneRecord
+	(*StoreIdentity)(nil),           // 16: rangestore.StoreIdentity
+	(*RangeDescriptor)(nil),         // 17: rangestore.RangeDescriptor
+	(*History)(nil),                 // 18: rangestore.History
+	(*ArchiveCheckpoint)(nil),       // 19: rangestore.ArchiveCheckpoint
+	(*IntegrityReport)(nil),         // 20: rangestore.IntegrityReport
+	(*RangeLocation)(nil),           // 21: rangestore.RangeLocation
 }
 var file_replica_proto_depIdxs = []int32{
-	15, // 0: rangestore.StoreRecord.identity:type_name -> rangestore.StoreIdentity
-	16, // 1: rangestore.RangeRecord.range:type_name -> rangestore.RangeDescriptor
-	17, // 2: rangestore.AppliedRecord.history:type_name -> rangestore.History
-	18, // 3: rangestore.AppliedRecord.checkpoint:type_name -> rangestore.ArchiveCheckpoint
+	16, // 0: rangestore.StoreRecord.identity:type_name -> rangestore.StoreIdentity
+	17, // 1: rangestore.RangeRecord.range:type_name -> rangestore.RangeDescriptor
+	18, // 2: rangestore.AppliedRecord.history:type_name -> rangestore.History
+	19, // 3: rangestore.AppliedRecord.checkpoint:type_name -> rangestore.ArchiveCheckpoint
 	2,  // 4: rangestore.AppliedRecord.intact:type_name -> rangestore.AppliedRecord
 	1,  // 5: rangestore.RangeControl.record:type_name -> rangestore.RangeRecord
-	16, // 6: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
+	17, // 6: rangestore.RecoveryReport.range:type_name -> rangestore.RangeDescriptor
 	5,  // 7: rangestore.RaftBatch.recovery_requests:type_name -> rangestore.RecoveryRequest
 	6,  // 8: rangestore.RaftBatch.recovery_reports:type_name -> rangestore.RecoveryReport
 	7,  // 9: rangestore.RaftBatch.descriptor_queries:type_name -> rangestore.DescriptorQuery
-	16, // 10: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
-	19, // 11: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
-	9,  // 12: rangestore.RaftBatch.term_probes:type_name -> rangestore.TermProbe
-	9,  // 13: rangestore.RaftBatch.term_answers:type_name -> rangestore.TermProbe
-	1,  // 14: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
-	2,  // 15: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
-	10, // 16: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
-	20, // 17: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
-	16, // 18: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 10: rangestore.RaftBatch.descriptors:type_name -> rangestore.RangeDescriptor
+	8,  // 11: rangestore.RaftBatch.commit_reports:type_name -> rangestore.CommitReport
+	20, // 12: rangestore.RaftBatch.integrity_reports:type_name -> rangestore.IntegrityReport
+	10, // 13: rangestore.RaftBatch.term_probes:type_name -> rangestore.TermProbe
+	10, // 14: rangestore.RaftBatch.term_answers:type_name -> rangestore.TermProbe
+	1,  // 15: rangestore.SnapshotHeader.record:type_name -> rangestore.RangeRecord
+	2,  // 16: rangestore.SnapshotHeader.applied:type_name -> rangestore.AppliedRecord
+	11, // 17: rangestore.SnapshotRequest.header:type_name -> rangestore.SnapshotHeader
+	21, // 18: rangestore.ForwardedChangeResponse.location:type_name -> rangestore.RangeLocation
+	17, // 19: rangestore.TombstoneRecord.range:type_name -> rangestore.RangeDescriptor
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1619,7 +1696,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,11 +54,14 @@ func (s *Store) receiveBatch(batch *pb.RaftBatch) {
 		}
 	}
 	for _, query := range batch.DescriptorQueries {
-		if descriptor := s.getKnownDescriptor(query.RangeId); descriptor.GetGeneration() > query.Generation {
-			sender.sendDescriptor(descriptor)
-		}
+		s.answerDescriptorQuery(sender, query)
 	}
 	s.LearnDescriptors(batch.Descriptors)
+	for _, report := range batch.CommitReports {
+		if r := s.registry.findByID(report.RangeId); r != nil {
+			r.postCall(func() { r.learnCommittedEntry(position{report.Term, report.Index}) })
+		}
+	}
 }
 
 func (s *Store) dispatchMessage(m message) {
@@ -130,12 +133,28 @@ func (s *Store) dispatchRecoveryRequest(sender *peer, request *pb.RecoveryReques
 	}})
 }
 
-// getKnownDescriptor returns the descriptor of a local or removed replica, or nil.
-func (s *Store) getKnownDescriptor(rangeID uint64) *pb.RangeDescriptor {
+// answerDescriptorQuery sends the descriptor of a local or removed replica if it is newer, with the entry that proves it committed.
+func (s *Store) answerDescriptorQuery(sender *peer, query *pb.DescriptorQuery) {
+	descriptor, applied := s.getKnownDescriptor(query.RangeId)
+	if descriptor.GetGeneration() <= query.Generation {
+		return
+	}
+	sender.addToOutbox(func(outbox *pb.RaftBatch) {
+		outbox.Descriptors = append(outbox.Descriptors, descriptor)
+		// An unregistered boot may hold another history than the witnesses.
+		if applied.index != 0 && s.boot.getVerdict().MayVote {
+			outbox.CommitReports = append(outbox.CommitReports, &pb.CommitReport{RangeId: query.RangeId, Term: applied.term, Index: applied.index})
+		}
+	})
+}
+
+// getKnownDescriptor returns the descriptor of a local or removed replica, or nil, and the last applied entry of a local one.
+func (s *Store) getKnownDescriptor(rangeID uint64) (descriptor *pb.RangeDescriptor, applied position) {
 	s.registry.mutex.RLock()
 	defer s.registry.mutex.RUnlock()
 	if r := s.registry.replicas[rangeID]; r != nil {
-		return r.getStatus().descriptor
+		current := r.getStatus()
+		return current.descriptor, current.applied
 	}
-	return s.registry.tombstones[rangeID].GetRange()
+	return s.registry.tombstones[rangeID].GetRange(), position{}
 }

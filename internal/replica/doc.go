@@ -94,7 +94,8 @@
 //
 // A new replica starts as a learner and receives a snapshot. Joint consensus then promotes it and demotes the old voter to a
 // learner, which is removed last. Each step follows from the descriptor and the goal alone, so the next request finishes or
-// reverts an interrupted move. Leadership goes only to a replica that has applied the log.
+// reverts an interrupted move. Leadership goes only to a replica that has applied the log. If the leader fails before all
+// replicas know that a step is committed, they learn it from each other; see learnCommittedEntry.
 //
 // Snapshots stream in 2 MiB chunks, 4 at a time and at 128 MiB/s per store, and are installed atomically. A follower needs one
 // when the log has been truncated past it: beyond 32 MiB or 50,000 entries if it is down, and 4 times that if it is slow.

@@ -159,6 +159,10 @@ func (r *replica) handleVoteRequest(m *raftpb.Message) {
 		} else if m.GetFrom() == r.leaderID || !r.hasUsableLeader() || r.isLeaderSuspect() {
 			r.forgetLeader()
 			e.shouldCampaign = e.shouldCampaign || candidate.isBehind(r.log.last) && e.attemptCount == 0
+			if candidate.isBehind(r.log.last) && r.controlIndex > r.log.commit {
+				// This replica refuses its vote, and its own configuration may be too old to campaign in.
+				r.sendDescriptorQuery(r.findMember(m.GetFrom()).peer)
+			}
 		}
 		// Of two simultaneous pre-candidates only one proceeds, or they would split the vote.
 		isSimultaneous := r.role == raft.StatePreCandidate && r.store.getTick() <= e.lastCampaignTick+1 && m.GetTerm() == r.log.term+1
@@ -178,6 +182,24 @@ func (r *replica) handleVoteRequest(m *raftpb.Message) {
 		e.campaignTick = max(e.campaignTick, r.store.getTick()+campaignRetryTicks+r.getJitter(campaignRetryTicks))
 	}
 	r.stepRaft(m)
+}
+
+// learnCommittedEntry commits the log up to an entry that another replica has applied, if the log has it.
+//
+// A membership change takes effect when it is applied, and only a leader announces commits. If the leader fails in between, the
+// longest log can be on a replica that is a learner in its own configuration, and whose vote the others need in theirs. The
+// longest log of a live majority has every committed entry, so this brings its replica to the newest configuration.
+func (r *replica) learnCommittedEntry(committed position) {
+	if committed.index <= r.log.commit || r.isBlocked() || r.isLeader() || r.hasUsableLeader() && !r.isLeaderSuspect() {
+		return
+	}
+	if term, err := r.log.Term(committed.index); err != nil || term != committed.term {
+		return
+	}
+	// Raft takes a commit index only from an append or a heartbeat. The response to this one has no recipient.
+	emptyAppend := newRaftMessage(raftpb.MsgApp, raft.None, r.replicaID, r.node.BasicStatus().GetTerm())
+	emptyAppend.LogTerm, emptyAppend.Index, emptyAppend.Commit = &committed.term, &committed.index, &committed.index
+	r.stepRaft(emptyAppend)
 }
 
 // handleLivenessChange reacts to peers that restarted or became reachable. It wakes only the ranges

@@ -46,7 +46,7 @@ func (r *replica) setNewestDescriptor(descriptor *pb.RangeDescriptor) {
 }
 
 // queryDescriptor asks the other members for a newer descriptor, which is how a replica that missed
-// its removal learns of it. The members' stores answer without waking the range.
+// its removal, or the commit of a membership change, learns of it. The members' stores answer without waking the range.
 func (r *replica) queryDescriptor() {
 	for _, listed := range r.newest.Replicas {
 		if p := r.store.getPeer(listed); p != nil && !p.isUnresponsive() {
@@ -56,7 +56,7 @@ func (r *replica) queryDescriptor() {
 }
 
 func (r *replica) sendDescriptorQuery(recipient *peer) {
-	query := &pb.DescriptorQuery{RangeId: r.rangeID, Generation: r.newest.Generation}
+	query := &pb.DescriptorQuery{RangeId: r.rangeID, Generation: r.record.Range.Generation}
 	recipient.addToOutbox(func(outbox *pb.RaftBatch) { outbox.DescriptorQueries = append(outbox.DescriptorQueries, query) })
 }
 

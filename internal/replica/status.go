@@ -13,6 +13,7 @@ import (
 type status struct {
 	descriptor             *pb.RangeDescriptor
 	term                   uint64
+	applied                position
 	isLeader, isRecovering bool
 	canProbe               bool
 	hasFinishedRounds      bool
@@ -51,6 +52,7 @@ func (r *replica) publishStatus() {
 		machineState: r.applied.MachineState, size: r.applied.Size, requestRate: r.load.rate, rateTick: r.load.windowStartTick,
 		condition: r.getCondition(), isDiverged: r.confirmation.isDiverged && !r.isAwaitingChecksums(), checkedAtUs: r.applied.CheckedAtUs,
 	}
+	next.applied = position{r.applied.Term, r.applied.Index}
 	next.hasDamage = r.applied.IsDamaged || r.repair.isSuspect
 	next.floor, next.hasFinishedRounds = r.getFloorStatus(), !r.recovery.isBlocking
 	next.archive = r.getArchiveStatus()
