@@ -23,12 +23,12 @@ func (f *memberFile) isChanged(path string, isWriter bool) bool {
 	return diskerror.IsDamage(err) || err == nil && (size < expectedSize || isWriter && size > expectedSize)
 }
 
-// checkPath is reloadIfChanged for readers. It waits for the running batch only if the file has changed.
+// checkPath is reloadIfChanged for readers. It waits for the running batch only if the file has changed, or is being reloaded.
 func (m *Member) checkPath() {
 	m.fileMutex.RLock()
 	isChanged := m.file != nil && m.file.isChanged(m.path, false)
 	m.fileMutex.RUnlock()
-	if isChanged {
+	if isChanged || m.isReloading.Load() {
 		m.commitMutex.Lock()
 		defer m.commitMutex.Unlock()
 		m.reloadIfChanged()
@@ -52,8 +52,7 @@ func (m *Member) reloadIfChanged() {
 	m.mutex.Lock()
 	m.isSealed = true
 	m.mutex.Unlock()
-	m.replaceFile(nil)
-	if m.loadFile(true) != nil || m.store.GetFailure() != nil {
+	if m.reloadFile(true) != nil || m.store.GetFailure() != nil {
 		return
 	}
 	// The other program may have synced nothing.

@@ -30,6 +30,8 @@ type Member struct {
 	hasGarbage atomic.Bool
 	// hasUrgentWrite means that the first group of queue has an urgent shard.
 	hasUrgentWrite atomic.Bool
+	// isReloading means that totals may describe an index that reloadFile has discarded.
+	isReloading atomic.Bool
 
 	// maintenanceMutex serializes ReclaimSpace and removal.
 	maintenanceMutex sync.Mutex
@@ -169,11 +171,18 @@ func (m *Member) useLockedFile(use func(*memberFile) error) error {
 		return err
 	}
 	m.store.options.Logger.Warn("rebuilding a member's index", "path", m.path, "error", err)
-	m.replaceFile(nil)
-	if err := m.loadFile(false); err != nil {
+	if err := m.reloadFile(false); err != nil {
 		return err
 	}
 	return use(m.file)
+}
+
+// reloadFile discards the index and recovers the file again. It needs commitMutex.
+func (m *Member) reloadFile(useFooter bool) error {
+	m.isReloading.Store(true)
+	defer m.isReloading.Store(false)
+	m.replaceFile(nil)
+	return m.loadFile(useFooter)
 }
 
 func (m *Member) loadFile(useFooter bool) error {
@@ -298,11 +307,13 @@ func (m *Member) tryUnload() bool {
 	if !isIdle || m.changedIDs != nil || m.file == nil || m.file.unsavedMarks != nil {
 		return false
 	}
-	if !m.file.isChanged(m.path, true) {
-		_ = m.file.punchHoles() // A rewrite returns the space that remains.
-		if size, allocated, err := m.file.file.GetSize(); err == nil && !m.file.totals.isWasteful(size, allocated, idleWasteDivisor) {
-			m.hasGarbage.Store(false) // ReclaimSpace would load the member again to find that out.
-		}
+	if m.file.isChanged(m.path, true) {
+		m.hasGarbage.Store(true) // ReclaimSpace reloads it. Unloaded, it would keep the totals of its former file.
+		return false
+	}
+	_ = m.file.punchHoles() // A rewrite returns the space that remains.
+	if size, allocated, err := m.file.file.GetSize(); err == nil && !m.file.totals.isWasteful(size, allocated, idleWasteDivisor) {
+		m.hasGarbage.Store(false) // ReclaimSpace would load the member again to find that out.
 	}
 	m.replaceFile(nil)
 	return true

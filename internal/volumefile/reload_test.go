@@ -1,0 +1,72 @@
+package volumefile
+
+import (
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// openHookFS calls beforeOpen, if set, whenever a file is opened.
+type openHookFS struct {
+	FS
+	beforeOpen func()
+}
+
+func (f *openHookFS) OpenFile(path string) (File, error) {
+	if f.beforeOpen != nil {
+		f.beforeOpen()
+	}
+	return f.FS.OpenFile(path)
+}
+
+func isAnyGoroutineBlockedIn(function string) bool {
+	stacks := make([]byte, 1<<20)
+	for stack := range strings.SplitSeq(string(stacks[:runtime.Stack(stacks, true)]), "\n\n") {
+		if strings.Contains(stack, "[sync.Mutex.Lock") && strings.Contains(stack, function) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestSummaryDuringAReloadDescribesTheNewFile(t *testing.T) {
+	fileSystem := &openHookFS{FS: NewMemoryFS()}
+	member := createMember(t, newTestOptions(fileSystem))
+	older := readFile(t, fileSystem, member.path)
+	require.NoError(t, writeShards(member, false, makeShards(0, 5, 100)...))
+	require.NoError(t, sealWithFooter(member))
+	overwriteFile(t, fileSystem, member.path, older)
+
+	infos := make(chan *pb.MemberInfo, 1)
+	fileSystem.beforeOpen = sync.OnceFunc(func() {
+		go func() {
+			info, _ := member.GetInfo()
+			infos <- info
+		}()
+		for len(infos) == 0 && !isAnyGoroutineBlockedIn("(*Member).GetInfo") {
+			runtime.Gosched()
+		}
+	})
+	require.NoError(t, member.ScrubShards(t.Context(), skipThrottle))
+	info := <-infos
+	require.Zero(t, info.GetShardCount())
+	require.True(t, info.GetIsDamaged())
+}
+
+func TestReplacedFileIsNoticedInsteadOfBeingUnloaded(t *testing.T) {
+	fileSystem := NewMemoryFS()
+	member := createMember(t, newTestOptions(fileSystem))
+	older := readFile(t, fileSystem, member.path)
+	require.NoError(t, writeShards(member, false, makeShards(0, 5, 100)...))
+	member.store.Close()
+	member = reopenMember(t, member.store.options)
+	require.NoError(t, member.LoadIndex())
+	overwriteFile(t, fileSystem, member.path, older)
+	member.tryUnload()
+	require.True(t, getInfo(t, member).IsDamaged)
+}
