@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -178,6 +179,37 @@ func TestPresignedURL(t *testing.T) {
 	locking := presignRequest(t, 60)
 	locking.Header.Set("X-Amz-Object-Lock-Legal-Hold", "ON")
 	require.ErrorIs(t, authenticateAt(locking, testTime), object.AccessDenied)
+}
+
+func TestUserOfURLMayDeclareThePayload(t *testing.T) {
+	for _, test := range []struct {
+		payloadHash, body, expectedContent string
+		expectedError                      error
+	}{
+		{unsignedPayload, "aa", "aa", nil},
+		{hashedBody.payloadHash, "aaa", "aaa", nil},
+		{hashedBody.payloadHash, "aa", "", ContentSHA256Mismatch},
+	} {
+		request, identity := convertRequest(presignRequest(t, 60)), new(Identity)
+		request.Header = append(request.Header, httpserver.Field{Name: "x-amz-content-sha256", Value: test.payloadHash})
+		request.Body, request.ContentLength = strings.NewReader(test.body), int64(len(test.body))
+		require.NoError(t, NewAuthenticator(newTestKeyStore()).Authenticate(request, testTime, identity))
+		content, err := io.ReadAll(&identity.Payload)
+		require.ErrorIs(t, err, test.expectedError)
+		require.Equal(t, test.expectedContent, string(content))
+	}
+}
+
+func TestSignedHeaderListIsBounded(t *testing.T) {
+	var distinctNames string
+	for index := range httpserver.MaxFieldCount {
+		distinctNames += "name" + strconv.Itoa(index) + ";"
+	}
+	for _, names := range []string{"host;", "a;b;a;", distinctNames} {
+		request := signRequest(t, newHTTPRequest(t, "/bucket/key"), "us-east-1")
+		request.Header.Set("Authorization", strings.Replace(request.Header.Get("Authorization"), "SignedHeaders=", "SignedHeaders="+names, 1))
+		require.ErrorIs(t, authenticateAt(request, testTime), object.InvalidArgument, "%.20s", names)
+	}
 }
 
 func TestPresignedURLVersion2(t *testing.T) {

@@ -33,27 +33,36 @@ type Payload struct {
 	source    io.Reader
 	chunks    *chunkReader
 	readCount int64
-	// digest is nil unless the signature covers a digest of the whole body.
+	// mayExceedSize means that Size is not the Content-Length, at which source would end.
+	mayExceedSize bool
+	// digest is nil unless the request declares a digest of the whole body.
 	digest         hash.Hash
 	expectedDigest []byte
 	err            error
 }
 
 func (p *Payload) openBody(request *httpserver.Request, payloadHash string, verifier chunkVerifier) error {
+	payloadHash, err := selectPayloadHash(request.Header, payloadHash)
+	if err != nil {
+		return err
+	}
 	*p = Payload{Size: request.ContentLength, source: request.Body, TrailerName: strings.ToLower(request.Header.Join("x-amz-trailer"))}
 	if p.TrailerName != "" && payloadHash != streamingUnsignedTrailer && payloadHash != streamingSignedTrailer {
 		return object.NewError(object.InvalidRequest, "x-amz-trailer requires x-amz-content-sha256 to be %s or %s.", streamingUnsignedTrailer, streamingSignedTrailer)
 	}
-	switch payloadHash {
-	case unsignedPayload:
-		return nil
-	case streamingUnsignedTrailer, streamingSigned, streamingSignedTrailer:
-		size, err := strconv.ParseUint(request.Header.Get("x-amz-decoded-content-length"), 10, 63)
-		if err != nil {
-			return object.NewError(MissingContentLength, "An aws-chunked body requires a valid x-amz-decoded-content-length.")
-		}
+	isSignedStream := payloadHash == streamingSigned || payloadHash == streamingSignedTrailer
+	if isSignedStream && verifier.key == nil {
+		return object.NewError(object.InvalidRequest, "x-amz-content-sha256 %s requires Signature Version 4.", payloadHash)
+	}
+	isStream := isSignedStream || payloadHash == streamingUnsignedTrailer
+	if err := p.parseDecodedLength(request.Header, isStream); err != nil {
+		return err
+	}
+	if isStream {
 		p.chunks = newChunkReader(request.Body, payloadHash, p.TrailerName, verifier)
-		p.Size, p.source = int64(size), p.chunks
+		p.source = p.chunks
+	}
+	if isStream || payloadHash == unsignedPayload {
 		return nil
 	}
 	expectedDigest, err := hex.DecodeString(payloadHash)
@@ -62,6 +71,40 @@ func (p *Payload) openBody(request *httpserver.Request, payloadHash string, veri
 			unsignedPayload, streamingUnsignedTrailer, streamingSigned, streamingSignedTrailer)
 	}
 	p.digest, p.expectedDigest = sha256.New(), expectedDigest
+	return nil
+}
+
+// selectPayloadHash returns the form of the body. The signature of a URL has UNSIGNED-PAYLOAD, but its user may declare a form.
+func selectPayloadHash(header httpserver.Fields, signedHash string) (string, error) {
+	selected := signedHash
+	for _, field := range header {
+		if field.Name != "x-amz-content-sha256" || field.Value == selected || field.Value == unsignedPayload {
+			continue
+		}
+		if selected != unsignedPayload {
+			return "", object.NewError(object.InvalidArgument, "x-amz-content-sha256 is both %.64q and %.64q.", selected, field.Value)
+		}
+		selected = field.Value
+	}
+	return selected, nil
+}
+
+// parseDecodedLength sets Size to x-amz-decoded-content-length, which only an aws-chunked body requires.
+func (p *Payload) parseDecodedLength(header httpserver.Fields, isStream bool) error {
+	text, found := header.Lookup("x-amz-decoded-content-length")
+	if !found && !isStream {
+		return nil
+	}
+	size, err := strconv.ParseUint(text, 10, 63)
+	switch {
+	case err != nil:
+		return object.NewError(MissingContentLength, "x-amz-decoded-content-length must be a number of bytes, not %.32q.", text)
+	case isStream || p.Size < 0:
+		p.Size, p.mayExceedSize = int64(size), true
+	case p.Size != int64(size):
+		return object.NewError(object.InvalidRequest,
+			"x-amz-decoded-content-length is %d, but Content-Length is %d, and x-amz-content-sha256 declares no aws-chunked body.", size, p.Size)
+	}
 	return nil
 }
 
@@ -103,10 +146,10 @@ func (p *Payload) Read(destination []byte) (int, error) {
 
 // readEnd consumes the framing after the last byte, and returns io.EOF if the body ends there.
 func (p *Payload) readEnd() error {
-	if p.chunks == nil {
+	if !p.mayExceedSize {
 		return io.EOF
 	}
-	if _, err := io.ReadFull(p.chunks, make([]byte, 1)); err != nil {
+	if _, err := io.ReadFull(p.source, make([]byte, 1)); err != nil {
 		return err
 	}
 	return object.NewError(object.IncompleteBody, "The body is longer than x-amz-decoded-content-length %d.", p.Size)

@@ -108,6 +108,35 @@ func TestInvalidPayloadWithholdsItsLastByte(t *testing.T) {
 	}
 }
 
+func TestDeclaredFormAndLengthAreEnforced(t *testing.T) {
+	for name, test := range map[string]struct {
+		declaredHash, decodedLength, body string
+		contentLength                     int64
+		expectedError                     error
+	}{
+		"plain":                            {unsignedPayload, "3", "aaa", 3, nil},
+		"plain without Content-Length":     {unsignedPayload, "3", "aaa", -1, nil},
+		"framing that a URL's user adds":   {streamingUnsignedTrailer, "3", "3\r\naaa\r\n0\r\n\r\n", 13, nil},
+		"undeclared framing":               {unsignedPayload, "3", "3\r\naaa\r\n0\r\n\r\n", 13, object.InvalidRequest},
+		"too long without Content-Length":  {unsignedPayload, "3", "aaaa", -1, object.IncompleteBody},
+		"too short without Content-Length": {unsignedPayload, "3", "aa", -1, object.IncompleteBody},
+		"signed chunks without a key":      {streamingSigned, "3", "", 0, object.InvalidRequest},
+	} {
+		request := &httpserver.Request{ContentLength: test.contentLength, Body: strings.NewReader(test.body), Header: httpserver.Fields{
+			{Name: "x-amz-content-sha256", Value: test.declaredHash}, {Name: "x-amz-decoded-content-length", Value: test.decodedLength},
+		}}
+		var payload Payload
+		content, err := make([]byte, 3), payload.openBody(request, unsignedPayload, chunkVerifier{})
+		if err == nil {
+			_, err = io.ReadFull(&payload, content)
+		}
+		require.ErrorIs(t, err, test.expectedError, name)
+		if err == nil {
+			require.Equal(t, "aaa", string(content), name)
+		}
+	}
+}
+
 func TestBodyTimeoutIsRequestTimeout(t *testing.T) {
 	_, err := io.ReadAll(signedBody.openPayload(t, func(io.Reader) io.Reader { return iotest.ErrReader(httpserver.ErrBodyTimeout) }))
 	require.ErrorIs(t, err, RequestTimeout)

@@ -181,6 +181,15 @@ func (a *Authenticator) verifyV4(request *Request, signature *signatureV4, now t
 }
 
 func checkSignedHeaders(header httpserver.Fields, signedHeaders string) error {
+	// The canonical request has a copy of the value for each name, and is built before the signature is known to be valid.
+	if strings.Count(signedHeaders, ";") >= httpserver.MaxFieldCount {
+		return object.NewError(object.InvalidArgument, "SignedHeaders has more than %d names.", httpserver.MaxFieldCount)
+	}
+	for name, rest, hasMore := strings.Cut(signedHeaders, ";"); hasMore; name, rest, hasMore = strings.Cut(rest, ";") {
+		if containsName(rest, name) {
+			return object.NewError(object.InvalidArgument, "SignedHeaders repeats the name %.64q.", name)
+		}
+	}
 	if !containsName(signedHeaders, "host") {
 		return object.NewError(object.AccessDenied, "The header host must be signed.")
 	}

@@ -63,17 +63,13 @@ func (f Fields) Has(name string) bool {
 
 // Join returns all values of name, separated by commas.
 func (f Fields) Join(name string) string {
-	joined, found := "", false
+	values := make([]string, 0, 4)
 	for _, field := range f {
-		switch {
-		case field.Name != name:
-		case found:
-			joined += "," + field.Value
-		default:
-			joined, found = field.Value, true
+		if field.Name == name {
+			values = append(values, field.Value)
 		}
 	}
-	return joined
+	return strings.Join(values, ",")
 }
 
 // AppendQuery decodes the parameters of rawQuery and appends them in their original order.
