@@ -103,7 +103,8 @@ func (s *Server) findHostBucket(host string) string {
 	if len(s.domains) == 0 {
 		return ""
 	}
-	host = strings.ToLower(removePort(host))
+	// An absolute domain name ends with a dot.
+	host = strings.ToLower(strings.TrimRight(removePort(host), "."))
 	for _, domain := range s.domains {
 		if subdomain, found := strings.CutSuffix(host, domain); found && (subdomain == "" || strings.HasSuffix(subdomain, ".")) {
 			return strings.TrimSuffix(subdomain, ".")

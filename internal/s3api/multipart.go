@@ -116,8 +116,15 @@ func (c *call) completeUpload() error {
 	if request.Parts, err = parseCompletedParts(content); err != nil {
 		return err
 	}
+	checksumType, err := c.checkDeclaredChecksum(&request)
+	if err != nil {
+		return err
+	}
 	result, err := c.server.gateway.CompleteUpload(c.Context, &request)
 	if err != nil {
+		return err
+	}
+	if err := compareCompletedVersion(&request, checksumType, result.Version); err != nil {
 		return err
 	}
 	if c.setResult(result); result.IsEncrypted {
@@ -151,7 +158,11 @@ func (c *call) listParts() error {
 	}
 	w.startDocument("ListPartsResult")
 	w.writeText("Bucket", c.bucket)
-	w.writeKey("Key", []byte(c.key))
+	if w.isURLEncoded {
+		w.writeKey("Key", []byte(c.key))
+	} else {
+		w.writeText("Key", replaceControlCharacters(c.key))
+	}
 	w.writeEncodingType()
 	w.writeText("UploadId", name.UploadID)
 	w.writeUploadOwner()

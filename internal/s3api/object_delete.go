@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/rangestore/rangestore/internal/auth"
@@ -74,7 +75,7 @@ func (c *call) executeDeletions() (items []gateway.DeleteItem, results []gateway
 	for index := range items {
 		item := &items[index]
 		item.BypassGovernance, item.KeepsNullVersion = c.bypassesGovernance, !c.useOptionalGrant(auth.DeleteVersion, item.Key)
-		if item.Refusal = checkKeySize(item.Key); item.Refusal == nil {
+		if item.Refusal = cmp.Or(item.Refusal, checkKeySize(item.Key)); item.Refusal == nil {
 			item.Refusal = c.authorizeDeletion(item.Key, item.VersionID)
 		}
 	}
@@ -92,6 +93,9 @@ func parseDeleteItems(root *xmlElement) (items []gateway.DeleteItem, isQuiet boo
 		item := gateway.DeleteItem{Key: entry.getChild("Key").getText(), VersionID: entry.getChild("VersionId").getTrimmedText()}
 		if item.Key == "" {
 			entry.recordError(malformedXML, "Every Object requires a Key that is not empty.")
+		}
+		if item.VersionID == "" && entry.getChild("VersionId") != nil {
+			item.Refusal = object.NewError(object.InvalidArgument, "The element VersionId is empty.")
 		}
 		if etag := entry.getChild("ETag"); len(etag.getText()) > maxETagTextSize {
 			entry.recordError(malformedXML, "An ETag may have at most %d bytes.", maxETagTextSize)

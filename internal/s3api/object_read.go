@@ -136,9 +136,14 @@ func (c *call) getObjectAttributes() error {
 		return object.NewError(object.InvalidArgument, "x-amz-object-attributes must list some of %s.", strings.Join(supported, ", "))
 	}
 	result, err := c.server.gateway.HeadObject(c.Context,
-		&gateway.GetObjectRequest{VersionName: c.getVersionName(), CustomerKey: c.customerKey})
+		&gateway.GetObjectRequest{VersionName: c.getVersionName(), Conditions: c.parseReadConditions(""), CustomerKey: c.customerKey})
 	if err != nil {
 		return c.describeReadError(result, err)
+	}
+	if result.IsNotModified {
+		c.addVersionETagHeader(result.Version)
+		c.addVersionHeaders(result.VersionResult)
+		return c.sendStatus(http.StatusNotModified, nil)
 	}
 	version, w := result.Version, &c.document
 	w.startDocument("GetObjectAttributesResponse")

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"net/http"
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/auth"
@@ -21,10 +22,20 @@ type operation struct {
 	isAudited, isDeletion bool
 	// setsRetention means that the bucket's default and maximum retention apply to most keys.
 	setsRetention bool
+	// isConditional means that handle evaluates or refuses each of If-Match, If-None-Match and If-Unmodified-Since.
+	isConditional bool
+	// storesMetadata means that handle implements the x-amz-meta-* headers.
+	storesMetadata bool
 
-	selector string
-	metrics  operationMetrics
+	method, selector string
+	metrics          operationMetrics
 }
+
+// isUpload reports whether the method is one that sends content.
+func (o *operation) isUpload() bool { return o.method == http.MethodPut || o.method == http.MethodPost }
+
+// readsBody reports whether handle reads a body, and verifies the checksum of the request.
+func (o *operation) readsBody() bool { return o.isUpload() && !o.isCopy && o.selector != "uploads" }
 
 // listOperations returns the supported operations. The first that matches a request is selected.
 func listOperations() []*operation {
@@ -65,13 +76,14 @@ func listObjectOperations() []*operation {
 		{name: "PutObjectTagging", route: "PUT /bucket/key?tagging", action: auth.Tag, handle: (*call).putObjectTags, parameters: version},
 		{name: "PutObjectAcl", route: "PUT /bucket/key?acl", action: auth.Write, handle: (*call).putObjectACL, parameters: version},
 		{name: "CopyObject", route: "PUT /bucket/key", isCopy: true, action: auth.Write, handle: (*call).copyObject, setsRetention: true,
-			headers: slices.Concat(source, directives, attributes)},
-		{name: "PutObject", route: "PUT /bucket/key", action: auth.Write, handle: (*call).putObject, setsRetention: true, headers: attributes},
+			isConditional: true, storesMetadata: true, headers: slices.Concat(source, directives, attributes)},
+		{name: "PutObject", route: "PUT /bucket/key", action: auth.Write, handle: (*call).putObject, setsRetention: true,
+			isConditional: true, storesMetadata: true, headers: attributes},
 
 		{name: "CreateMultipartUpload", route: "POST /bucket/key?uploads", action: auth.Write, handle: (*call).createUpload,
-			setsRetention: true, headers: attributes},
+			setsRetention: true, isConditional: true, storesMetadata: true, headers: attributes},
 		{name: "CompleteMultipartUpload", route: "POST /bucket/key?uploadId", action: auth.Write, handle: (*call).completeUpload,
-			setsRetention: true, headers: append([]string{"x-amz-mp-object-size"}, encryption...)},
+			setsRetention: true, isConditional: true, headers: append([]string{"x-amz-mp-object-size"}, encryption...)},
 
 		{name: "ListParts", route: "GET /bucket/key?uploadId", action: auth.Write, handle: (*call).listParts,
 			parameters: []string{"max-parts", "part-number-marker", "encoding-type"}, headers: customerKey},
@@ -80,15 +92,18 @@ func listObjectOperations() []*operation {
 		{name: "GetObjectTagging", route: "GET /bucket/key?tagging", action: auth.Read, handle: (*call).getObjectTags, parameters: version},
 		{name: "GetObjectAcl", route: "GET /bucket/key?acl", action: auth.Read, handle: (*call).getObjectACL, parameters: version},
 		{
-			name: "GetObjectAttributes", route: "GET /bucket/key?attributes", action: auth.Read, handle: (*call).getObjectAttributes,
+			name: "GetObjectAttributes", route: "GET /bucket/key?attributes", action: auth.Read, handle: (*call).getObjectAttributes, isConditional: true,
 			parameters: version, headers: append([]string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"}, customerKey...),
 		},
-		{name: "GetObject", route: "GET /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read, headers: readHeaders},
-		{name: "HeadObject", route: "HEAD /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read, headers: readHeaders},
+		{name: "GetObject", route: "GET /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read, headers: readHeaders,
+			isConditional: true},
+		{name: "HeadObject", route: "HEAD /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read, headers: readHeaders,
+			isConditional: true},
 
 		{name: "AbortMultipartUpload", route: "DELETE /bucket/key?uploadId", action: auth.Write, handle: (*call).abortUpload},
 		{name: "DeleteObjectTagging", route: "DELETE /bucket/key?tagging", action: auth.Tag, handle: (*call).deleteObjectTags, parameters: version},
-		{name: "DeleteObject", route: "DELETE /bucket/key", action: anyGrant, handle: (*call).deleteObject, parameters: version, headers: bypass, isDeletion: true},
+		{name: "DeleteObject", route: "DELETE /bucket/key", action: anyGrant, handle: (*call).deleteObject, parameters: version, headers: bypass,
+			isDeletion: true, isConditional: true},
 		{name: "DeleteObjects", route: "POST /bucket?delete", action: anyGrant, handle: (*call).deleteObjects, headers: bypass, isDeletion: true},
 	}
 }

@@ -74,6 +74,19 @@ func TestInvalidDocumentsAreRefused(t *testing.T) {
 	}
 }
 
+func TestAttributesOfAnElementAreLimited(t *testing.T) {
+	_, err := parseXML([]byte("<Key" + strings.Repeat(` a=""`, maxXMLAttributeCount+1) + "/>"))
+	require.ErrorIs(t, err, malformedXML)
+	_, err = parseXML([]byte(`<Key a="">` + strings.Repeat("=", object.MaxKeySize) + "</Key>"))
+	require.NoError(t, err)
+}
+
+func TestETagListKeepsOnlyEntriesThatCanMatch(t *testing.T) {
+	etag, filler := strings.Repeat("a", 32), strings.Repeat(",", 10_000)
+	require.Equal(t, []string{""}, parseETags(filler, strongComparison))
+	require.Equal(t, []string{"", etag, "*", etag + "-2"}, parseETags(filler+etag+strings.Repeat(",*,b", 1000)+`, W/"`+etag+`-2"`, weakComparison))
+}
+
 // FuzzCompleteBody checks that the fast path agrees with the general parser on all that it accepts.
 func FuzzCompleteBody(f *testing.F) {
 	for _, body := range listCompleteVariants() {

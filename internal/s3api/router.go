@@ -12,12 +12,14 @@ const (
 	metadataPrefix     = "x-amz-meta-"
 	standardClass      = "STANDARD"
 	maxClientTokenSize = 64
+	emptyContentMD5    = "1B2M2Y8AsgTpgAmY7PhCfg=="
 )
 
 type route struct{ method, path string }
 
 type router struct {
 	operations map[route][]*operation
+	names      []string
 	// unknown stands for a request until its operation is selected.
 	unknown *operation
 }
@@ -30,6 +32,7 @@ func newRouter(metrics *metrics) *router {
 		var target string
 		key.method, target, _ = strings.Cut(candidate.route, " ")
 		key.path, candidate.selector, _ = strings.Cut(target, "?")
+		candidate.method, r.names = key.method, append(r.names, candidate.name)
 		candidate.metrics = metrics.bindOperation(candidate.name)
 		r.operations[key] = append(r.operations[key], candidate)
 	}
@@ -58,16 +61,30 @@ func (r *router) selectOperation(c *call) error {
 	if err := checkParameters(c, candidates[index]); err != nil {
 		return err
 	}
+	if err := r.checkOperationID(c, candidates[index]); err != nil {
+		return err
+	}
 	c.operation = candidates[index]
 	for _, field := range c.Header {
+		check := checkStandardHeader
 		if strings.HasPrefix(field.Name, "x-amz-") {
-			if err := checkHeader(field.Name, field.Value, c.operation); err != nil {
-				return err
-			}
-			c.namesEncryption = c.namesEncryption || strings.HasPrefix(field.Name, encryptionHeader)
+			check, c.namesEncryption = checkHeader, c.namesEncryption || strings.HasPrefix(field.Name, encryptionHeader)
+		}
+		if err := check(field.Name, field.Value, c.operation); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkOperationID refuses a request that an SDK has built for another operation. An SDK omits an undefined parameter,
+// which turns AbortMultipartUpload into DeleteObject, and CopyObject into PutObject.
+func (r *router) checkOperationID(c *call, selected *operation) error {
+	name := c.Query.Get("x-id")
+	if name == "" || name == selected.name || c.Method == http.MethodHead || !slices.Contains(r.names, name) {
+		return nil
+	}
+	return object.NewError(object.InvalidRequest, "x-id is %s, but the request has the form of %s: a required parameter is missing.", name, selected.name)
 }
 
 func checkParameters(c *call, selected *operation) error {
@@ -89,9 +106,34 @@ func checkParameters(c *call, selected *operation) error {
 	return nil
 }
 
+// checkStandardHeader refuses a header of HTTP that would change the meaning of the request, and that selected does not evaluate.
+func checkStandardHeader(name, value string, selected *operation) error {
+	switch name {
+	case "if-match", "if-unmodified-since", "if-none-match":
+		// A cache adds If-None-Match to any read, and the whole response is a correct answer.
+		if !selected.isConditional && (name != "if-none-match" || !isRead(selected.method)) {
+			return newHeaderNotImplementedError(name, selected)
+		}
+	case "content-range":
+		if selected.isUpload() {
+			return object.NewError(object.InvalidRequest, "%s cannot write a range, so the header content-range is refused.", selected.name)
+		}
+	case "content-md5":
+		if selected.isUpload() && !selected.readsBody() && value != emptyContentMD5 {
+			return object.NewError(object.BadDigest, "Content-MD5 must be that of the request body, which is empty in %s.", selected.name)
+		}
+	}
+	return nil
+}
+
 func checkHeader(name, value string, selected *operation) error {
 	switch name {
-	case "x-amz-date", "x-amz-content-sha256", "x-amz-decoded-content-length", "x-amz-trailer",
+	case "x-amz-trailer":
+		// A checksum of CompleteMultipartUpload describes the object, so it cannot follow the body.
+		if value == "" || selected.readsBody() && selected.name != "CompleteMultipartUpload" {
+			return nil
+		}
+	case "x-amz-date", "x-amz-content-sha256", "x-amz-decoded-content-length",
 		"x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm", "x-amz-checksum-type", "x-amz-checksum-mode":
 		return nil
 	case "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-payer", "x-amz-optional-object-attributes":
@@ -120,8 +162,16 @@ func checkHeader(name, value string, selected *operation) error {
 		}
 		return nil
 	}
-	if strings.HasPrefix(name, metadataPrefix) || slices.Contains(selected.headers, name) || findChecksumByHeader(name) != nil {
-		return nil
+	switch {
+	case slices.Contains(selected.headers, name):
+	case strings.HasPrefix(name, metadataPrefix) && (selected.storesMetadata || !selected.isUpload()):
+	case findChecksumByHeader(name) != nil && selected.readsBody():
+	default:
+		return newHeaderNotImplementedError(name, selected)
 	}
+	return nil
+}
+
+func newHeaderNotImplementedError(name string, selected *operation) error {
 	return object.NewError(object.NotImplemented, "The header %s is not implemented for %s.", name, selected.name)
 }

@@ -1,6 +1,8 @@
 package s3api
 
 import (
+	"crypto/md5"
+	"encoding/hex"
 	"errors"
 	"math"
 	"net/http"
@@ -82,8 +84,10 @@ const (
 )
 
 // parseETags splits a list of ETags, with or without quotes. An empty text gives one ETag that matches nothing,
-// and so does an ETag that keeps its prefix W/.
+// and so does an ETag that keeps its prefix W/. Entries after the first that are too short to match are dropped, so
+// that the result is no larger than text.
 func parseETags(text string, comparison etagComparison) (etags []string) {
+	hasWildcard := false
 	for start, end, isQuoted := 0, 0, false; end <= len(text); end++ {
 		if end < len(text) && (isQuoted || text[end] != ',') {
 			isQuoted = isQuoted != (text[end] == '"')
@@ -93,7 +97,10 @@ func parseETags(text string, comparison etagComparison) (etags []string) {
 		if opaque, isWeak := strings.CutPrefix(etag, "w/"); isWeak && comparison == weakComparison && strings.Trim(opaque, `"`) != "*" {
 			etag = opaque
 		}
-		etags, start = append(etags, strings.Trim(etag, `"`)), end+1
+		etag, start = strings.Trim(etag, `"`), end+1
+		if len(etags) == 0 || len(etag) >= hex.EncodedLen(md5.Size) || etag == "*" && !hasWildcard {
+			etags, hasWildcard = append(etags, etag), hasWildcard || etag == "*"
+		}
 	}
 	return etags
 }

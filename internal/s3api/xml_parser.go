@@ -17,7 +17,9 @@ import (
 const (
 	maxXMLDepth        = 16
 	maxXMLElementCount = 100_000
-	byteOrderMark      = "\uFEFF"
+	// maxXMLAttributeCount applies to one element. It exceeds the equals signs of the longest valid text.
+	maxXMLAttributeCount = 2 * object.MaxKeySize
+	byteOrderMark        = "\uFEFF"
 )
 
 // xmlElement is a parsed element, without its namespace and attributes.
@@ -34,6 +36,12 @@ type xmlElement struct {
 // parseXML parses a document whose root element has one of rootNames, or without them any name.
 func parseXML(body []byte, rootNames ...string) (*xmlElement, error) {
 	body = bytes.TrimPrefix(body, []byte(byteOrderMark))
+	// The decoder allocates all attributes of an element before it returns any. A tag cannot contain "<".
+	for markup := range bytes.SplitSeq(body, []byte("<")) {
+		if bytes.Count(markup, []byte("=")) > maxXMLAttributeCount {
+			return nil, object.NewError(malformedXML, "An element has more than %d attributes or equals signs.", maxXMLAttributeCount)
+		}
+	}
 	decoder := xml.NewDecoder(bytes.NewReader(body))
 	isASCII := sync.OnceValue(func() bool {
 		return !slices.ContainsFunc(body, func(value byte) bool { return value >= utf8.RuneSelf })

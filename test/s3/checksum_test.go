@@ -90,6 +90,26 @@ func TestMultipartChecksums(t *testing.T) {
 	}
 }
 
+func TestCompleteVerifiesEveryDeclaration(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	const algorithm, header = types.ChecksumAlgorithmCrc32, "X-Amz-Checksum-Crc32"
+	upload := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("key"), ChecksumAlgorithm: algorithm}, []byte("content"))
+	composite := computeChecksum(algorithm, computeDigest(algorithm, []byte("content")))
+	requireRefusals := func() {
+		f.expectError(400, "BadDigest")(f.writer.CompleteMultipartUpload(f.ctx, upload, withHeader(header, composite+"-7")))
+		f.expectError(400, "BadDigest")(f.writer.CompleteMultipartUpload(f.ctx, upload, withHeader(header, computeChecksum(algorithm, nil))))
+		f.expectError(400, "BadDigest")(f.writer.CompleteMultipartUpload(f.ctx, upload, withHeader("X-Amz-Checksum-Type", "FULL_OBJECT")))
+		f.expectError(400, "InvalidRequest")(f.writer.CompleteMultipartUpload(f.ctx, upload, withHeader("X-Amz-Mp-Object-Size", "6")))
+	}
+	requireRefusals()
+	f.requireEntryCounts(0, 0)
+	for range 2 {
+		f.completeUpload(upload, withHeader(header, composite+"-1"), withHeader("X-Amz-Checksum-Type", "COMPOSITE"), withHeader("X-Amz-Mp-Object-Size", "7"))
+		requireRefusals()
+	}
+	f.requireEntryCounts(1, 0)
+}
+
 func TestPartChecksumFollowsItsUpload(t *testing.T) {
 	f := newFixture(t, unversionedBucket)
 	upload := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("key"), ChecksumAlgorithm: types.ChecksumAlgorithmSha256}, []byte("a"))

@@ -179,3 +179,31 @@ func TestReadersSeeWholeVersionsDuringOverwrites(t *testing.T) {
 		return err
 	})
 }
+
+func TestDeleteObjectsRefusesAnEmptyVersionID(t *testing.T) {
+	f := newFixture(t, unversionedBucket)
+	f.putObject("key", "content")
+	output, err := f.writer.DeleteObjects(f.ctx, &s3.DeleteObjectsInput{Bucket: f.bucket,
+		Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("key"), VersionId: new("")}}}})
+	require.NoError(t, err)
+	require.Len(t, output.Errors, 1)
+	require.Equal(t, "InvalidArgument", *output.Errors[0].Code)
+	f.requireContent("key", nil, "content")
+}
+
+func TestObjectAttributesEvaluateConditions(t *testing.T) {
+	f := newFixture(t, unversionedBucket)
+	etag := *f.putObject("key", "content").ETag
+	input := &s3.GetObjectAttributesInput{Bucket: f.bucket, Key: new("key"), ObjectAttributes: []types.ObjectAttributes{types.ObjectAttributesEtag}}
+	f.requireSuccess(f.reader.GetObjectAttributes(f.ctx, input, withHeader("If-Match", etag)))
+	f.expectError(412, "PreconditionFailed")(f.reader.GetObjectAttributes(f.ctx, input, withHeader("If-Match", computeETag(nil))))
+	f.expectError(304, "NotModified")(f.reader.GetObjectAttributes(f.ctx, input, withHeader("If-None-Match", etag)))
+}
+
+func TestListPartsIsValidXMLForAnyKey(t *testing.T) {
+	f := newFixture(t, unversionedBucket)
+	upload := f.openUpload("control\x01character", []byte("content"))
+	output, err := f.reader.ListParts(f.ctx, &s3.ListPartsInput{Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId})
+	require.NoError(t, err)
+	require.Len(t, output.Parts, 1)
+}
