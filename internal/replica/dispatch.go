@@ -36,7 +36,7 @@ func (s *Store) receiveBatch(batch *pb.RaftBatch) {
 			s.logger.Error("dropped a malformed Raft message", "peer", sender.address)
 			break
 		}
-		m.peer = sender
+		m.peer, m.senderBootID = sender, batch.FromBootId
 		s.dispatchMessage(m)
 	}
 	for _, request := range batch.RecoveryRequests {

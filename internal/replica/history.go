@@ -209,7 +209,7 @@ func (r *replica) getHistoryStatus() historyStatus {
 
 func (r *replica) recordAcknowledgment(sender *member, m message) {
 	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() >= r.log.lastTermStart {
-		sender.acknowledgedBootID = m.peer.bootID.Load()
+		sender.acknowledgedBootID = m.senderBootID
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	liveLogFactor = 4
 	// maxFollowerLag is the number of entries by which a follower that keeps up may be behind.
 	maxFollowerLag = 256
+	// maxStalledTicks is how long such a follower may lack a committed entry without acknowledging any.
+	maxStalledTicks = 20
 )
 
 // errBusy means that a control entry cannot be proposed yet.
@@ -94,6 +96,7 @@ func (r *replica) handleResponse(sender *member, m message) {
 		r.stepRaft(m.Message)
 		return
 	}
+	sender.respondedBootID = m.senderBootID
 	r.recordApplyProgress(sender, m)
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		// A response with a context acknowledges every earlier read too, so the last one is enough.
@@ -134,7 +137,12 @@ func (r *replica) getEvictionIndex() uint64 {
 
 func (r *replica) isKeepingUp(m *member) bool {
 	return m.peer == nil || !m.peer.isFailed() && m.state == tracker.StateReplicate && m.match+maxFollowerLag >= r.log.commit &&
+		m.hasRespondedInCurrentBoot() && !r.isStalledFollower(m) &&
 		(!m.isBacklogged || m.applied+maxFollowerLag >= r.applied.Index)
+}
+
+func (r *replica) isStalledFollower(m *member) bool {
+	return m.match < r.log.commit && m.stalledTickCount >= maxStalledTicks*m.peer.getTimeoutFactor()
 }
 
 func (r *replica) listLaggingStores() (storeIDs []uint64) {
@@ -190,6 +198,9 @@ func (r *replica) tickLeader() {
 			r.sendHeartbeat(m, flagReportApplied)
 		}
 		m.needsProbe = m.match == m.matchAtTick && m.match < r.log.last.index
+		if m.stalledTickCount++; m.match != m.matchAtTick || m.match >= r.log.commit {
+			m.stalledTickCount = 0
+		}
 		m.matchAtTick = m.match
 	}
 	if r.isQuiescent {
@@ -208,13 +219,13 @@ func (r *replica) tickLeader() {
 }
 
 // canQuiesce reports whether the leader has nothing to do. A silent follower does not count: the
-// range wakes when that follower returns, and only if it lags. Only a heartbeat response reports the end of a backlog.
+// range wakes when that follower returns, and only if it lags or has restarted. Only a heartbeat response reports the end of a backlog.
 func (r *replica) canQuiesce() bool {
 	if !r.requests.isIdle() || r.applied.Index != r.log.last.index || r.leadership.transfer != nil || r.needsMeasurement() {
 		return false
 	}
 	for _, m := range r.members {
-		if m.isListed && (m.match != r.log.last.index || m.isBacklogged) && !m.peer.isUnresponsive() {
+		if m.isListed && (m.match != r.log.last.index || m.isBacklogged || !m.hasRespondedInCurrentBoot()) && !m.peer.isUnresponsive() {
 			return false
 		}
 	}

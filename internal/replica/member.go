@@ -36,12 +36,21 @@ type follower struct {
 	isBacklogged bool
 	// acknowledgedBootID is the boot in which the member has acknowledged an entry of this term, or 0.
 	acknowledgedBootID uint64
+	// respondedBootID is the boot of the member's last response. In another one its disk may lack match, or the replica.
+	respondedBootID uint64
+	// stalledTickCount is for how long match has stood still behind the commit index.
+	stalledTickCount int
 	// needsProbe lets one empty append through, which detects lost ones.
 	needsProbe  bool
 	missingTick uint64
 	// probeTick is when a heartbeat response last triggered a probe or a snapshot. heldResponse is a later one.
 	probeTick    uint64
 	heldResponse *raftpb.Message
+}
+
+// hasRespondedInCurrentBoot is true for the local replica.
+func (m *member) hasRespondedInCurrentBoot() bool {
+	return m.peer == nil || m.respondedBootID == m.peer.bootID.Load()
 }
 
 func (r *replica) releaseMembers() {

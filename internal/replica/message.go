@@ -31,6 +31,8 @@ type message struct {
 	flags   messageFlags
 	// progress is the truncation index in a leader's message, and the applied index in a follower's.
 	progress uint64
+	// senderBootID is set in an incoming message. The peer may have restarted since.
+	senderBootID uint64
 }
 
 // appendMessage encodes m as a sequence of varints and fields, without reflection.
