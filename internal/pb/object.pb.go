@@ -841,7 +841,10 @@ type RequestToken struct {
 	// The gateway generated the token, so no client can present it again.
 	IsGenerated bool `protobuf:"varint,5,opt,name=is_generated,json=isGenerated,proto3" json:"is_generated,omitempty"`
 	// The ID that an item of DeleteObjects has below cluster version 4, under which an earlier attempt may have its outcome.
-	FormerId      []byte `protobuf:"bytes,6,opt,name=former_id,json=formerId,proto3" json:"former_id,omitempty"`
+	FormerId []byte `protobuf:"bytes,6,opt,name=former_id,json=formerId,proto3" json:"former_id,omitempty"`
+	// What the headers say about the body, for an outcome that is returned without reading it. The first byte names the kind of
+	// digest, and only equal kinds are compared. From cluster version 4.
+	DeclaredBody  []byte `protobuf:"bytes,7,opt,name=declared_body,json=declaredBody,proto3" json:"declared_body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +917,13 @@ func (x *RequestToken) GetIsGenerated() bool {
 func (x *RequestToken) GetFormerId() []byte {
 	if x != nil {
 		return x.FormerId
+	}
+	return nil
+}
+
+func (x *RequestToken) GetDeclaredBody() []byte {
+	if x != nil {
+		return x.DeclaredBody
 	}
 	return nil
 }
@@ -4263,14 +4273,15 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\t \x01(\rR\tpartCount\x12'\n" +
 	"\x0freplaces_object\x18\n" +
-	" \x01(\bR\x0ereplacesObject\"\xc9\x01\n" +
+	" \x01(\bR\x0ereplacesObject\"\xee\x01\n" +
 	"\fRequestToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x1b\n" +
 	"\twindow_us\x18\x03 \x01(\x03R\bwindowUs\x12*\n" +
 	"\x11started_uptime_us\x18\x04 \x01(\x03R\x0fstartedUptimeUs\x12!\n" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\x12\x1b\n" +
-	"\tformer_id\x18\x06 \x01(\fR\bformerId\"M\n" +
+	"\tformer_id\x18\x06 \x01(\fR\bformerId\x12#\n" +
+	"\rdeclared_body\x18\a \x01(\fR\fdeclaredBody\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
 	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\x88\x0f\n" +

@@ -430,8 +430,10 @@ type OutcomeRecord struct {
 	Fingerprint    []byte   `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	BodyMd5        []byte   `protobuf:"bytes,3,opt,name=body_md5,json=bodyMd5,proto3" json:"body_md5,omitempty"`
 	Outcome        *Outcome `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the RequestToken.
+	DeclaredBody  []byte `protobuf:"bytes,5,opt,name=declared_body,json=declaredBody,proto3" json:"declared_body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutcomeRecord) Reset() {
@@ -488,6 +490,13 @@ func (x *OutcomeRecord) GetBodyMd5() []byte {
 func (x *OutcomeRecord) GetOutcome() *Outcome {
 	if x != nil {
 		return x.Outcome
+	}
+	return nil
+}
+
+func (x *OutcomeRecord) GetDeclaredBody() []byte {
+	if x != nil {
+		return x.DeclaredBody
 	}
 	return nil
 }
@@ -662,12 +671,13 @@ const file_object_record_proto_rawDesc = "" +
 	"\x14is_retention_bounded\x18\b \x01(\bR\x12isRetentionBounded\x12(\n" +
 	"\x10has_packed_parts\x18\t \x01(\bR\x0ehasPackedParts\x12<\n" +
 	"\fprecondition\x18\n" +
-	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\"\xa5\x01\n" +
+	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\"\xca\x01\n" +
 	"\rOutcomeRecord\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x19\n" +
 	"\bbody_md5\x18\x03 \x01(\fR\abodyMd5\x12-\n" +
-	"\aoutcome\x18\x04 \x01(\v2\x13.rangestore.OutcomeR\aoutcome\"\x88\x01\n" +
+	"\aoutcome\x18\x04 \x01(\v2\x13.rangestore.OutcomeR\aoutcome\x12#\n" +
+	"\rdeclared_body\x18\x05 \x01(\fR\fdeclaredBody\"\x88\x01\n" +
 	"\rGarbageRecord\x12*\n" +
 	"\x11created_uptime_us\x18\x01 \x01(\x03R\x0fcreatedUptimeUs\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\fR\x04part\x127\n" +

@@ -127,6 +127,11 @@ func (m *OutcomeRecord) CloneVT() *OutcomeRecord {
 		copy(tmpBytes, rhs)
 		r.BodyMd5 = tmpBytes
 	}
+	if rhs := m.DeclaredBody; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DeclaredBody = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -361,6 +366,9 @@ func (this *OutcomeRecord) EqualVT(that *OutcomeRecord) bool {
 		return false
 	}
 	if !this.Outcome.EqualVT(that.Outcome) {
+		return false
+	}
+	if string(this.DeclaredBody) != string(that.DeclaredBody) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -807,6 +815,13 @@ func (m *OutcomeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DeclaredBody) > 0 {
+		i -= len(m.DeclaredBody)
+		copy(dAtA[i:], m.DeclaredBody)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeclaredBody)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.Outcome != nil {
 		size, err := m.Outcome.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1102,6 +1117,10 @@ func (m *OutcomeRecord) SizeVT() (n int) {
 	}
 	if m.Outcome != nil {
 		l = m.Outcome.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.DeclaredBody)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2218,6 +2237,40 @@ func (m *OutcomeRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Outcome.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclaredBody", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeclaredBody = append(m.DeclaredBody[:0], dAtA[iNdEx:postIndex]...)
+			if m.DeclaredBody == nil {
+				m.DeclaredBody = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -237,6 +237,11 @@ func (m *RequestToken) CloneVT() *RequestToken {
 		copy(tmpBytes, rhs)
 		r.FormerId = tmpBytes
 	}
+	if rhs := m.DeclaredBody; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DeclaredBody = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1863,6 +1868,9 @@ func (this *RequestToken) EqualVT(that *RequestToken) bool {
 		return false
 	}
 	if string(this.FormerId) != string(that.FormerId) {
+		return false
+	}
+	if string(this.DeclaredBody) != string(that.DeclaredBody) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4557,6 +4565,13 @@ func (m *RequestToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DeclaredBody) > 0 {
+		i -= len(m.DeclaredBody)
+		copy(dAtA[i:], m.DeclaredBody)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeclaredBody)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.FormerId) > 0 {
 		i -= len(m.FormerId)
@@ -8073,6 +8088,10 @@ func (m *RequestToken) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.DeclaredBody)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11005,6 +11024,40 @@ func (m *RequestToken) UnmarshalVT(dAtA []byte) error {
 			m.FormerId = append(m.FormerId[:0], dAtA[iNdEx:postIndex]...)
 			if m.FormerId == nil {
 				m.FormerId = []byte{}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclaredBody", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeclaredBody = append(m.DeclaredBody[:0], dAtA[iNdEx:postIndex]...)
+			if m.DeclaredBody == nil {
+				m.DeclaredBody = []byte{}
 			}
 			iNdEx = postIndex
 		default:

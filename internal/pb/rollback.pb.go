@@ -402,7 +402,9 @@ type VersionTrace struct {
 	LastModifiedUs int64 `protobuf:"varint,2,opt,name=last_modified_us,json=lastModifiedUs,proto3" json:"last_modified_us,omitempty"`
 	RemovedAtUs    int64 `protobuf:"varint,3,opt,name=removed_at_us,json=removedAtUs,proto3" json:"removed_at_us,omitempty"`
 	// Empty for a delete marker.
-	ContentId     []byte `protobuf:"bytes,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	ContentId []byte `protobuf:"bytes,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	// From format version 4.
+	IsNull        bool `protobuf:"varint,20,opt,name=is_null,json=isNull,proto3" json:"is_null,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +467,13 @@ func (x *VersionTrace) GetContentId() []byte {
 	return nil
 }
 
+func (x *VersionTrace) GetIsNull() bool {
+	if x != nil {
+		return x.IsNull
+	}
+	return false
+}
+
 var File_rollback_proto protoreflect.FileDescriptor
 
 const file_rollback_proto_rawDesc = "" +
@@ -496,13 +505,14 @@ const file_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x01(\v2\x18.rangestore.RollBackKeysR\x04keys\x12\x1f\n" +
 	"\vbucket_name\x18\x03 \x01(\tR\n" +
 	"bucketName\x12\x17\n" +
-	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xa5\x01\n" +
+	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xbe\x01\n" +
 	"\fVersionTrace\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12(\n" +
 	"\x10last_modified_us\x18\x02 \x01(\x03R\x0elastModifiedUs\x12\"\n" +
 	"\rremoved_at_us\x18\x03 \x01(\x03R\vremovedAtUs\x12\x1d\n" +
 	"\n" +
-	"content_id\x18\x04 \x01(\fR\tcontentIdB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"content_id\x18\x04 \x01(\fR\tcontentId\x12\x17\n" +
+	"\ais_null\x18\x14 \x01(\bR\x06isNullB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_rollback_proto_rawDescOnce sync.Once

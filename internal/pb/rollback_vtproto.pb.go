@@ -173,6 +173,7 @@ func (m *VersionTrace) CloneVT() *VersionTrace {
 	r.ExpiryUptimeUs = m.ExpiryUptimeUs
 	r.LastModifiedUs = m.LastModifiedUs
 	r.RemovedAtUs = m.RemovedAtUs
+	r.IsNull = m.IsNull
 	if rhs := m.ContentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -389,6 +390,9 @@ func (this *VersionTrace) EqualVT(that *VersionTrace) bool {
 		return false
 	}
 	if string(this.ContentId) != string(that.ContentId) {
+		return false
+	}
+	if this.IsNull != that.IsNull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -750,6 +754,18 @@ func (m *VersionTrace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsNull {
+		i--
+		if m.IsNull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.ContentId) > 0 {
 		i -= len(m.ContentId)
 		copy(dAtA[i:], m.ContentId)
@@ -921,6 +937,9 @@ func (m *VersionTrace) SizeVT() (n int) {
 	l = len(m.ContentId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsNull {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1812,6 +1831,26 @@ func (m *VersionTrace) UnmarshalVT(dAtA []byte) error {
 				m.ContentId = []byte{}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
