@@ -81,14 +81,6 @@ func makeHoldError(action string) error {
 		"%s is suspended after a metadata recovery, until an operator runs `rangestore range resume-deletions`", action)
 }
 
-// IsVersionDeletion reports whether an encoded command can delete a version in a bucket whose versioning is enabled,
-// or the upload that a lost CompleteUpload has turned into one.
-func IsVersionDeletion(encoded []byte) bool {
-	command := &pb.Command{}
-	return CommandSchema.DecodeCommand(encoded, command) == nil &&
-		(command.GetApplyLifecycle() != nil || command.GetAbortUpload() != nil || !selectsCurrent(command.GetDeleteObject().GetVersion()))
-}
-
 func (r *reader) mayHaveLostCompletion(uploadID []byte) bool {
 	return r.state.Recovery != nil && len(uploadID) == object.IDSize && binary.BigEndian.Uint64(uploadID) <= r.state.Recovery.LastSequence
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"path"
 	"strings"
@@ -114,7 +115,7 @@ func TestRebuildKeepsItsOnlySourceWhicheverStagedTableFillsTheDisk(t *testing.T)
 			node.startStore()
 			s := node.getStore()
 			_, err := s.RebuildRange(ctx, makeRebuiltRecord(uint64(10+index), span, firstEpoch, s), 100, func(b *RangeBuilder) error {
-				return b.LoadFencedReplica(s.storeID, 1, isExcludedCommand)
+				return b.LoadFencedReplica(s.storeID, 1, math.MaxUint64)
 			})
 			if cancel(); tableCount.Load() <= permittedCount {
 				require.NoError(t, err)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,11 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // A fenced replica that its recovery has not surveyed may have the last copy of acknowledged writes. Before it is deleted or
 // overwritten, its pb.FencedReplicaRecord, its log and its records are exported as one Pebble table. The store never reads that.
+// Of a surveyed replica, the rebuild omits only entries that are not proven committed, so its export has no records.
 const (
 	exportDirectory = "fenced"
 	// systemExportPrefix begins the name of an export of the system range, which has the wrapped cluster key.
@@ -24,7 +27,8 @@ const (
 )
 
 // MarkReplicasSurveyed records that the recovery with epoch has the replicas that it has fenced among its possible sources.
-func (s *Store) MarkReplicasSurveyed(epoch uint64) error {
+// The log of such a replica is exported only if isWorthExporting accepts one of its unapplied commands.
+func (s *Store) MarkReplicasSurveyed(epoch uint64, isWorthExporting func(key keys.RangeKey, command []byte) bool) error {
 	if err := s.beginUse(); err != nil {
 		return err
 	}
@@ -37,6 +41,13 @@ func (s *Store) MarkReplicasSurveyed(epoch uint64) error {
 		if fenced.FenceEpoch == epoch {
 			fenced = fenced.CloneVT()
 			fenced.IsSurveyed = true
+			err := visitUnappliedSegments(s.db, fenced, func(segment *pb.ArchiveSegment) error {
+				fenced.HasUnappliedCommands = fenced.HasUnappliedCommands || containsCommand(segment.Steps, isWorthExporting)
+				return nil
+			})
+			if err != nil && !isCorruption(err) {
+				return err
+			}
 			s.fenced.putReplica(fenced)
 			if err := putRecord(batch, makeLocalKey(prefixFenced, fenced.Range.RangeId), fenced); err != nil {
 				return err
@@ -44,6 +55,17 @@ func (s *Store) MarkReplicasSurveyed(epoch uint64) error {
 		}
 	}
 	return s.syncs.commitSynced(batch)
+}
+
+func containsCommand(steps []byte, isSelected func(key keys.RangeKey, command []byte) bool) bool {
+	for remaining := (packed.Decoder{Data: steps}); len(remaining.Data) > 0 && !remaining.IsMalformed; {
+		for step := (packed.Decoder{Data: remaining.ReadField()}); len(step.Data) > 0 && !step.IsMalformed; {
+			if key, command := step.ReadField(), step.ReadField(); isSelected(key, command) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func isSystemReplica(fenced *pb.FencedReplicaRecord) bool {
@@ -57,10 +79,16 @@ func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.
 		name = systemExportPrefix + name
 	}
 	path := e.getPath(exportDirectory, name)
-	if _, err := e.fs.Stat(path); err == nil || fenced.IsSurveyed || fenced.Applied.IsDamaged {
+	if _, err := e.fs.Stat(path); err == nil || fenced.IsSurveyed && !fenced.HasUnappliedCommands || fenced.Applied.IsDamaged {
 		return nil
 	}
-	if s.exceedsFillPercent(maxExportFillPercent, fenced.Applied.Size) {
+	bounds := listFencedReplicaBounds(fenced)
+	if fenced.IsSurveyed {
+		recordBounds, _ := getFencedBounds(fenced)
+		bounds = slices.DeleteFunc(bounds, func(bound pebble.KeyRange) bool {
+			return slices.ContainsFunc(recordBounds, func(other pebble.KeyRange) bool { return bytes.Equal(bound.Start, other.Start) })
+		})
+	} else if s.exceedsFillPercent(maxExportFillPercent, fenced.Applied.Size) {
 		s.logger.Error("the disk lacks space to export a replica that a recovery has not read", "path", path, "size", fenced.Applied.Size)
 		return nil
 	}
@@ -69,7 +97,7 @@ func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.
 	if err := tables.openTable(); err != nil {
 		return err
 	}
-	for _, bound := range listFencedReplicaBounds(fenced) {
+	for _, bound := range bounds {
 		if err := scanRecords(view, bound.Start, bound.End, tables.table.Set); isCorruption(err) {
 			s.logger.Error("the export of a fenced replica is incomplete", "path", path, "error", err)
 		} else if err != nil {
@@ -83,7 +111,7 @@ func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.
 	if err := errors.Join(e.fs.Rename(tables.paths[0], path), e.syncDirectory(e.getPath(exportDirectory))); err != nil {
 		return err
 	}
-	s.logger.Warn("exported a replica that a recovery has not read; it may hold writes that the cluster has lost", "path", path,
+	s.logger.Warn("exported a fenced replica; it may hold writes that the cluster has lost", "path", path, "has_records", !fenced.IsSurveyed,
 		"start_key", getSpan(fenced.Range).Start, "progress", fenced.Applied.Progress)
 	return nil
 }

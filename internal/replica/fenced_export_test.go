@@ -35,6 +35,8 @@ func readExportOfRange1(t *testing.T, s *Store) map[string]string {
 	return records
 }
 
+func acceptCommand(keys.RangeKey, []byte) bool { return true }
+
 func countExports(t *testing.T, s *Store) int {
 	require.NoError(t, s.PruneExports())
 	return int(s.DescribeIntegrity().ExportedReplicaCount)
@@ -45,9 +47,9 @@ func TestUnsurveyedReplicaIsExportedBeforeItIsOverwrittenOrDeleted(t *testing.T)
 	source, overwritten, deleted := c.nodes[0].getStore(), c.nodes[1].getStore(), c.nodes[2].getStore()
 	expected := readRecords(t, source, objectSpan)
 	fenceStores(t, objectSpan, firstEpoch, c.getStores()...)
-	require.NoError(t, source.MarkReplicasSurveyed(firstEpoch))
+	require.NoError(t, source.MarkReplicasSurveyed(firstEpoch, acceptCommand))
 	// A later recovery prefers the range of firstEpoch to this replica.
-	require.NoError(t, deleted.MarkReplicasSurveyed(witness.GetNextRebuildEpoch(firstEpoch)))
+	require.NoError(t, deleted.MarkReplicasSurveyed(witness.GetNextRebuildEpoch(firstEpoch), acceptCommand))
 	require.NoError(t, rebuildFromRange1(t, source, makeRebuiltRecord(10, objectSpan, firstEpoch, source, overwritten)))
 	require.NoError(t, deleted.DeleteFencedReplica(1))
 

@@ -233,9 +233,9 @@ func (b *RangeBuilder) narrowToTarget() error {
 	return b.commitBatch()
 }
 
-// LoadFencedReplica passes the records and the log of one of the store's fenced replicas to the builder. The log ends before the
-// first step with a command for which isExcluded holds, so that every applied command has its original outcome.
-func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID uint64, isExcluded func(progress uint64, command []byte) bool) error {
+// LoadFencedReplica passes the records of one of the store's fenced replicas to the builder, and the steps of its log
+// before firstUncertainProgress.
+func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID, firstUncertainProgress uint64) error {
 	s := b.store
 	fenced, view := s.openFencedView(rangeID)
 	if view != nil {
@@ -258,12 +258,11 @@ func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID uint64, isExcluded fun
 			}
 			steps := [][]byte{segment.EraCommands}
 			for input := (packed.Decoder{Data: segment.Steps}); len(input.Data) > 0; {
-				step := input.ReadField()
-				progress++
-				if hasEnded = containsCommand(step, func(command []byte) bool { return isExcluded(progress, command) }); hasEnded {
+				if progress++; progress >= firstUncertainProgress {
+					hasEnded = true
 					return b.ApplySteps(steps, nil)
 				}
-				steps = append(steps, step)
+				steps = append(steps, input.ReadField())
 			}
 			return b.ApplySteps(steps, segment.SplitKey)
 		})
@@ -272,15 +271,6 @@ func (b *RangeBuilder) LoadFencedReplica(storeID, rangeID uint64, isExcluded fun
 		return fmt.Errorf("%w: %w", ErrUnusableSource, err)
 	}
 	return err
-}
-
-func containsCommand(step []byte, isSelected func(command []byte) bool) bool {
-	for input := (packed.Decoder{Data: step}); len(input.Data) > 0 && !input.IsMalformed; {
-		if _, command := input.ReadField(), input.ReadField(); isSelected(command) {
-			return true
-		}
-	}
-	return false
 }
 
 func (b *RangeBuilder) measureRecords() (*pb.RebuildResponse, error) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -50,11 +51,13 @@ func makeRebuiltRecord(rangeID uint64, span keys.Span, epoch uint64, targets ...
 	return record
 }
 
-func isExcludedCommand(_ uint64, command []byte) bool { return string(command) == "excluded" }
-
 func rebuildFromRange1(t *testing.T, source *Store, record *pb.RangeRecord) error {
+	return rebuildFromPrefixOfRange1(t, source, record, math.MaxUint64)
+}
+
+func rebuildFromPrefixOfRange1(t *testing.T, source *Store, record *pb.RangeRecord, firstUncertainProgress uint64) error {
 	_, err := source.RebuildRange(t.Context(), record, 100, func(b *RangeBuilder) error {
-		return b.LoadFencedReplica(source.storeID, 1, isExcludedCommand)
+		return b.LoadFencedReplica(source.storeID, 1, firstUncertainProgress)
 	})
 	return err
 }
@@ -81,7 +84,7 @@ func waitForFence(t *testing.T, stores ...*Store) {
 	})
 }
 
-func TestRebuildAppliesUncommittedCommandsAndSplit(t *testing.T) {
+func TestRebuildAppliesTheProvenStepsAndExportsTheLog(t *testing.T) {
 	c := startFilledCluster(t, 3)
 	for _, node := range c.nodes[1:] {
 		node.stopStore()
@@ -116,13 +119,16 @@ func TestRebuildAppliesUncommittedCommandsAndSplit(t *testing.T) {
 	require.Empty(t, survey.Reports)
 	require.Equal(t, firstEpoch, survey.HighestEpoch)
 	require.Len(t, survey.Replicas, 1)
-	described := survey.Replicas[0]
+	described, truncatedIndex := survey.Replicas[0], survivor.fenced.findReplica(1).Applied.TruncatedIndex
 	require.Equal(t, described.Progress+6, described.LastProgress)
 	require.Equal(t, []*pb.UnappliedSplit{{Key: makeTestKey(5), Progress: described.Progress + 2}}, described.Splits)
 
 	require.ErrorIs(t, rebuildFromRange1(t, survivor, makeRebuiltRecord(10, objectSpan, firstEpoch, c.getStores()...)), ErrUnusableSource)
-	require.NoError(t, rebuildFromRange1(t, survivor, makeRebuiltRecord(11, leftOfKey5, firstEpoch, c.getStores()...)))
-	require.NoError(t, rebuildFromRange1(t, survivor, makeRebuiltRecord(12, rightOfKey5, firstEpoch, c.getStores()...)))
+	require.NoError(t, survivor.MarkReplicasSurveyed(firstEpoch, acceptCommand))
+	for index, span := range []keys.Span{leftOfKey5, rightOfKey5} {
+		record := makeRebuiltRecord(11+uint64(index), span, firstEpoch, c.getStores()...)
+		require.NoError(t, rebuildFromPrefixOfRange1(t, survivor, record, described.Progress+5))
+	}
 	c.waitForConvergence()
 	added := map[string]string{}
 	for recordKey, value := range readRecords(t, survivor, objectSpan) {
@@ -135,6 +141,11 @@ func TestRebuildAppliesUncommittedCommandsAndSplit(t *testing.T) {
 	}
 	require.Empty(t, oldRecords)
 	require.Equal(t, map[string]string{string(makeTestKey(1)): "new", string(makeTestKey(7)): "new"}, added)
+
+	require.NoError(t, survivor.DeleteFencedReplica(1))
+	exported := readExportOfRange1(t, survivor)
+	require.Contains(t, exported[string(makeEntryKey(1, described.LastIndex))], "after the excluded step")
+	require.Len(t, exported, 1+int(described.LastIndex-truncatedIndex))
 }
 
 func TestFencedReplicaOutlivesPartialReplacementAndCrash(t *testing.T) {
@@ -263,7 +274,7 @@ func TestDamagedSurvivorIsNoSourceButTakesTheRebuiltRange(t *testing.T) {
 			require.ErrorIs(t, rebuildFromRange1(t, damaged, record), ErrUnusableSource)
 		}
 		_, err := intact.RebuildRange(t.Context(), record, 100, func(b *RangeBuilder) error {
-			return b.LoadFencedReplica(intact.storeID, fenced.RangeId, isExcludedCommand)
+			return b.LoadFencedReplica(intact.storeID, fenced.RangeId, math.MaxUint64)
 		})
 		require.NoError(t, err)
 	}

@@ -54,8 +54,7 @@ func describeAppliedState(fenced *pb.FencedReplicaRecord) *pb.SurvivingReplica {
 		IsDamaged: applied.IsDamaged, IsUnconfirmed: applied.IsUnconfirmed}
 }
 
-// visitUnappliedSegments visits the rest of a fenced replica's log, committed or not: the lost members may have formed the
-// majority that acknowledged an entry. The steps are not compressed.
+// visitUnappliedSegments visits the rest of a fenced replica's log, committed or not. The steps are not compressed.
 func visitUnappliedSegments(reader pebble.Reader, fenced *pb.FencedReplicaRecord, visit func(*pb.ArchiveSegment) error) error {
 	applied, rangeID := fenced.Applied, fenced.Range.RangeId
 	for cursor := makeCursor(fenced.Range, applied.History, applied.Progress, applied.Index); cursor.Index < fenced.LastIndex; {

@@ -1,10 +1,16 @@
 package operator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
+	"github.com/rangestore/rangestore/internal/metadata/rebuild"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 func TestRecoverThroughAnErasedNodeKeepsAStoppedQuorum(t *testing.T) {
@@ -17,10 +23,30 @@ func TestRecoverThroughAnErasedNodeKeepsAStoppedQuorum(t *testing.T) {
 	d.requireService("old", "unarchived")
 }
 
+// waitUntilWitnessed returns once a storage node can prove committed what the named nodes have applied. Unlike the
+// archive, that takes milliseconds.
+func (o *outage) waitUntilWitnessed(names ...string) {
+	var replicas []*pb.SurvivingReplica
+	for _, name := range names {
+		survey, err := rebuild.SurveyStore.Call(o.Context(), o.cluster.Admin.Transport, o.getAddress(name), &pb.Empty{})
+		require.NoError(o, err)
+		replicas = append(replicas, survey.Replicas...)
+	}
+	waitUntil(o.T, "the applied steps are witnessed", func() bool {
+		response, err := witness.StoreFences.Call(o.Context(), o.cluster.Admin.Transport, o.getAddress("storage-0"), &pb.FenceRequest{})
+		return err == nil && !slices.ContainsFunc(replicas, func(replica *pb.SurvivingReplica) bool {
+			return !slices.ContainsFunc(response.Marks, func(mark *pb.Mark) bool {
+				return mark.RangeId == replica.Range.RangeId && mark.Progress >= replica.Progress
+			})
+		})
+	})
+}
+
 func TestRecoverWaitsForTheOnlySurvivingReplica(t *testing.T) {
 	d := startDisaster(t, devtest.Options{})
 	killNodes(d.cluster, "metadata-0")
 	d.putObject("unarchived")
+	d.waitUntilWitnessed("metadata-1", "metadata-2")
 	killNodes(d.cluster, "metadata-1", "metadata-2")
 	eraseNodes(t, d.cluster, "metadata-0", "metadata-1")
 	d.requireRefusal("--skip-absent-nodes")

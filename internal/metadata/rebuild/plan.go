@@ -36,8 +36,8 @@ type candidate struct {
 	// rangeStart identifies the range. Of two ranges that have had a key, the later one has the greater first key.
 	rangeStart keys.RangeKey
 	history    *pb.History
-	// lastProgress exceeds committedProgress if a replica has not applied its whole log.
-	committedProgress, lastProgress uint64
+	// history is that at appliedProgress. The steps of a replica's log are proven committed up to provenProgress, and end at lastProgress.
+	appliedProgress, provenProgress, lastProgress uint64
 	// lastTerm is 0 for the archive, and wallUs for a replica.
 	lastTerm      uint64
 	wallUs, size  int64
@@ -61,7 +61,7 @@ func planRanges(request *pb.PlanRequest, cover *archive.Cover, marks []*pb.Mark)
 		requested.MergeMark(span)
 		boundaries = append(boundaries, span.StartKey, span.EndKey)
 	}
-	remaining := listCandidates(request, cover)
+	remaining := p.listCandidates(request)
 	for _, c := range remaining {
 		boundaries = append(boundaries, c.span.Start, c.span.End)
 	}
@@ -94,11 +94,12 @@ func canExtend(plan *pb.RangePlan, span keys.Span) bool {
 }
 
 // listCandidates returns the candidates in the order of their first keys.
-func listCandidates(request *pb.PlanRequest, cover *archive.Cover) (candidates []*candidate) {
-	for _, state := range cover.States {
+func (p *planner) listCandidates(request *pb.PlanRequest) (candidates []*candidate) {
+	for _, state := range p.cover.States {
 		position := &pb.ArchivePosition{RangeId: state.RangeID, Epoch: state.Epoch, EraId: state.EraID, Progress: state.Progress}
 		candidates = append(candidates, &candidate{source: &pb.RebuildSource{Position: position}, span: state.Span, rangeStart: state.Span.Start,
-			history: state.History, committedProgress: state.Progress, lastProgress: state.Progress, wallUs: state.WallUs, size: state.Size})
+			history: state.History, appliedProgress: state.Progress, provenProgress: state.Progress, lastProgress: state.Progress,
+			wallUs: state.WallUs, size: state.Size})
 	}
 	for _, store := range request.Stores {
 		for _, survivor := range store.Replicas {
@@ -107,12 +108,15 @@ func listCandidates(request *pb.PlanRequest, cover *archive.Cover) (candidates [
 				continue
 			}
 			left := &candidate{source: source, span: witness.GetSpan(survivor.Range), rangeStart: survivor.Range.StartKey,
-				history: survivor.History, committedProgress: survivor.Progress, lastProgress: survivor.LastProgress,
+				history: survivor.History, appliedProgress: survivor.Progress, lastProgress: survivor.LastProgress,
 				lastTerm: survivor.LastTerm, size: survivor.Size, isUnconfirmed: survivor.IsUnconfirmed}
+			left.provenProgress = p.findProvenProgress(left)
 			for _, split := range survivor.Splits {
-				right := *left
-				right.span.Start, right.lastProgress, left.span.End = split.Key, split.Progress, split.Key
-				candidates = append(candidates, &right)
+				if split.Progress <= left.provenProgress {
+					right := *left
+					right.span.Start, right.provenProgress, right.lastProgress, left.span.End = split.Key, split.Progress, split.Progress, split.Key
+					candidates = append(candidates, &right)
+				}
 			}
 			candidates = append(candidates, left)
 		}
@@ -130,8 +134,8 @@ func (p *planner) chooseCandidate(span keys.Span, candidates []*candidate) *cand
 		return cmp.Or(cmp.Compare(left.history.GetEpoch(), right.history.GetEpoch()),
 			cmp.Compare(p.getTrust(left, span, candidates), p.getTrust(right, span, candidates)),
 			bytes.Compare(left.rangeStart, right.rangeStart),
-			cmp.Compare(p.getComparableProgress(left, candidates), p.getComparableProgress(right, candidates)),
-			cmp.Compare(left.lastTerm, right.lastTerm), cmp.Compare(left.lastProgress, right.lastProgress), cmp.Compare(left.wallUs, right.wallUs))
+			cmp.Compare(left.provenProgress, right.provenProgress),
+			cmp.Compare(left.lastTerm, right.lastTerm), cmp.Compare(left.wallUs, right.wallUs))
 	})
 }
 
@@ -156,7 +160,7 @@ func (p *planner) getTrust(c *candidate, span keys.Span, candidates []*candidate
 }
 
 func (c *candidate) hasDivergedFrom(mark *pb.Mark) bool {
-	return mark.Epoch == c.history.GetEpoch() && witness.HasDiverged(c.history, c.committedProgress, mark)
+	return mark.Epoch == c.history.GetEpoch() && witness.HasDiverged(c.history, c.appliedProgress, mark)
 }
 
 // getArchiveTime returns the latest time at which the archive has a state of c's history.
@@ -176,49 +180,25 @@ func (c *candidate) getArchiveTime(candidates []*candidate) (wallUs int64) {
 
 // contradictsMark is hasDivergedFrom for a mark without eras, which may be nil.
 func (c *candidate) contradictsMark(span keys.Span, mark *pb.Mark) bool {
-	return mark != nil && mark.Epoch == c.history.GetEpoch() && mark.Progress <= c.committedProgress &&
-		witness.IsConflict(&pb.Claim{StartKey: span.Start, EndKey: span.End, History: c.history, Progress: c.committedProgress}, mark)
+	return mark != nil && mark.Epoch == c.history.GetEpoch() && mark.Progress <= c.appliedProgress &&
+		witness.IsConflict(&pb.Claim{StartKey: span.Start, EndKey: span.End, History: c.history, Progress: c.appliedProgress}, mark)
 }
 
 func (c *candidate) makeMark() *pb.Mark {
-	return &pb.Mark{Epoch: c.history.GetEpoch(), Eras: c.history.GetEras(), Progress: c.committedProgress}
+	return &pb.Mark{Epoch: c.history.GetEpoch(), Eras: c.history.GetEras(), Progress: c.appliedProgress}
 }
 
-// getComparableProgress counts the unapplied entries of a replica only if they provably continue every other candidate of its
-// range: they may be those of a deposed leader. The archive has no terms, so a mark that is not behind it stands in for it.
-func (p *planner) getComparableProgress(c *candidate, candidates []*candidate) uint64 {
-	for _, other := range candidates {
-		if other.history.GetEpoch() != c.history.GetEpoch() || !bytes.Equal(other.rangeStart, c.rangeStart) {
-			continue
-		}
-		isContinued := other.lastTerm <= c.lastTerm
-		if other.source.Position != nil && other.committedProgress > c.committedProgress {
-			isContinued = slices.ContainsFunc(p.marks.ListOverlapping(other.span), func(mark *pb.Mark) bool {
-				return mark.RangeId == c.source.RangeId && mark.Progress >= other.committedProgress && mark.Term <= c.lastTerm
-			})
-		}
-		if !isContinued {
-			return c.committedProgress
+// findProvenProgress returns the last step of a replica's log that is proven committed. A leader of the log's last term had every
+// entry that was committed up to that term. A mark of a later term proves nothing, because its leader may have overwritten the
+// entries. Nor does the archive, which has no terms.
+func (p *planner) findProvenProgress(c *candidate) uint64 {
+	provenProgress := c.appliedProgress
+	for _, mark := range p.marks.ListOverlapping(c.span) {
+		if mark.RangeId == c.source.RangeId && mark.Term <= c.lastTerm && !c.hasDivergedFrom(mark) {
+			provenProgress = max(provenProgress, min(mark.Progress, c.lastProgress))
 		}
 	}
-	return c.lastProgress
-}
-
-// findFirstUncertainProgress returns pb.RangePlan.FirstUncertainProgress for the source c.
-func (p *planner) findFirstUncertainProgress(c *candidate, candidates []*candidate) uint64 {
-	committedProgress := c.committedProgress
-	for _, other := range candidates {
-		if other.history.GetEpoch() == c.history.GetEpoch() && bytes.Equal(other.rangeStart, c.rangeStart) &&
-			other.lastTerm <= c.lastTerm && !c.hasDivergedFrom(other.makeMark()) {
-			committedProgress = max(committedProgress, other.committedProgress)
-		}
-	}
-	for _, mark := range p.marks.ListOverlapping(keys.Span{Start: c.rangeStart, End: c.span.End}) {
-		if mark.RangeId == c.source.GetRangeId() && mark.Term <= c.lastTerm {
-			committedProgress = max(committedProgress, mark.Progress)
-		}
-	}
-	return committedProgress + 1
+	return provenProgress
 }
 
 // extendPlan adds span to plan, with what is known to be newer there than chosen.
@@ -234,11 +214,14 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 	} else if chosen.isUnconfirmed {
 		addDefect("the only source is the replica on %s, which may lack records", chosen.source.Address)
 	}
-	plan.EndKey, plan.Source, plan.Size, plan.Progress = span.End, chosen.source, chosen.size, chosen.lastProgress
+	plan.EndKey, plan.Source, plan.Size, plan.Progress = span.End, chosen.source, chosen.size, chosen.provenProgress
 	epoch, marks := chosen.history.GetEpoch(), p.marks.ListOverlapping(span)
-	plan.FirstUncertainProgress = max(plan.FirstUncertainProgress, p.findFirstUncertainProgress(chosen, candidates))
+	plan.FirstUncertainProgress = plan.Progress + 1
 	isWitnessed, archivedAtUs := len(marks) > 0, chosen.getArchiveTime(candidates)
 	for _, c := range candidates {
+		if c.history.GetEpoch() == epoch && bytes.Equal(c.rangeStart, chosen.rangeStart) && c.lastProgress > max(c.provenProgress, plan.Progress) {
+			plan.UnprovenEntryCount = max(plan.UnprovenEntryCount, c.lastProgress-max(c.provenProgress, plan.Progress))
+		}
 		// The mark that has suspended a range need not be the highest one.
 		if chosen.contradictsMark(span, c.history.GetForgottenMark()) {
 			addDefect(defectDiverged)

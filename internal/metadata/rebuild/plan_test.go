@@ -72,8 +72,8 @@ func describePlan(plan *pb.RangePlan) string {
 	if plan.LostEntryCount > 0 {
 		text += fmt.Sprintf(" lost=%d", plan.LostEntryCount)
 	}
-	if plan.FirstUncertainProgress <= plan.Progress {
-		text += fmt.Sprintf(" uncertain=%d", plan.FirstUncertainProgress)
+	if plan.UnprovenEntryCount > 0 {
+		text += fmt.Sprintf(" unproven=%d", plan.UnprovenEntryCount)
 	}
 	if len(plan.Defects) > 0 {
 		text += fmt.Sprintf(" defects=%d", len(plan.Defects))
@@ -95,31 +95,37 @@ func TestPlanRanges(t *testing.T) {
 			in.addState("az", 20)
 			in.addSurvivor("x", "az", 10, 23, 5)
 			in.addMark("az", 22, 5)
-		}, []string{"az x 23 uncertain=23"}},
+		}, []string{"az x 22 unproven=1"}},
 		"the log of a deposed leader does not displace the archive": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addSurvivor("x", "az", 10, 23, 4)
 			in.addMark("az", 20, 5)
-		}, []string{"az archive 20"}},
-		"another replica proves steps committed, but the mark of a later leader does not": {func(in *planInput) {
+		}, []string{"az archive 20 unproven=3"}},
+		"the log of a deposed leader is not applied to an idle range": {func(in *planInput) {
+			in.addState("az", 20)
+			in.addSurvivor("x", "az", 20, 23, 4)
+			in.addMark("az", 20, 5)
+		}, []string{"az x 20 unproven=3"}},
+		"the mark of a later leader proves no step committed": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addSurvivor("x", "az", 20, 25, 4)
 			in.addSurvivor("y", "az", 22, 22, 4)
 			in.addMark("az", 23, 5)
-		}, []string{"az x 25 uncertain=23"}},
+		}, []string{"az y 22 lost=1 unproven=3"}},
 		"a mark behind the archive proves no term": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addSurvivor("x", "az", 10, 23, 4)
 			in.addMark("az", 10, 4)
-		}, []string{"az archive 20"}},
+		}, []string{"az archive 20 unproven=3"}},
 		"an unconfirmed replica of a later term proves no step of a deposed leader committed": {func(in *planInput) {
 			in.addSurvivor("x", "az", 20, 25, 4)
 			in.addSurvivor("y", "az", 23, 23, 5).IsUnconfirmed = true
-		}, []string{"az x 25 uncertain=21"}},
+		}, []string{"az x 20 lost=3 unproven=5"}},
 		"the log of a deposed leader does not displace a later term": {func(in *planInput) {
 			in.addSurvivor("x", "az", 11, 30, 4)
 			in.addSurvivor("y", "az", 10, 12, 5)
-		}, []string{"az y 12 uncertain=12"}},
+			in.addMark("az", 12, 5)
+		}, []string{"az y 12 unproven=18"}},
 		"a replica behind a split supplies only the right side": {func(in *planInput) {
 			in.addState("az", 5)
 			in.addSurvivor("x", "az", 10, 10, 4)
@@ -129,7 +135,13 @@ func TestPlanRanges(t *testing.T) {
 			in.addSurvivor("x", "az", 10, 30, 4).Splits = []*pb.UnappliedSplit{
 				{Key: parseSpan("tz").Start, Progress: 12}, {Key: parseSpan("mt").Start, Progress: 14}}
 			in.addState("tz", 13)
-		}, []string{"am x 30 uncertain=11", "mt x 14 uncertain=11", "tz archive 13"}},
+			in.addMark("am", 30, 4)
+		}, []string{"am x 30", "mt x 14", "tz archive 13"}},
+		"a split that is not proven committed is not applied": {func(in *planInput) {
+			in.addSurvivor("x", "az", 10, 30, 4).Splits = []*pb.UnappliedSplit{
+				{Key: parseSpan("tz").Start, Progress: 12}, {Key: parseSpan("mt").Start, Progress: 14}}
+			in.addMark("at", 13, 4)
+		}, []string{"at x 13 unproven=17", "tz x 12"}},
 		"a source is narrowed to the requested keys, and older boundaries are dropped": {func(in *planInput) {
 			in.addState("0~", 20).History.Epoch = firstEpoch
 			in.addState("am", 30)
@@ -218,6 +230,7 @@ func TestPlanRanges(t *testing.T) {
 			var actual []string
 			for _, plan := range planRanges(&in.request, &in.cover, in.marks) {
 				actual = append(actual, describePlan(plan))
+				require.Equal(t, plan.Progress+1, plan.FirstUncertainProgress)
 			}
 			require.Equal(t, test.expected, actual)
 		})

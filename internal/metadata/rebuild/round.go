@@ -10,6 +10,8 @@
 //  3. A round builds each span from one request. The range ID is a hash of that request, and the build is deterministic,
 //     so replicas of one range are identical however often the request is repeated.
 //  4. A source that is not the newest known state has a defect in its plan.
+//  5. A rebuild applies only steps that are proven committed. Any other may be that of a deposed leader, whose client got
+//     another outcome from its successor.
 package rebuild
 
 import (

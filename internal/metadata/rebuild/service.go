@@ -19,7 +19,6 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/archive"
 	"github.com/rangestore/rangestore/internal/object"
-	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -92,12 +91,18 @@ func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb
 	}
 	// The fences of one request have one epoch.
 	if len(request.Fences) > 0 {
-		if err := s.Store.MarkReplicasSurveyed(request.Fences[0].Epoch); err != nil {
+		if err := s.Store.MarkReplicasSurveyed(request.Fences[0].Epoch, isWorthExporting); err != nil {
 			return nil, err
 		}
 	}
 	s.AuditLogger.Info("spans fenced", "span_count", len(request.Fences))
 	return s.surveyStore(ctx, nil)
+}
+
+// isWorthExporting excludes the time samples, which even an idle system range commits every second.
+func isWorthExporting(key keys.RangeKey, encoded []byte) bool {
+	command := &pb.SystemCommand{}
+	return key.GetSpace() != keys.SpaceSystem || command.UnmarshalVT(encoded) != nil || command.GetPutSample() == nil
 }
 
 // discardingBuilder makes a restoration only read its blobs.
@@ -157,9 +162,7 @@ func (s *Service) rebuildRange(ctx context.Context, request *pb.RebuildRequest) 
 		if source == nil {
 			return builder.BeginBase(witness.GetSpan(request.Plan), nil)
 		} else if source.Position == nil {
-			return builder.LoadFencedReplica(source.StoreId, source.RangeId, func(progress uint64, command []byte) bool {
-				return isUncertainDeletion(request.Plan, progress, command)
-			})
+			return builder.LoadFencedReplica(source.StoreId, source.RangeId, request.Plan.FirstUncertainProgress)
 		} else if cover, err = s.getCover(ctx, request, cover); err != nil {
 			return err
 		}
@@ -181,11 +184,6 @@ func (s *Service) rebuildRange(ctx context.Context, request *pb.RebuildRequest) 
 			return response, nil
 		}
 	}
-}
-
-func isUncertainDeletion(plan *pb.RangePlan, progress uint64, command []byte) bool {
-	return progress >= plan.FirstUncertainProgress &&
-		keys.RangeKey(plan.StartKey).GetSpace() == keys.SpaceObject && objectstate.IsVersionDeletion(command)
 }
 
 // getCover returns the cover for the epoch of request, and reads a new one if that is outdated.

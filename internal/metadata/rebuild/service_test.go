@@ -300,25 +300,3 @@ func TestFencedReplicaIsDeletedOnlyWhenAllItsKeysHaveLeaders(t *testing.T) {
 	require.Equal(t, 1, countFencedReplicas(right))
 	require.Equal(t, 0, countFencedReplicas(left, right))
 }
-
-func TestOnlyUncertainVersionDeletionsEndTheLogOfASurvivor(t *testing.T) {
-	deletion := objectstatetest.NewDelete(testTime, &pb.VersionID{Sequence: 1})
-	for name, test := range map[string]struct {
-		command                *pb.Command
-		firstUncertainProgress uint64
-		expected               bool
-	}{
-		"version":           {deletion, 5, true},
-		"null version":      {objectstatetest.NewDelete(testTime, &pb.VersionID{IsNull: true}), 4, true},
-		"lifecycle":         {&pb.Command{Operation: &pb.Command_ApplyLifecycle{ApplyLifecycle: &pb.ApplyLifecycle{}}}, 5, true},
-		"abort":             {objectstatetest.NewAbort(testTime, make([]byte, object.IDSize)), 5, true},
-		"committed version": {deletion, 6, false},
-		"delete marker":     {objectstatetest.NewDelete(testTime, nil), 5, false},
-		"upload":            {objectstatetest.NewCreateUpload(testTime, nil), 5, false},
-	} {
-		encoded, err := test.command.MarshalVT()
-		require.NoError(t, err)
-		plan := &pb.RangePlan{StartKey: objectSpan.Start, FirstUncertainProgress: test.firstUncertainProgress}
-		require.Equal(t, test.expected, isUncertainDeletion(plan, 5, encoded), name)
-	}
-}
