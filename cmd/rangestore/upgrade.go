@@ -11,6 +11,7 @@ type upgradeCommands struct {
 
 type upgradeFinalizeCommand struct {
 	adminFlags `embed:""`
+	KeepGrants bool `env:"-" help:"Keep the listed grants, which may be for an earlier bucket of their name."`
 }
 
 func (c *upgradeFinalizeCommand) Run(ctx context.Context) error {
@@ -18,7 +19,7 @@ func (c *upgradeFinalizeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	version, err := client.FinalizeUpgrade(ctx)
+	version, err := client.FinalizeUpgrade(ctx, c.KeepGrants)
 	if err != nil {
 		return err
 	}

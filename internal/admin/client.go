@@ -68,8 +68,11 @@ func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (
 }
 
 // FinalizeUpgrade raises the cluster version as far as the nodes' release supports, and returns it.
-func (c *Client) FinalizeUpgrade(ctx context.Context) (uint32, error) {
-	response, err := c.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}})
+// Without keepsGrants it fails while a grant may be for an earlier bucket of its name.
+func (c *Client) FinalizeUpgrade(ctx context.Context, keepsGrants bool) (uint32, error) {
+	response, err := c.Metadata.CallController(ctx, &pb.ControlRequest{
+		Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}, KeepsAmbiguousGrants: keepsGrants,
+	})
 	return response.GetClusterVersion(), err
 }
 

@@ -91,10 +91,20 @@ func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange, reques
 	done := make(chan struct{})
 	t.enqueueBucketChange(change.GetName(), func() {
 		defer close(done)
+		// A change is audited as soon as it has begun, because it then takes effect even if ctx or the term ends.
+		hasBegun := false
 		for rejection = ctx.Err(); rejection == nil; rejection = ctx.Err() {
-			result, rejection = t.beginBucketChange(change, requester)
-			if rejection != nil || result.PendingChange == nil {
+			if result, rejection = t.beginBucketChange(change, requester); rejection != nil {
 				return
+			}
+			if result.PendingChange == nil {
+				if !hasBegun {
+					t.auditBucketChange(change, result.Buckets[0])
+				}
+				return
+			}
+			if hasBegun = bytes.Equal(result.PendingChange.RequestId, change.RequestId); hasBegun {
+				t.auditBucketChange(change, result.PendingChange.Target)
 			}
 			t.finishPendingChange(result.PendingChange)
 		}
@@ -105,18 +115,21 @@ func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange, reques
 	if rejection != nil {
 		return nil, rejection
 	}
-	// Gateways audit the changes that come from S3 requests.
+	return result.Buckets[0], nil
+}
+
+// auditBucketChange logs an operator's change, whose result is bucket. Gateways audit the changes that come from S3 requests.
+func (t *term) auditBucketChange(change *pb.BucketChange, bucket *pb.Bucket) {
 	if maximum := change.GetSetMaxRetention(); maximum != nil {
 		t.logAudit("maximum retention changed", "bucket", change.Name, "is_default", maximum.SizeVT() == 0,
-			"max_retention", object.FormatPeriod(object.GetMaxRetention(result.Buckets[0].Config)))
+			"max_retention", object.FormatPeriod(object.GetMaxRetention(bucket.Config)))
 	}
-	if quota := result.Buckets[0].Config.GetQuota(); isQuotaChange(change) {
+	if quota := bucket.Config.GetQuota(); isQuotaChange(change) {
 		t.logAudit("quota changed", "bucket", change.Name, "quota_bytes", quota.GetMaxBytes(), "is_exceeded", quota.GetIsExceeded())
 	}
 	if isTenantChange(change) {
-		t.logAudit("tenant changed", "bucket", change.Name, "tenant", object.GetTenantName(result.Buckets[0]))
+		t.logAudit("tenant changed", "bucket", change.Name, "tenant", object.GetTenantName(bucket))
 	}
-	return result.Buckets[0], nil
 }
 
 func isTenantChange(change *pb.BucketChange) bool {
@@ -128,8 +141,9 @@ func isTenantChange(change *pb.BucketChange) bool {
 func (t *term) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRequester) (*pb.SystemResult, error) {
 	begin := &pb.BeginBucketChange{Change: change, NewBucketId: object.NewRandomID()}
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_BeginBucketChange{BeginBucketChange: begin}}
-	var err error
+	err := t.checkUnboundGrant(change, requester)
 	switch {
+	case err != nil:
 	case t.confirmed.Load().config.GetClusterVersion() >= clusterversion.Third:
 		command.RequiredVersion, begin.Requester = clusterversion.Third, cmp.Or(requester, &pb.BucketRequester{})
 		if change.GetCreate() != nil || change.GetSetObjectLock() != nil {

@@ -170,7 +170,7 @@ func (c *testCluster) makeRange(descriptor *pb.RangeDescriptor, state []byte) *t
 }
 
 func (c *testCluster) makeNode(report *pb.NodeReport) *testNode {
-	report.BootId = object.NewRandomID()
+	report.BootId, report.MaxClusterVersion = object.NewRandomID(), clusterversion.Latest
 	return &testNode{cluster: c, report: report}
 }
 

@@ -21,6 +21,34 @@ func (t *term) logAudit(message string, attributes ...any) {
 	auditlog.DeriveLogger(t.logger).Info(message, attributes...)
 }
 
+// logUnknownOutcome records an operator's change during which the term has ended. It may take effect in the next term.
+func (t *term) logUnknownOutcome(request *pb.ControlRequest) {
+	var details []any
+	switch operation := request.Operation.(type) {
+	case *pb.ControlRequest_ChangeBucket:
+		if change := operation.ChangeBucket; change.GetSetMaxRetention() == nil && !isQuotaChange(change) && !isTenantChange(change) {
+			return
+		}
+		details = []any{"change", operation.ChangeBucket}
+	case *pb.ControlRequest_ChangeAccessKey:
+		change := operation.ChangeAccessKey.CloneVT()
+		if created := change.GetCreate(); created != nil {
+			created.Secret = ""
+		}
+		details = []any{"change", change}
+	case *pb.ControlRequest_UpdateSettings, *pb.ControlRequest_SetNodeState, *pb.ControlRequest_ConfirmClock:
+		details = []any{"change", operation}
+	case *pb.ControlRequest_RollBackKeys:
+		details = []any{"bucket", operation.RollBackKeys.GetBucketName()}
+	case *pb.ControlRequest_Initialize, *pb.ControlRequest_FinalizeUpgrade, *pb.ControlRequest_RotateSecret, *pb.ControlRequest_ResumeDeletions:
+	default:
+		return
+	}
+	message := request.ProtoReflect()
+	name := message.WhichOneof(message.Descriptor().Oneofs().ByName("operation")).Name()
+	t.logAudit("change has an unknown outcome", append([]any{"operation", string(name)}, details...)...)
+}
+
 func (t *term) initializeCluster(ctx context.Context, request *pb.Initialize) (*pb.ControlResponse, error) {
 	command := &pb.Initialize{Settings: request.GetSettings(), RootKey: request.GetRootKey().CloneVT()}
 	if command.Settings == nil {

@@ -142,7 +142,9 @@ func (c *Controller) HandleRequest(ctx context.Context, request *pb.ControlReque
 	var response *pb.ControlResponse
 	err := current.waitForEvent(ctx, current.loaded)
 	if err == nil {
-		response, err = current.handleRequest(ctx, request)
+		if response, err = current.handleRequest(ctx, request); err != nil && current.ctx.Err() != nil {
+			current.logUnknownOutcome(request)
+		}
 	}
 	switch {
 	case err == nil:
@@ -199,7 +201,7 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 	case *pb.ControlRequest_Volume:
 		response.Volume, err = t.volumes.HandleRequest(ctx, operation.Volume)
 	case *pb.ControlRequest_FinalizeUpgrade:
-		response.ClusterVersion, err = t.finalizeUpgrade(ctx, config.ClusterVersion)
+		response.ClusterVersion, err = t.finalizeUpgrade(ctx, config.ClusterVersion, request.KeepsAmbiguousGrants)
 	case *pb.ControlRequest_RotateSecret:
 		err = t.rotateSecret(ctx, operation.RotateSecret, config)
 	case *pb.ControlRequest_GetSettings:

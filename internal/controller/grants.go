@@ -3,6 +3,8 @@ package controller
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -77,4 +79,44 @@ func (t *term) revokeForeignGrants(creation *pb.BucketChange, creatorKeyID strin
 			return t.ctx.Err()
 		}
 	}
+}
+
+// checkAmbiguousGrants fails while a grant may be that of a former owner of its bucket's name, unless the operator keeps those grants.
+func (t *term) checkAmbiguousGrants(keepsGrants bool) error {
+	var grants []systemstate.AmbiguousGrant
+	if err := t.readView(func(view statemachine.View) (err error) {
+		grants, err = systemstate.ListAmbiguousGrants(view)
+		return err
+	}); err != nil {
+		return err
+	}
+	var lines strings.Builder
+	for _, grant := range grants {
+		if keepsGrants {
+			t.logAudit("ambiguous grant kept", "access_key", grant.AccessKeyID, "bucket", grant.BucketName)
+		} else {
+			fmt.Fprintf(&lines, "\n  access key %s (%.64q), bucket %s", grant.AccessKeyID, grant.AccessKeyName, grant.BucketName)
+		}
+	}
+	if lines.Len() == 0 {
+		return nil
+	}
+	return object.NewError(object.InvalidRequest, "an earlier release may have stored these grants for a deleted bucket whose name was reused. "+
+		"Remove those of former owners with `rangestore key revoke`, and repeat this command with --keep-grants if any remain:%s", &lines)
+}
+
+// checkUnboundGrant refuses a bucket change that relies on a grant without a bucket ID which has been revoked. The change may
+// have been queued behind the creation that revoked it.
+func (t *term) checkUnboundGrant(change *pb.BucketChange, requester *pb.BucketRequester) error {
+	if requester == nil || requester.GrantedBucketId == nil || *requester.GrantedBucketId != 0 || change.GetCreate() != nil {
+		return nil
+	}
+	var isRevoked bool
+	if err := t.readView(func(view statemachine.View) (err error) {
+		isRevoked, err = systemstate.IsUnboundGrantRevoked(view, change, requester.AccessKeyId)
+		return err
+	}); err != nil || !isRevoked {
+		return err
+	}
+	return object.NewError(object.AccessDenied, "The grant of the access key on bucket %q has been revoked.", change.Name)
 }

@@ -79,3 +79,48 @@ func TestCreationAfterAFailoverWaitsForRevocationsBeforeFinalize(t *testing.T) {
 		require.GreaterOrEqual(t, time.Since(failoverAt), revocationDelay, "the previous controller may have revoked a grant just before")
 	})
 }
+
+// createOwnerKey returns a key with every action on the name "bucket".
+func (c *testCluster) createOwnerKey() *pb.AccessKey {
+	key := c.changeKey(&pb.AccessKeyChange{Change: &pb.AccessKeyChange_Create{Create: systemstate.NewAccessKey("former")}})
+	return c.changeKey(&pb.AccessKeyChange{Id: key.Id, Change: &pb.AccessKeyChange_Grant{Grant: &pb.Grant{Bucket: "bucket", Actions: []string{"*"}}}})
+}
+
+func TestChangeQueuedBehindACreationLosesItsGrantBeforeFinalize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newVersion2Cluster(t)
+		former := c.createOwnerKey()
+		sendChange := func(change *pb.BucketChange, requester *pb.BucketRequester) error {
+			change.Name, change.RequestId = "bucket", []byte(rand.Text())
+			_, err := c.sendControlRequest(c.ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_ChangeBucket{ChangeBucket: change}, BucketRequester: requester})
+			return err
+		}
+		created := make(chan error, 1)
+		go func() {
+			created <- sendChange(&pb.BucketChange{Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}}, &pb.BucketRequester{AccessKeyId: "next"})
+		}()
+		time.Sleep(time.Second)
+		err := sendChange(&pb.BucketChange{Change: &pb.BucketChange_Delete{Delete: true}}, &pb.BucketRequester{AccessKeyId: former.Id, GrantedBucketId: new(uint64(0))})
+		require.NoError(t, <-created)
+		require.ErrorIs(t, err, object.AccessDenied)
+	})
+}
+
+func TestFinalizeIsRefusedWhileAGrantMayBeForAnEarlierBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newVersion2Cluster(t)
+		former := c.createOwnerKey()
+		// Without a requester, as in the release of cluster version 2, the creation revokes no grant of this key.
+		c.createBucket(1)
+		_, err := c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_Delete{Delete: true}})
+		require.NoError(t, err)
+		c.createBucket(1)
+		request := &pb.ControlRequest{Operation: &pb.ControlRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}}
+		_, err = c.sendControlRequest(c.ctx, request)
+		require.ErrorContains(t, err, former.Id)
+		time.Sleep(time.Second)
+		require.Equal(t, clusterversion.Base, c.nodes[0].GetClusterVersion())
+		request.KeepsAmbiguousGrants = true
+		require.Equal(t, clusterversion.Latest, c.requireControlResponse(request).ClusterVersion)
+	})
+}

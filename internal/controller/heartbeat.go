@@ -148,6 +148,10 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	response.NewerRanges = t.directory.listNewerDescriptors(heartbeat.ChangedRanges)
 	if heartbeat.ConfigVersion != confirmed.config.Version {
 		response.Config = confirmed.config
+		if config := confirmed.config; heartbeat.Node.MaxClusterVersion < config.ClusterVersion {
+			// An older release exits at this version, but serves until then, and ignores the newer restrictions of a key.
+			response.Config = &pb.ClusterConfig{Version: config.Version, ClusterVersion: config.ClusterVersion, Settings: config.Settings}
+		}
 	}
 	t.addExclusions(response, heartbeat.Node, receivedAt)
 	return response, nil

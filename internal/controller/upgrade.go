@@ -80,7 +80,7 @@ func (t *term) raiseClusterVersion(version clusterversion.Version) (*pb.SystemRe
 
 // finalizeUpgrade raises the cluster version to the highest that any node supports, if every node does. A node that is
 // down counts with the build that it ran last, unless it holds no data.
-func (t *term) finalizeUpgrade(ctx context.Context, current clusterversion.Version) (clusterversion.Version, error) {
+func (t *term) finalizeUpgrade(ctx context.Context, current clusterversion.Version, keepsAmbiguousGrants bool) (clusterversion.Version, error) {
 	nodes := slices.DeleteFunc(t.nodes.listNodes(), func(node *pb.NodeStatus) bool {
 		return node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED || node.Report.Role == pb.NodeRole_NODE_ROLE_GATEWAY && !node.IsLive
 	})
@@ -100,6 +100,11 @@ func (t *term) finalizeUpgrade(ctx context.Context, current clusterversion.Versi
 	if len(outdatedNames) > 0 {
 		return 0, object.NewError(object.InvalidRequest, "cluster version %d is not supported by %s: upgrade or decommission them first",
 			target, strings.Join(outdatedNames, ", "))
+	}
+	if current < clusterversion.Fourth {
+		if err := t.checkAmbiguousGrants(keepsAmbiguousGrants); err != nil {
+			return 0, err
+		}
 	}
 	result, err := t.raiseClusterVersion(target)
 	if err != nil {

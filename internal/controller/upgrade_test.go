@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -38,5 +39,16 @@ func TestRequestOfNewerBuildIsRefusedBeforeTheLog(t *testing.T) {
 			require.ErrorIs(t, err, object.NotImplemented, name)
 		}
 		c.createBucket(1)
+	})
+}
+
+func TestNodeOfAnOlderReleaseGetsNoAccessKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		report := &pb.NodeReport{Name: "gateway", BootId: 1, MaxClusterVersion: clusterversion.Latest - 1}
+		heartbeat := &pb.Heartbeat{Node: report, ClusterId: testClusterID, Sequence: 1}
+		config := c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_Heartbeat{Heartbeat: heartbeat}}).Heartbeat.Config
+		require.Equal(t, clusterversion.Latest, config.ClusterVersion, "the node exits at this version")
+		require.Empty(t, config.AccessKeys)
 	})
 }

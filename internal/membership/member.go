@@ -7,7 +7,8 @@
 //     sent, so neither uptime nor the configuration ever goes back.
 //  2. The node accepts nothing from a cluster, and is not registered there, until OnClusterID has
 //     accepted the cluster's ID.
-//  3. An access key is served only from a configuration that was current less than maxConfigAge ago.
+//  3. An access key is served only from a configuration that was current less than maxConfigAge ago,
+//     and whose cluster version this build supports.
 package membership
 
 import (
@@ -191,6 +192,12 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 	// The duration of the call is added to the node's time, so a pause during it would put that time ahead.
 	if duration := m.options.Clock.GetMonotonic() - requestedAt.Monotonic; duration > maxHeartbeatTimeout {
 		return fmt.Errorf("the heartbeat response arrived after %v", duration)
+	}
+	if version := response.Config.GetClusterVersion(); version > clusterversion.Latest {
+		if m.options.OnConfig != nil {
+			m.options.OnConfig(response.Config)
+		}
+		return fmt.Errorf("%w: the cluster has version %d", clusterversion.ErrUnsupported, version)
 	}
 	if m.options.OnNewerRanges != nil {
 		m.options.OnNewerRanges(response.NewerRanges)

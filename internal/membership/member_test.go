@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -42,5 +44,27 @@ func TestIdleRangeIsReportedAgainAfterAPartition(t *testing.T) {
 		controller.roundTrip.Store(0)
 		time.Sleep(maxConfigAge)
 		require.EqualValues(t, 2, controller.reportCount.Load())
+	})
+}
+
+type newerController struct{ delayedController }
+
+func (c *newerController) CallController(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
+	response, err := c.delayedController.CallController(ctx, request)
+	if config := response.Heartbeat.Config; config != nil {
+		config.ClusterVersion = clusterversion.Latest + 1
+	}
+	return response, err
+}
+
+func TestKeysOfANewerClusterVersionAreNotServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isReported atomic.Bool
+		member := New(Options{Metadata: &newerController{}, Clock: &clock.Local{}, Logger: slog.New(slog.DiscardHandler),
+			Report: func() *pb.NodeReport { return &pb.NodeReport{} }, OnConfig: func(*pb.ClusterConfig) { isReported.Store(true) }})
+		go member.Run(t.Context())
+		_, err := member.GetAccessKey(t.Context(), "key")
+		require.ErrorIs(t, err, object.ServiceUnavailable)
+		require.True(t, isReported.Load())
 	})
 }

@@ -1366,8 +1366,10 @@ type ControlRequest struct {
 	AreNodesJoining bool `protobuf:"varint,90,opt,name=are_nodes_joining,json=areNodesJoining,proto3" json:"are_nodes_joining,omitempty"`
 	// With change_bucket. It is outside BucketChange, which a controller of cluster version 2 copies into its command.
 	BucketRequester *BucketRequester `protobuf:"bytes,150,opt,name=bucket_requester,json=bucketRequester,proto3" json:"bucket_requester,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With finalize_upgrade: the operator has reviewed the grants that may be for an earlier bucket of their name.
+	KeepsAmbiguousGrants bool `protobuf:"varint,410,opt,name=keeps_ambiguous_grants,json=keepsAmbiguousGrants,proto3" json:"keeps_ambiguous_grants,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ControlRequest) Reset() {
@@ -1615,6 +1617,13 @@ func (x *ControlRequest) GetBucketRequester() *BucketRequester {
 		return x.BucketRequester
 	}
 	return nil
+}
+
+func (x *ControlRequest) GetKeepsAmbiguousGrants() bool {
+	if x != nil {
+		return x.KeepsAmbiguousGrants
+	}
+	return false
 }
 
 type isControlRequest_Operation interface {
@@ -4035,7 +4044,7 @@ const file_system_proto_rawDesc = "" +
 	"handlingUs\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xaa\v\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xe1\v\n" +
 	"\x0eControlRequest\x125\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.rangestore.HeartbeatH\x00R\theartbeat\x12?\n" +
 	"\rlookup_ranges\x18\x02 \x01(\v2\x18.rangestore.LookupRangesH\x00R\flookupRanges\x12?\n" +
@@ -4066,7 +4075,8 @@ const file_system_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x14 \x01(\fR\trequestId\x12*\n" +
 	"\x11are_nodes_joining\x18Z \x01(\bR\x0fareNodesJoining\x12G\n" +
-	"\x10bucket_requester\x18\x96\x01 \x01(\v2\x1b.rangestore.BucketRequesterR\x0fbucketRequesterB\v\n" +
+	"\x10bucket_requester\x18\x96\x01 \x01(\v2\x1b.rangestore.BucketRequesterR\x0fbucketRequester\x125\n" +
+	"\x16keeps_ambiguous_grants\x18\x9a\x03 \x01(\bR\x14keepsAmbiguousGrantsB\v\n" +
 	"\toperation\"\x96\x01\n" +
 	"\n" +
 	"Initialize\x120\n" +

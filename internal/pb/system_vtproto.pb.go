@@ -383,6 +383,7 @@ func (m *ControlRequest) CloneVT() *ControlRequest {
 	r := new(ControlRequest)
 	r.AreNodesJoining = m.AreNodesJoining
 	r.BucketRequester = m.BucketRequester.CloneVT()
+	r.KeepsAmbiguousGrants = m.KeepsAmbiguousGrants
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
 			CloneVT() isControlRequest_Operation
@@ -2048,6 +2049,9 @@ func (this *ControlRequest) EqualVT(that *ControlRequest) bool {
 		return false
 	}
 	if !this.BucketRequester.EqualVT(that.BucketRequester) {
+		return false
+	}
+	if this.KeepsAmbiguousGrants != that.KeepsAmbiguousGrants {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5244,6 +5248,18 @@ func (m *ControlRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.KeepsAmbiguousGrants {
+		i--
+		if m.KeepsAmbiguousGrants {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.BucketRequester != nil {
 		size, err := m.BucketRequester.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8276,6 +8292,9 @@ func (m *ControlRequest) SizeVT() (n int) {
 	if m.BucketRequester != nil {
 		l = m.BucketRequester.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeepsAmbiguousGrants {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13428,6 +13447,26 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &ControlRequest_RotateSecret{RotateSecret: v}
 			}
 			iNdEx = postIndex
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAmbiguousGrants", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAmbiguousGrants = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package systemstate
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/object"
@@ -63,4 +64,66 @@ func ListForeignGrants(view statemachine.View, creation *pb.BucketChange, creato
 		}
 	}
 	return revocations, err
+}
+
+// IsUnboundGrantRevoked reports whether change is new, and is for a bucket from before cluster version 3 on which the key has no grant.
+func IsUnboundGrantRevoked(view statemachine.View, change *pb.BucketChange, keyID string) (bool, error) {
+	if outcome, err := readOutcome(view, change.RequestId); err != nil || outcome != nil {
+		return false, err
+	}
+	if bucket, err := ReadBucketHeader(view, change.Name); err != nil || bucket == nil || bucket.CreatorKeyId != "" {
+		return false, err
+	}
+	key, err := readRecord[pb.AccessKey](view, makeRecordKey(kindAccessKey, keyID))
+	return !slices.ContainsFunc(key.GetGrants(), func(grant *pb.Grant) bool { return grant.Bucket == change.Name }), err
+}
+
+// AmbiguousGrant names grants that cover a bucket, although they may have been stored for an earlier bucket of its name.
+type AmbiguousGrant struct{ AccessKeyID, AccessKeyName, BucketName string }
+
+// ListAmbiguousGrants returns the grants without a bucket ID whose key is older than their bucket, if that name may have been reused.
+// Format 2 kept only the grants of the keys that may create the bucket. Format 1 kept all, and did not record which name it reused.
+func ListAmbiguousGrants(view statemachine.View) (ambiguous []AmbiguousGrant, err error) {
+	buckets, err := ReadBuckets(view)
+	if err != nil {
+		return nil, err
+	}
+	hasUnrecordedReuse, err := hasUnrecordedNameReuse(view, buckets)
+	if err != nil {
+		return nil, err
+	}
+	bucketsWithoutCreator := map[string]*pb.Bucket{}
+	for _, bucket := range buckets {
+		if bucket.CreatorKeyId == "" {
+			bucketsWithoutCreator[bucket.Name] = bucket
+		}
+	}
+	accessKeys, err := ReadAccessKeys(view)
+	for _, key := range accessKeys {
+		for _, grant := range key.Grants {
+			bucket := bucketsWithoutCreator[grant.Bucket]
+			if bucket == nil || grant.BucketId != 0 || key.CreatedAtUs > bucket.CreatedAtUs {
+				continue
+			}
+			isKept := bucket.MinConfigVersion == 0 && hasUnrecordedReuse || bucket.MinConfigVersion != 0 && object.MayCreateBucket(key, bucket.Name)
+			if isKept {
+				ambiguous = append(ambiguous, AmbiguousGrant{key.Id, key.Name, bucket.Name})
+			}
+		}
+	}
+	return slices.Compact(ambiguous), err
+}
+
+// hasUnrecordedNameReuse reports whether more bucket IDs were used than buckets, their recorded predecessors and the tombstones
+// of unused names account for. A pending creation counts as a reuse.
+func hasUnrecordedNameReuse(view statemachine.View, buckets []*pb.Bucket) (bool, error) {
+	usedIDs, usedErr := scanKind[pb.Empty](view, kindUsedBucketID)
+	tombstones, tombstoneErr := scanKind[pb.Bucket](view, kindDeletedBucket)
+	recordedCount := len(buckets) + len(tombstones)
+	for _, bucket := range buckets {
+		if bucket.MinConfigVersion != 0 {
+			recordedCount++
+		}
+	}
+	return len(usedIDs) > recordedCount, errors.Join(usedErr, tombstoneErr)
 }

@@ -148,3 +148,30 @@ func TestTenantIsTheCreatorOrTheBucketUnlessItIsSet(t *testing.T) {
 		require.Equal(t, expected, tenant)
 	}
 }
+
+func TestGrantsOnAReusedNameAreAmbiguous(t *testing.T) {
+	for isFormat1, expected := range map[bool][]AmbiguousGrant{
+		true:  {{AccessKeyID: "agent", BucketName: "b"}, {AccessKeyID: "owner", BucketName: "b"}},
+		false: {{AccessKeyID: "owner", BucketName: "b"}},
+	} {
+		r := openTestRange(t, isFormat1)
+		listGrants := func() []AmbiguousGrant {
+			grants, err := ListAmbiguousGrants(r.openView(keys.SpaceSystem.GetSpan()))
+			require.NoError(t, err)
+			return grants
+		}
+		r.initializeWithRoot()
+		r.addGrant("agent", "write")
+		r.addGrant("owner", "create-bucket", "write")
+		r.runChanges(makeCreate("b"))
+		require.Empty(t, listGrants(), "the name was not reused")
+		r.runChanges(makeDelete())
+		require.Empty(t, listGrants(), "the name is unused")
+		r.runChanges(makeCreate("b"))
+		_, err := r.applyCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: &pb.TimeSample{WallUs: 1, UptimeUs: 1}}})
+		require.NoError(t, err)
+		r.addGrant("newer-than-the-bucket", "create-bucket", "write")
+		r.finalizeUpgrade()
+		require.Equal(t, expected, listGrants())
+	}
+}
