@@ -2,11 +2,11 @@ package httpserver
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
 	"time"
 
@@ -34,7 +34,7 @@ type intake struct {
 	listener    net.Listener
 	disconnects *disconnectWatcher
 	queue       *admission.IntakeQueue
-	// refusal is the whole response to a refused socket.
+	// refusal is the buffer of formatRefusal.
 	refusal          []byte
 	maxStartingCount int64
 	peeked           [peekSize]byte
@@ -42,12 +42,9 @@ type intake struct {
 }
 
 func newIntake(server *Server, listener net.Listener, disconnects *disconnectWatcher) *intake {
-	document := server.options.SlowDownDocument
 	return &intake{
 		server: server, listener: listener, disconnects: disconnects, maxStartingCount: int64(maxStartingPerCore * runtime.GOMAXPROCS(0)),
-		queue: admission.NewIntakeQueue(server.options.Limiter, server.options.MaxConnectionCount, hasInputEnded),
-		refusal: fmt.Appendf(nil, "HTTP/1.1 503 Service Unavailable\r\nRetry-After: 1\r\nConnection: close\r\n"+
-			"Content-Type: application/xml\r\nContent-Length: %d\r\n\r\n%s", len(document), document),
+		queue: admission.NewIntakeQueue(server.options.Limiter, server.maxQueuedCount, hasInputEnded),
 	}
 }
 
@@ -163,22 +160,40 @@ func (i *intake) startSockets() {
 // refuseSocket does not wait for the client. One that uses TLS sees only a reset, which saves the handshake.
 func (i *intake) refuseSocket(descriptor int) {
 	const sendFlags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
-	switch {
-	case i.server.options.TLS != nil:
+	if i.server.options.TLS != nil {
 		_ = unix.Close(descriptor)
-	case i.hasWholeRequest(descriptor):
+		return
+	}
+	peeked := i.peekBytes(descriptor)
+	refusal := i.formatRefusal(bytes.HasPrefix(peeked, []byte("HEAD ")))
+	if i.hasWholeRequest(descriptor, peeked) {
 		// Without unread input, closing sends no reset, and the response shares a segment with the FIN.
 		_, _, _ = unix.Recvfrom(descriptor, discardedBytes[:], unix.MSG_TRUNC|unix.MSG_DONTWAIT)
-		_ = unix.Send(descriptor, i.refusal, sendFlags|unix.MSG_MORE)
+		_ = unix.Send(descriptor, refusal, sendFlags|unix.MSG_MORE)
 		_ = unix.Close(descriptor)
-	default:
-		_ = unix.Send(descriptor, i.refusal, sendFlags)
-		if socket := i.convertDescriptor(descriptor); socket != nil {
-			c := newConnection(i.server, socket)
-			c.isRefused = true
-			i.server.startConnection(c, i.disconnects)
-		}
+		return
 	}
+	_ = unix.Send(descriptor, refusal, sendFlags)
+	if socket := i.convertDescriptor(descriptor); socket != nil {
+		c := newConnection(i.server, socket)
+		c.isRefused = true
+		i.server.startConnection(c, i.disconnects)
+	}
+}
+
+// formatRefusal returns the whole response to a refused socket. It is valid until the next call.
+func (i *intake) formatRefusal(isHead bool) []byte {
+	options := &i.server.options
+	i.refusal = append(i.refusal[:0], "HTTP/1.1 503 Service Unavailable\r\nRetry-After: 1\r\nConnection: close\r\n"...)
+	if options.AppendRefusalFields != nil {
+		i.refusal = options.AppendRefusalFields(i.refusal)
+	}
+	i.refusal = append(i.refusal, "Content-Type: application/xml\r\nContent-Length: "...)
+	i.refusal = append(strconv.AppendInt(i.refusal, int64(len(options.SlowDownDocument)), 10), "\r\n\r\n"...)
+	if !isHead {
+		i.refusal = append(i.refusal, options.SlowDownDocument...)
+	}
+	return i.refusal
 }
 
 // endedSource is the inputSource of a peeked header.
@@ -188,8 +203,7 @@ func (endedSource) Read([]byte) (int, error)            { return 0, io.EOF }
 func (endedSource) readBuffer() (*buffer.Buffer, error) { return nil, io.EOF }
 
 // hasWholeRequest reports whether a header and its body have arrived, and fit in discardedBytes.
-func (i *intake) hasWholeRequest(descriptor int) bool {
-	peeked := i.peekBytes(descriptor)
+func (i *intake) hasWholeRequest(descriptor int, peeked []byte) bool {
 	source := input{source: endedSource{}, unread: peeked}
 	if _, err := readHeader(&source, &i.peekedRequest); err != nil {
 		return false

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -93,6 +94,28 @@ func TestIntakeLabelsAndRefusesASocketWithoutTheHandler(t *testing.T) {
 		require.Equal(t, io.EOF, err, "the connection ends without a reset")
 	}
 	require.Equal(t, [][3]string{{"PUT", "h", "/bucket/key"}, {"GET", "b.c:1", "/"}, {"PU", "", ""}}, targets)
+}
+
+func TestIntakeRefusalHasCommonFieldsAndNoBodyForHead(t *testing.T) {
+	i, sendRequest := newTestIntake(t, Options{SlowDownDocument: "slow down", AppendRefusalFields: func(header []byte) []byte {
+		return append(header, "Request-Id: 7\r\n"...)
+	}})
+	for method, expectedBody := range map[string]string{http.MethodGet: "slow down", http.MethodHead: ""} {
+		client, descriptor := sendRequest(method + " / HTTP/1.1\r\nHost: h\r\n\r\n")
+		i.refuseSocket(descriptor)
+		response, err := io.ReadAll(client.reader)
+		require.NoError(t, err)
+		header, body, _ := strings.Cut(string(response), "\r\n\r\n")
+		require.Contains(t, header, "\r\nRequest-Id: 7\r\n")
+		require.Equal(t, expectedBody, body)
+	}
+}
+
+func TestConnectionsFitTheDescriptorLimit(t *testing.T) {
+	for limit, expected := range map[uint64][2]int{4096: {1636, 409}, 1 << 20: {16384, 16384}, math.MaxUint64: {16384, 16384}} {
+		server := New(Options{DescriptorLimit: limit})
+		require.Equal(t, expected, [2]int{server.options.MaxConnectionCount, server.maxQueuedCount}, "limit %d", limit)
+	}
 }
 
 func TestIntakeRefusalReachesAClientThatIsStillSending(t *testing.T) {

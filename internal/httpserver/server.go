@@ -21,8 +21,11 @@ const (
 	MaxFieldCount = 256
 	// DefaultMaxConnectionCount bounds the memory of connections, at most about 30 KiB each.
 	DefaultMaxConnectionCount = 16384
-	idleTimeout               = admission.ClientIdleTimeout
-	acceptRetryDelay          = 50 * time.Millisecond
+	// Of every 10 descriptors, connections get 4, their spool files 4, the intake's queue 1, and disks and peers the rest.
+	connectionDescriptorTenths = 4
+	intakeDescriptorTenths     = 1
+	idleTimeout                = admission.ClientIdleTimeout
+	acceptRetryDelay           = 50 * time.Millisecond
 	// idleCloseInterval is the interval at which Shutdown closes idle connections. Their next requests may be in transit.
 	idleCloseInterval = 250 * time.Millisecond
 )
@@ -45,9 +48,13 @@ type Options struct {
 	Timeouts Timeouts
 	// MaxConnectionCount is the number of connections at which a new one replaces one without a request, or is closed.
 	MaxConnectionCount int
+	// DescriptorLimit, unless it is 0, is the RLIMIT_NOFILE of the process. It lowers MaxConnectionCount to fit.
+	DescriptorLimit uint64
 	// Limiter, unless it is nil, paces new connections during a backlog. Those that it refuses get status 503 with SlowDownDocument.
 	Limiter          *admission.Limiter
 	SlowDownDocument string
+	// AppendRefusalFields, unless it is nil, appends the header lines that such a response shares with all others. It must not block.
+	AppendRefusalFields func(header []byte) []byte
 	// GuessLabel, unless it is nil, orders a waiting connection by its first header. It must not block.
 	GuessLabel func(method, host, path string) (label admission.Label, found bool)
 	Logger     *slog.Logger
@@ -55,9 +62,11 @@ type Options struct {
 
 // Server serves HTTP/1.1 with one goroutine per connection.
 type Server struct {
-	options    Options
-	isStopping atomic.Bool
-	unfinished unfinishedHeaders
+	options Options
+	// maxQueuedCount limits the sockets in an intake.
+	maxQueuedCount int
+	isStopping     atomic.Bool
+	unfinished     unfinishedHeaders
 	// startingCount counts the goroutines of new connections that have not run yet.
 	startingCount atomic.Int64
 
@@ -82,7 +91,11 @@ func New(options Options) *Server {
 	if options.Limiter == nil {
 		options.Limiter = admission.NewLimiter(1, nil)
 	}
-	s := &Server{options: options, connections: map[*connection]struct{}{}}
+	s := &Server{options: options, maxQueuedCount: options.MaxConnectionCount, connections: map[*connection]struct{}{}}
+	if tenth := options.DescriptorLimit / 10; tenth > 0 {
+		s.options.MaxConnectionCount = int(min(uint64(options.MaxConnectionCount), tenth*connectionDescriptorTenths))
+		s.maxQueuedCount = int(min(uint64(options.MaxConnectionCount), tenth*intakeDescriptorTenths))
+	}
 	s.allEnded.L, s.unfinished.maxSize = &s.mutex, maxUnfinishedSize
 	return s
 }

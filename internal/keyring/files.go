@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
@@ -36,8 +37,8 @@ func readStrongSecret(path string) (secret clusterkey.Secret, err error) {
 }
 
 // readSecretFiles returns those of the two files that exist, the new one last. It reads that one first, so that
-// it sees the new secret during a rename too.
-func readSecretFiles(secretPath string) (files []secretFile) {
+// it sees the new secret during a rename too. An error that says nothing about the files leaves the result at previous.
+func readSecretFiles(secretPath string, previous []secretFile) (files []secretFile) {
 	if secretPath == "" {
 		return nil
 	}
@@ -49,6 +50,8 @@ func readSecretFiles(secretPath string) (files []secretFile) {
 		switch secret, err := readStrongSecret(path); {
 		case err == nil:
 			files = append(files, secretFile{secret: secret})
+		case diskerror.ClassifyError(err) == diskerror.Transient:
+			return previous
 		case !errors.Is(err, fs.ErrNotExist):
 			files = append(files, secretFile{secret, err.Error()})
 		}

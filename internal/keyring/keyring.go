@@ -56,7 +56,7 @@ type state struct {
 // New returns a Keyring that has read the secret files.
 func New(options Options) *Keyring {
 	k := &Keyring{options: options}
-	k.publishState(state{secret: options.Credentials.GetSecret(), files: readSecretFiles(options.SecretFile)})
+	k.publishState(state{secret: options.Credentials.GetSecret(), files: readSecretFiles(options.SecretFile, nil)})
 	return k
 }
 
@@ -89,7 +89,8 @@ func (k *Keyring) publishState(next state) {
 func (k *Keyring) ReloadFiles() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if next, files := *k.current.Load(), readSecretFiles(k.options.SecretFile); !slices.Equal(files, next.files) {
+	next := *k.current.Load()
+	if files := readSecretFiles(k.options.SecretFile, next.files); !slices.Equal(files, next.files) {
 		next.files = files
 		k.publishState(next)
 	}

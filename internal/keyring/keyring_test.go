@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -80,6 +81,20 @@ func TestNoFileChangeRemovesTheSecretInUse(t *testing.T) {
 			require.Equal(t, []clusterkey.Secret{r.oldSecret}, node.Credentials.ListSecrets())
 			require.Regexp(t, expectedError, node.MakeReport().FileError)
 		}
+	})
+}
+
+func TestLackOfDescriptorsIsNoChangeOfTheFiles(t *testing.T) {
+	runRotationTest(t, func(t *testing.T, r *testRotation) {
+		node := r.startNode(t, r.oldSecret)
+		node.writeFiles(t, r.oldText, r.newText)
+		expected := node.MakeReport().CloneVT()
+		var limit syscall.Rlimit
+		require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
+		node.ReloadFiles()
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
+		require.Equal(t, expected.String(), node.MakeReport().String())
 	})
 }
 

@@ -2,26 +2,36 @@ package s3api
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-const certificateReloadInterval = time.Second
+const (
+	certificateReloadInterval = time.Second
+	// certificateReloadTimeout is how long after the start of a reload handshakes wait for it.
+	certificateReloadTimeout = time.Second
+)
 
 // certificateSource rereads a certificate when a handshake needs it, at most once per interval.
 type certificateSource struct {
 	certificateFile, keyFile string
 	logger                   *slog.Logger
-
-	mutex      sync.Mutex
-	current    *tls.Certificate
-	loadedAt   time.Time
+	current                  atomic.Pointer[tls.Certificate]
+	// hasFailure belongs to the running reload.
 	hasFailure bool
+
+	mutex sync.Mutex
+	// reload ends with the latest reload, or at its timeout.
+	reload      context.Context
+	isReloading bool
+	loadedAt    time.Time
 }
 
 func loadCertificate(certificateFile, keyFile string, logger *slog.Logger) (*certificateSource, error) {
@@ -29,27 +39,48 @@ func loadCertificate(certificateFile, keyFile string, logger *slog.Logger) (*cer
 	if err != nil {
 		return nil, fmt.Errorf("load TLS certificate %q with key %q: %w", certificateFile, keyFile, err)
 	}
-	return &certificateSource{certificateFile: certificateFile, keyFile: keyFile, logger: logger, current: &certificate, loadedAt: time.Now()}, nil
+	source := &certificateSource{certificateFile: certificateFile, keyFile: keyFile, logger: logger, loadedAt: time.Now()}
+	source.current.Store(&certificate)
+	return source, nil
 }
 
-// getCurrent keeps the previous certificate while the files are invalid, as they are midway through a renewal.
+// getCurrent keeps the previous certificate while the files hang, or are invalid, as they are midway through a renewal.
 func (s *certificateSource) getCurrent(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if reload := s.startReloadIfDue(); reload != nil {
+		<-reload.Done()
+	}
+	return s.current.Load(), nil
+}
+
+// startReloadIfDue returns nil before the first reload.
+func (s *certificateSource) startReloadIfDue() context.Context {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if time.Since(s.loadedAt) < certificateReloadInterval {
-		return s.current, nil
+	if !s.isReloading && time.Since(s.loadedAt) >= certificateReloadInterval {
+		var cancel context.CancelFunc
+		s.reload, cancel = context.WithTimeout(context.Background(), certificateReloadTimeout)
+		s.isReloading = true
+		go func() {
+			defer cancel()
+			s.reloadFiles()
+		}()
 	}
+	return s.reload
+}
+
+func (s *certificateSource) reloadFiles() {
 	certificate, err := readKeyPair(s.certificateFile, s.keyFile)
 	if err == nil {
-		if !bytes.Equal(certificate.Certificate[0], s.current.Certificate[0]) {
+		if previous := s.current.Swap(&certificate); !bytes.Equal(certificate.Certificate[0], previous.Certificate[0]) {
 			s.logger.Info("loaded a new TLS certificate", "file", s.certificateFile)
 		}
-		s.current = &certificate
 	} else if !s.hasFailure {
 		s.logger.Warn("keeping the previous TLS certificate", "file", s.certificateFile, "error", err)
 	}
-	s.loadedAt, s.hasFailure = time.Now(), err != nil
-	return s.current, nil
+	s.hasFailure = err != nil
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.loadedAt, s.isReloading = time.Now(), false
 }
 
 func readKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {

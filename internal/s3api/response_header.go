@@ -3,6 +3,8 @@ package s3api
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"math/rand/v2"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -18,13 +20,27 @@ func (id requestID) String() string { return string(id.appendText(nil)) }
 
 // writeHeader adds the fields that every response has, and ends the header.
 func (c *call) writeHeader(status int, contentLength int64) {
-	fields := c.requestID.appendText(append(c.fieldStorage[:0], "x-amz-request-id: "...))
-	if !c.now.IsZero() {
-		// SDKs correct their signing time from this header, so it carries the time that they are checked against.
-		fields = appendHTTPTime(append(fields, "\r\nDate: "...), c.now)
-	}
-	c.response.AddFields(append(fields, "\r\n"...))
+	c.response.AddFields(appendCommonFields(c.fieldStorage[:0], c.requestID, c.now))
 	c.response.WriteHeader(status, contentLength)
+}
+
+// appendCommonFields omits the date if now is zero.
+func appendCommonFields(fields []byte, id requestID, now time.Time) []byte {
+	fields = id.appendText(append(fields, "x-amz-request-id: "...))
+	if !now.IsZero() {
+		// SDKs correct their signing time from this header, so it carries the time that they are checked against.
+		fields = appendHTTPTime(append(fields, "\r\nDate: "...), now)
+	}
+	return append(fields, "\r\n"...)
+}
+
+// appendRefusalFields is appendCommonFields for a connection that is refused before its request is read.
+func (s *Server) appendRefusalFields(fields []byte) []byte {
+	var now time.Time
+	if wall, isKnown := s.cluster.GetWall(); isKnown {
+		now = time.UnixMicro(wall)
+	}
+	return appendCommonFields(fields, requestID(rand.Uint64()), now)
 }
 
 func (c *call) addETagHeader(digest []byte, partCount uint32) {

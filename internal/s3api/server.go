@@ -13,6 +13,7 @@ package s3api
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -22,6 +23,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
 
 	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/auditlog"
@@ -104,8 +106,13 @@ func NewServer(options Options) (*Server, error) {
 		return nil, err
 	}
 	s.router = newRouter(s.metrics)
+	var descriptorLimit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit); err != nil {
+		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
 	httpOptions := httpserver.Options{Handler: s.serveRequest, RefuseRequest: s.refuseRequest, Timeouts: options.Timeouts,
-		Limiter: s.limiter, GuessLabel: s.guessLabel, SlowDownDocument: slowDownDocument, Logger: s.logger}
+		Limiter: s.limiter, GuessLabel: s.guessLabel, SlowDownDocument: slowDownDocument, AppendRefusalFields: s.appendRefusalFields,
+		DescriptorLimit: descriptorLimit.Cur, Logger: s.logger}
 	if options.CertificateFile != "" || options.KeyFile != "" {
 		certificate, err := loadCertificate(options.CertificateFile, options.KeyFile, s.logger)
 		if err != nil {

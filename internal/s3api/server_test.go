@@ -23,6 +23,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/gateway"
@@ -303,6 +304,25 @@ func TestCertificateIsReloaded(t *testing.T) {
 	writeCertificate(2)
 	require.EqualValues(t, 2, getSerialNumber())
 	require.Contains(t, server.sendRequest("root", "GET /", nil).Message, "requires HTTPS")
+}
+
+func TestHungCertificateFileBlocksNoHandshake(t *testing.T) {
+	// Opening a pipe without a writer blocks.
+	file := filepath.Join(t.TempDir(), "pipe")
+	require.NoError(t, unix.Mkfifo(file, 0o600))
+	source, expected := &certificateSource{certificateFile: file, logger: slog.New(slog.DiscardHandler)}, new(tls.Certificate)
+	source.current.Store(expected)
+	for range 2 {
+		actual, err := source.getCurrent(nil)
+		require.NoError(t, err)
+		require.Same(t, expected, actual)
+	}
+	require.NoError(t, os.WriteFile(file, nil, 0))
+}
+
+func TestRefusedConnectionGetsRequestIDAndDate(t *testing.T) {
+	require.Regexp(t, "^x-amz-request-id: [0-9a-f]{16}\r\nDate: Mon, 02 Jan 2040 03:04:05 GMT\r\n$",
+		string(startServer(t, Options{}).appendRefusalFields(nil)))
 }
 
 func TestUnreadableKeyFileNamesTheCause(t *testing.T) {
