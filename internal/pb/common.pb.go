@@ -225,7 +225,9 @@ type DatePeriod struct {
 	FirstWallUs int64                  `protobuf:"varint,1,opt,name=first_wall_us,json=firstWallUs,proto3" json:"first_wall_us,omitempty"`
 	LastWallUs  int64                  `protobuf:"varint,2,opt,name=last_wall_us,json=lastWallUs,proto3" json:"last_wall_us,omitempty"`
 	// The uptime of the step that ended the period.
-	EndUptimeUs   int64 `protobuf:"varint,3,opt,name=end_uptime_us,json=endUptimeUs,proto3" json:"end_uptime_us,omitempty"`
+	EndUptimeUs int64 `protobuf:"varint,3,opt,name=end_uptime_us,json=endUptimeUs,proto3" json:"end_uptime_us,omitempty"`
+	// `clock confirm` made that step. From cluster version 4.
+	WasCorrected  bool `protobuf:"varint,4,opt,name=was_corrected,json=wasCorrected,proto3" json:"was_corrected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +281,13 @@ func (x *DatePeriod) GetEndUptimeUs() int64 {
 		return x.EndUptimeUs
 	}
 	return 0
+}
+
+func (x *DatePeriod) GetWasCorrected() bool {
+	if x != nil {
+		return x.WasCorrected
+	}
+	return false
 }
 
 // CommandTime is the time that a command carries. wall_us and uptime_us are a committed sample: a
@@ -370,6 +379,155 @@ func (x *CommandTime) GetRetractedWallUs() int64 {
 	return 0
 }
 
+// CommitTime bounds the cluster time at which a range's leader put a command in its log. From cluster version 4.
+type CommitTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the leader's sample, which names the period of the two wall times.
+	SampleUptimeUs int64 `protobuf:"varint,1,opt,name=sample_uptime_us,json=sampleUptimeUs,proto3" json:"sample_uptime_us,omitempty"`
+	EarliestWallUs int64 `protobuf:"varint,2,opt,name=earliest_wall_us,json=earliestWallUs,proto3" json:"earliest_wall_us,omitempty"`
+	LatestWallUs   int64 `protobuf:"varint,3,opt,name=latest_wall_us,json=latestWallUs,proto3" json:"latest_wall_us,omitempty"`
+	LatestUptimeUs int64 `protobuf:"varint,4,opt,name=latest_uptime_us,json=latestUptimeUs,proto3" json:"latest_uptime_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CommitTime) Reset() {
+	*x = CommitTime{}
+	mi := &file_common_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitTime) ProtoMessage() {}
+
+func (x *CommitTime) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitTime.ProtoReflect.Descriptor instead.
+func (*CommitTime) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CommitTime) GetSampleUptimeUs() int64 {
+	if x != nil {
+		return x.SampleUptimeUs
+	}
+	return 0
+}
+
+func (x *CommitTime) GetEarliestWallUs() int64 {
+	if x != nil {
+		return x.EarliestWallUs
+	}
+	return 0
+}
+
+func (x *CommitTime) GetLatestWallUs() int64 {
+	if x != nil {
+		return x.LatestWallUs
+	}
+	return 0
+}
+
+func (x *CommitTime) GetLatestUptimeUs() int64 {
+	if x != nil {
+		return x.LatestUptimeUs
+	}
+	return 0
+}
+
+// TimePosition is a wall time within one period between steps of the cluster time.
+type TimePosition struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	WallUs int64                  `protobuf:"varint,1,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
+	// The samples of the period have uptimes from start_uptime_us to below end_uptime_us.
+	StartUptimeUs int64 `protobuf:"varint,2,opt,name=start_uptime_us,json=startUptimeUs,proto3" json:"start_uptime_us,omitempty"`
+	EndUptimeUs   int64 `protobuf:"varint,3,opt,name=end_uptime_us,json=endUptimeUs,proto3" json:"end_uptime_us,omitempty"`
+	// The last known moment of the period.
+	LastWallUs    int64 `protobuf:"varint,4,opt,name=last_wall_us,json=lastWallUs,proto3" json:"last_wall_us,omitempty"`
+	LastUptimeUs  int64 `protobuf:"varint,5,opt,name=last_uptime_us,json=lastUptimeUs,proto3" json:"last_uptime_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimePosition) Reset() {
+	*x = TimePosition{}
+	mi := &file_common_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimePosition) ProtoMessage() {}
+
+func (x *TimePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimePosition.ProtoReflect.Descriptor instead.
+func (*TimePosition) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TimePosition) GetWallUs() int64 {
+	if x != nil {
+		return x.WallUs
+	}
+	return 0
+}
+
+func (x *TimePosition) GetStartUptimeUs() int64 {
+	if x != nil {
+		return x.StartUptimeUs
+	}
+	return 0
+}
+
+func (x *TimePosition) GetEndUptimeUs() int64 {
+	if x != nil {
+		return x.EndUptimeUs
+	}
+	return 0
+}
+
+func (x *TimePosition) GetLastWallUs() int64 {
+	if x != nil {
+		return x.LastWallUs
+	}
+	return 0
+}
+
+func (x *TimePosition) GetLastUptimeUs() int64 {
+	if x != nil {
+		return x.LastUptimeUs
+	}
+	return 0
+}
+
 // RedundancyCode with data_count 1 is replication: 1+2 means 3 copies.
 type RedundancyCode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -381,7 +539,7 @@ type RedundancyCode struct {
 
 func (x *RedundancyCode) Reset() {
 	*x = RedundancyCode{}
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +551,7 @@ func (x *RedundancyCode) String() string {
 func (*RedundancyCode) ProtoMessage() {}
 
 func (x *RedundancyCode) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +564,7 @@ func (x *RedundancyCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedundancyCode.ProtoReflect.Descriptor instead.
 func (*RedundancyCode) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{5}
+	return file_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RedundancyCode) GetDataCount() uint32 {
@@ -446,7 +604,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +616,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +629,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{6}
+	return file_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetRegion() string {
@@ -570,13 +728,14 @@ const file_common_proto_rawDesc = "" +
 	"\x11retracted_wall_us\x18\x05 \x01(\x03R\x0fretractedWallUs\x12/\n" +
 	"\x14period_start_wall_us\x18\x06 \x01(\x03R\x11periodStartWallUs\x129\n" +
 	"\fpast_periods\x18\a \x03(\v2\x16.rangestore.DatePeriodR\vpastPeriods\x12*\n" +
-	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"v\n" +
+	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"\x9b\x01\n" +
 	"\n" +
 	"DatePeriod\x12\"\n" +
 	"\rfirst_wall_us\x18\x01 \x01(\x03R\vfirstWallUs\x12 \n" +
 	"\flast_wall_us\x18\x02 \x01(\x03R\n" +
 	"lastWallUs\x12\"\n" +
-	"\rend_uptime_us\x18\x03 \x01(\x03R\vendUptimeUs\"\xe2\x01\n" +
+	"\rend_uptime_us\x18\x03 \x01(\x03R\vendUptimeUs\x12#\n" +
+	"\rwas_corrected\x18\x04 \x01(\bR\fwasCorrected\"\xe2\x01\n" +
 	"\vCommandTime\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12\x1d\n" +
@@ -585,7 +744,20 @@ const file_common_proto_rawDesc = "" +
 	"\fsigned_at_us\x18\x04 \x01(\x03R\n" +
 	"signedAtUs\x120\n" +
 	"\x14unverified_offset_us\x18\x05 \x01(\x03R\x12unverifiedOffsetUs\x12*\n" +
-	"\x11retracted_wall_us\x18\x06 \x01(\x03R\x0fretractedWallUs\"R\n" +
+	"\x11retracted_wall_us\x18\x06 \x01(\x03R\x0fretractedWallUs\"\xb0\x01\n" +
+	"\n" +
+	"CommitTime\x12(\n" +
+	"\x10sample_uptime_us\x18\x01 \x01(\x03R\x0esampleUptimeUs\x12(\n" +
+	"\x10earliest_wall_us\x18\x02 \x01(\x03R\x0eearliestWallUs\x12$\n" +
+	"\x0elatest_wall_us\x18\x03 \x01(\x03R\flatestWallUs\x12(\n" +
+	"\x10latest_uptime_us\x18\x04 \x01(\x03R\x0elatestUptimeUs\"\xbb\x01\n" +
+	"\fTimePosition\x12\x17\n" +
+	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12&\n" +
+	"\x0fstart_uptime_us\x18\x02 \x01(\x03R\rstartUptimeUs\x12\"\n" +
+	"\rend_uptime_us\x18\x03 \x01(\x03R\vendUptimeUs\x12 \n" +
+	"\flast_wall_us\x18\x04 \x01(\x03R\n" +
+	"lastWallUs\x12$\n" +
+	"\x0elast_uptime_us\x18\x05 \x01(\x03R\flastUptimeUs\"R\n" +
 	"\x0eRedundancyCode\x12\x1d\n" +
 	"\n" +
 	"data_count\x18\x01 \x01(\rR\tdataCount\x12!\n" +
@@ -616,19 +788,21 @@ func file_common_proto_rawDescGZIP() []byte {
 	return file_common_proto_rawDescData
 }
 
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_common_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: rangestore.Empty
 	(*Error)(nil),          // 1: rangestore.Error
 	(*TimeSample)(nil),     // 2: rangestore.TimeSample
 	(*DatePeriod)(nil),     // 3: rangestore.DatePeriod
 	(*CommandTime)(nil),    // 4: rangestore.CommandTime
-	(*RedundancyCode)(nil), // 5: rangestore.RedundancyCode
-	(*Settings)(nil),       // 6: rangestore.Settings
+	(*CommitTime)(nil),     // 5: rangestore.CommitTime
+	(*TimePosition)(nil),   // 6: rangestore.TimePosition
+	(*RedundancyCode)(nil), // 7: rangestore.RedundancyCode
+	(*Settings)(nil),       // 8: rangestore.Settings
 }
 var file_common_proto_depIdxs = []int32{
 	3, // 0: rangestore.TimeSample.past_periods:type_name -> rangestore.DatePeriod
-	5, // 1: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
+	7, // 1: rangestore.Settings.erasure_code:type_name -> rangestore.RedundancyCode
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -647,7 +821,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,6 +91,7 @@ func (m *DatePeriod) CloneVT() *DatePeriod {
 	r.FirstWallUs = m.FirstWallUs
 	r.LastWallUs = m.LastWallUs
 	r.EndUptimeUs = m.EndUptimeUs
+	r.WasCorrected = m.WasCorrected
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -121,6 +122,47 @@ func (m *CommandTime) CloneVT() *CommandTime {
 }
 
 func (m *CommandTime) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CommitTime) CloneVT() *CommitTime {
+	if m == nil {
+		return (*CommitTime)(nil)
+	}
+	r := new(CommitTime)
+	r.SampleUptimeUs = m.SampleUptimeUs
+	r.EarliestWallUs = m.EarliestWallUs
+	r.LatestWallUs = m.LatestWallUs
+	r.LatestUptimeUs = m.LatestUptimeUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CommitTime) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *TimePosition) CloneVT() *TimePosition {
+	if m == nil {
+		return (*TimePosition)(nil)
+	}
+	r := new(TimePosition)
+	r.WallUs = m.WallUs
+	r.StartUptimeUs = m.StartUptimeUs
+	r.EndUptimeUs = m.EndUptimeUs
+	r.LastWallUs = m.LastWallUs
+	r.LastUptimeUs = m.LastUptimeUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *TimePosition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -276,6 +318,9 @@ func (this *DatePeriod) EqualVT(that *DatePeriod) bool {
 	if this.EndUptimeUs != that.EndUptimeUs {
 		return false
 	}
+	if this.WasCorrected != that.WasCorrected {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -315,6 +360,65 @@ func (this *CommandTime) EqualVT(that *CommandTime) bool {
 
 func (this *CommandTime) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*CommandTime)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CommitTime) EqualVT(that *CommitTime) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SampleUptimeUs != that.SampleUptimeUs {
+		return false
+	}
+	if this.EarliestWallUs != that.EarliestWallUs {
+		return false
+	}
+	if this.LatestWallUs != that.LatestWallUs {
+		return false
+	}
+	if this.LatestUptimeUs != that.LatestUptimeUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CommitTime) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CommitTime)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TimePosition) EqualVT(that *TimePosition) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.WallUs != that.WallUs {
+		return false
+	}
+	if this.StartUptimeUs != that.StartUptimeUs {
+		return false
+	}
+	if this.EndUptimeUs != that.EndUptimeUs {
+		return false
+	}
+	if this.LastWallUs != that.LastWallUs {
+		return false
+	}
+	if this.LastUptimeUs != that.LastUptimeUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TimePosition) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TimePosition)
 	if !ok {
 		return false
 	}
@@ -583,6 +687,16 @@ func (m *DatePeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasCorrected {
+		i--
+		if m.WasCorrected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.EndUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndUptimeUs))
 		i--
@@ -653,6 +767,117 @@ func (m *CommandTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.UptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.WallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallUs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *CommitTime) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CommitTime) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CommitTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LatestUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestUptimeUs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.LatestWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestWallUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.EarliestWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestWallUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.SampleUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SampleUptimeUs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TimePosition) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TimePosition) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TimePosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUptimeUs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.LastWallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWallUs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.EndUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndUptimeUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.StartUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartUptimeUs))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -882,6 +1107,9 @@ func (m *DatePeriod) SizeVT() (n int) {
 	if m.EndUptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndUptimeUs))
 	}
+	if m.WasCorrected {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -909,6 +1137,53 @@ func (m *CommandTime) SizeVT() (n int) {
 	}
 	if m.RetractedWallUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetractedWallUs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CommitTime) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SampleUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SampleUptimeUs))
+	}
+	if m.EarliestWallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestWallUs))
+	}
+	if m.LatestWallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestWallUs))
+	}
+	if m.LatestUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestUptimeUs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TimePosition) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallUs))
+	}
+	if m.StartUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartUptimeUs))
+	}
+	if m.EndUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndUptimeUs))
+	}
+	if m.LastWallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWallUs))
+	}
+	if m.LastUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastUptimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1445,6 +1720,26 @@ func (m *DatePeriod) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasCorrected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasCorrected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1606,6 +1901,279 @@ func (m *CommandTime) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetractedWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CommitTime) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CommitTime: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CommitTime: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SampleUptimeUs", wireType)
+			}
+			m.SampleUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SampleUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestWallUs", wireType)
+			}
+			m.EarliestWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestWallUs", wireType)
+			}
+			m.LatestWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestUptimeUs", wireType)
+			}
+			m.LatestUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TimePosition) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TimePosition: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TimePosition: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallUs", wireType)
+			}
+			m.WallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartUptimeUs", wireType)
+			}
+			m.StartUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndUptimeUs", wireType)
+			}
+			m.EndUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWallUs", wireType)
+			}
+			m.LastWallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUptimeUs", wireType)
+			}
+			m.LastUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUptimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

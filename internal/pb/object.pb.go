@@ -287,6 +287,57 @@ func (ChunkState) EnumDescriptor() ([]byte, []int) {
 	return file_object_proto_rawDescGZIP(), []int{4}
 }
 
+// DateUniqueness says whether other content of the key has had the LastModified of a version, in whole seconds.
+type DateUniqueness int32
+
+const (
+	// Only before a step of the cluster time, if the version is from cluster version 4.
+	DateUniqueness_DATE_UNIQUENESS_UNKNOWN DateUniqueness = 0
+	DateUniqueness_DATE_UNIQUENESS_UNIQUE  DateUniqueness = 1
+	DateUniqueness_DATE_UNIQUENESS_SHARED  DateUniqueness = 2
+)
+
+// Enum value maps for DateUniqueness.
+var (
+	DateUniqueness_name = map[int32]string{
+		0: "DATE_UNIQUENESS_UNKNOWN",
+		1: "DATE_UNIQUENESS_UNIQUE",
+		2: "DATE_UNIQUENESS_SHARED",
+	}
+	DateUniqueness_value = map[string]int32{
+		"DATE_UNIQUENESS_UNKNOWN": 0,
+		"DATE_UNIQUENESS_UNIQUE":  1,
+		"DATE_UNIQUENESS_SHARED":  2,
+	}
+)
+
+func (x DateUniqueness) Enum() *DateUniqueness {
+	p := new(DateUniqueness)
+	*p = x
+	return p
+}
+
+func (x DateUniqueness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DateUniqueness) Descriptor() protoreflect.EnumDescriptor {
+	return file_object_proto_enumTypes[5].Descriptor()
+}
+
+func (DateUniqueness) Type() protoreflect.EnumType {
+	return &file_object_proto_enumTypes[5]
+}
+
+func (x DateUniqueness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DateUniqueness.Descriptor instead.
+func (DateUniqueness) EnumDescriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{5}
+}
+
 type Checksum struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Algorithm ChecksumAlgorithm      `protobuf:"varint,1,opt,name=algorithm,proto3,enum=rangestore.ChecksumAlgorithm" json:"algorithm,omitempty"`
@@ -1022,8 +1073,10 @@ type Command struct {
 	SourceVersionId string `protobuf:"bytes,27,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
 	// The cluster version that introduced the newest feature of this command. 0 in the commands of format 1.
 	RequiredVersion uint32 `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The leader appends this to the command that it has received. From cluster version 4.
+	CommitTime    *CommitTime `protobuf:"bytes,40,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -1335,6 +1388,13 @@ func (x *Command) GetRequiredVersion() uint32 {
 		return x.RequiredVersion
 	}
 	return 0
+}
+
+func (x *Command) GetCommitTime() *CommitTime {
+	if x != nil {
+		return x.CommitTime
+	}
+	return nil
 }
 
 type isCommand_Operation interface {
@@ -4038,14 +4098,17 @@ type QueryResult struct {
 	Parts           []*Part `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
 	HasMoreParts    bool    `protobuf:"varint,9,opt,name=has_more_parts,json=hasMoreParts,proto3" json:"has_more_parts,omitempty"`
 	// get_object: when the version was committed. 0 from the second release.
-	CreatedUptimeUs int64            `protobuf:"varint,21,opt,name=created_uptime_us,json=createdUptimeUs,proto3" json:"created_uptime_us,omitempty"`
-	Upload          *Upload          `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
-	List            *ListResult      `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
-	ChunkStates     []ChunkState     `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
-	TokenPage       *TokenPage       `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
-	UsagePage       *UsagePage       `protobuf:"bytes,70,opt,name=usage_page,json=usagePage,proto3" json:"usage_page,omitempty"`
-	RollbackPlan    *RollbackPlan    `protobuf:"bytes,71,opt,name=rollback_plan,json=rollbackPlan,proto3" json:"rollback_plan,omitempty"`
-	Inspection      *RangeInspection `protobuf:"bytes,140,opt,name=inspection,proto3" json:"inspection,omitempty"`
+	CreatedUptimeUs int64 `protobuf:"varint,21,opt,name=created_uptime_us,json=createdUptimeUs,proto3" json:"created_uptime_us,omitempty"`
+	// get_object: other content may have been selected up to this wall time. 0 if only the version's date is known.
+	ChangedAtUs    int64            `protobuf:"varint,40,opt,name=changed_at_us,json=changedAtUs,proto3" json:"changed_at_us,omitempty"`
+	DateUniqueness DateUniqueness   `protobuf:"varint,41,opt,name=date_uniqueness,json=dateUniqueness,proto3,enum=rangestore.DateUniqueness" json:"date_uniqueness,omitempty"`
+	Upload         *Upload          `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
+	List           *ListResult      `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
+	ChunkStates    []ChunkState     `protobuf:"varint,12,rep,packed,name=chunk_states,json=chunkStates,proto3,enum=rangestore.ChunkState" json:"chunk_states,omitempty"`
+	TokenPage      *TokenPage       `protobuf:"bytes,13,opt,name=token_page,json=tokenPage,proto3" json:"token_page,omitempty"`
+	UsagePage      *UsagePage       `protobuf:"bytes,70,opt,name=usage_page,json=usagePage,proto3" json:"usage_page,omitempty"`
+	RollbackPlan   *RollbackPlan    `protobuf:"bytes,71,opt,name=rollback_plan,json=rollbackPlan,proto3" json:"rollback_plan,omitempty"`
+	Inspection     *RangeInspection `protobuf:"bytes,140,opt,name=inspection,proto3" json:"inspection,omitempty"`
 	// check_garbage: the digest of each record and its chunks, or an empty one if there is no such record.
 	GarbageDigests [][]byte `protobuf:"bytes,50,rep,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
 	Outcome        *Outcome `protobuf:"bytes,20,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -4151,6 +4214,20 @@ func (x *QueryResult) GetCreatedUptimeUs() int64 {
 		return x.CreatedUptimeUs
 	}
 	return 0
+}
+
+func (x *QueryResult) GetChangedAtUs() int64 {
+	if x != nil {
+		return x.ChangedAtUs
+	}
+	return 0
+}
+
+func (x *QueryResult) GetDateUniqueness() DateUniqueness {
+	if x != nil {
+		return x.DateUniqueness
+	}
+	return DateUniqueness_DATE_UNIQUENESS_UNKNOWN
 }
 
 func (x *QueryResult) GetUpload() *Upload {
@@ -4284,7 +4361,7 @@ const file_object_proto_rawDesc = "" +
 	"\rdeclared_body\x18\a \x01(\fR\fdeclaredBody\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
-	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\x88\x0f\n" +
+	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xc1\x0f\n" +
 	"\aCommand\x12+\n" +
 	"\x04time\x18\x01 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.rangestore.RequestTokenR\x05token\x12<\n" +
@@ -4321,7 +4398,9 @@ const file_object_proto_rawDesc = "" +
 	"\x14is_retention_bounded\x18\x19 \x01(\bR\x12isRetentionBounded\x12,\n" +
 	"\x12keeps_null_version\x18\x1a \x01(\bR\x10keepsNullVersion\x12*\n" +
 	"\x11source_version_id\x18\x1b \x01(\tR\x0fsourceVersionId\x12)\n" +
-	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersionB\v\n" +
+	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\x127\n" +
+	"\vcommit_time\x18( \x01(\v2\x16.rangestore.CommitTimeR\n" +
+	"commitTimeB\v\n" +
 	"\toperation\"\xb4\x01\n" +
 	"\tPutObject\x12<\n" +
 	"\n" +
@@ -4524,7 +4603,7 @@ const file_object_proto_rawDesc = "" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.rangestore.ChunkReferenceR\x06chunks\x120\n" +
 	"\x14reencoding_uptime_us\x18\x03 \x01(\x03R\x12reencodingUptimeUs\"?\n" +
 	"\fCheckGarbage\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xef\x06\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.rangestore.GarbageIDR\arecords\"\xd8\a\n" +
 	"\vQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12-\n" +
 	"\aversion\x18\x02 \x01(\v2\x13.rangestore.VersionR\aversion\x126\n" +
@@ -4537,7 +4616,9 @@ const file_object_proto_rawDesc = "" +
 	"\x11first_part_offset\x18\a \x01(\x03R\x0ffirstPartOffset\x12&\n" +
 	"\x05parts\x18\b \x03(\v2\x10.rangestore.PartR\x05parts\x12$\n" +
 	"\x0ehas_more_parts\x18\t \x01(\bR\fhasMoreParts\x12*\n" +
-	"\x11created_uptime_us\x18\x15 \x01(\x03R\x0fcreatedUptimeUs\x12*\n" +
+	"\x11created_uptime_us\x18\x15 \x01(\x03R\x0fcreatedUptimeUs\x12\"\n" +
+	"\rchanged_at_us\x18( \x01(\x03R\vchangedAtUs\x12C\n" +
+	"\x0fdate_uniqueness\x18) \x01(\x0e2\x1a.rangestore.DateUniquenessR\x0edateUniqueness\x12*\n" +
 	"\x06upload\x18\n" +
 	" \x01(\v2\x12.rangestore.UploadR\x06upload\x12*\n" +
 	"\x04list\x18\v \x01(\v2\x16.rangestore.ListResultR\x04list\x129\n" +
@@ -4576,7 +4657,11 @@ const file_object_proto_rawDesc = "" +
 	"\x15CHUNK_STATE_UNDECIDED\x10\x00\x12\x1a\n" +
 	"\x16CHUNK_STATE_REFERENCED\x10\x01\x12\x1b\n" +
 	"\x17CHUNK_STATE_RECLAIMABLE\x10\x02\x12\x1b\n" +
-	"\x17CHUNK_STATE_QUARANTINED\x10\x03B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x17CHUNK_STATE_QUARANTINED\x10\x03*e\n" +
+	"\x0eDateUniqueness\x12\x1b\n" +
+	"\x17DATE_UNIQUENESS_UNKNOWN\x10\x00\x12\x1a\n" +
+	"\x16DATE_UNIQUENESS_UNIQUE\x10\x01\x12\x1a\n" +
+	"\x16DATE_UNIQUENESS_SHARED\x10\x02B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_object_proto_rawDescOnce sync.Once
@@ -4590,7 +4675,7 @@ func file_object_proto_rawDescGZIP() []byte {
 	return file_object_proto_rawDescData
 }
 
-var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
@@ -4598,180 +4683,184 @@ var file_object_proto_goTypes = []any{
 	(PartEncryption)(0),      // 2: rangestore.PartEncryption
 	(ListKind)(0),            // 3: rangestore.ListKind
 	(ChunkState)(0),          // 4: rangestore.ChunkState
-	(*Checksum)(nil),         // 5: rangestore.Checksum
-	(*ETag)(nil),             // 6: rangestore.ETag
-	(*Retention)(nil),        // 7: rangestore.Retention
-	(*ObjectAttributes)(nil), // 8: rangestore.ObjectAttributes
-	(*Part)(nil),             // 9: rangestore.Part
-	(*VersionID)(nil),        // 10: rangestore.VersionID
-	(*Version)(nil),          // 11: rangestore.Version
-	(*RequestToken)(nil),     // 12: rangestore.RequestToken
-	(*Precondition)(nil),     // 13: rangestore.Precondition
-	(*Command)(nil),          // 14: rangestore.Command
-	(*PutObject)(nil),        // 15: rangestore.PutObject
-	(*ExpectedSource)(nil),   // 16: rangestore.ExpectedSource
-	(*CreateUpload)(nil),     // 17: rangestore.CreateUpload
-	(*CommitPart)(nil),       // 18: rangestore.CommitPart
-	(*PartRun)(nil),          // 19: rangestore.PartRun
-	(*CompleteUpload)(nil),   // 20: rangestore.CompleteUpload
-	(*AbortUpload)(nil),      // 21: rangestore.AbortUpload
-	(*DeleteObject)(nil),     // 22: rangestore.DeleteObject
-	(*PutRetention)(nil),     // 23: rangestore.PutRetention
-	(*PutLegalHold)(nil),     // 24: rangestore.PutLegalHold
-	(*PutTags)(nil),          // 25: rangestore.PutTags
-	(*AdvanceFloor)(nil),     // 26: rangestore.AdvanceFloor
-	(*GarbageID)(nil),        // 27: rangestore.GarbageID
-	(*RemoveGarbage)(nil),    // 28: rangestore.RemoveGarbage
-	(*MoveChunk)(nil),        // 29: rangestore.MoveChunk
-	(*ExpireRecords)(nil),    // 30: rangestore.ExpireRecords
-	(*ApplyLifecycle)(nil),   // 31: rangestore.ApplyLifecycle
-	(*Outcome)(nil),          // 32: rangestore.Outcome
-	(*LifecycleEffect)(nil),  // 33: rangestore.LifecycleEffect
-	(*TokenRecord)(nil),      // 34: rangestore.TokenRecord
-	(*TokenRecords)(nil),     // 35: rangestore.TokenRecords
-	(*ScanTokens)(nil),       // 36: rangestore.ScanTokens
-	(*TokenPage)(nil),        // 37: rangestore.TokenPage
-	(*Query)(nil),            // 38: rangestore.Query
-	(*CopyClaim)(nil),        // 39: rangestore.CopyClaim
-	(*CopyClaimResult)(nil),  // 40: rangestore.CopyClaimResult
-	(*ByteRange)(nil),        // 41: rangestore.ByteRange
-	(*GetObject)(nil),        // 42: rangestore.GetObject
-	(*GetParts)(nil),         // 43: rangestore.GetParts
-	(*Upload)(nil),           // 44: rangestore.Upload
-	(*List)(nil),             // 45: rangestore.List
-	(*ListEntry)(nil),        // 46: rangestore.ListEntry
-	(*ListResult)(nil),       // 47: rangestore.ListResult
-	(*ChunkOwner)(nil),       // 48: rangestore.ChunkOwner
-	(*ChunkReference)(nil),   // 49: rangestore.ChunkReference
-	(*CheckChunks)(nil),      // 50: rangestore.CheckChunks
-	(*CheckGarbage)(nil),     // 51: rangestore.CheckGarbage
-	(*QueryResult)(nil),      // 52: rangestore.QueryResult
-	(RetentionMode)(0),       // 53: rangestore.RetentionMode
-	(*Attribute)(nil),        // 54: rangestore.Attribute
-	(*CommandTime)(nil),      // 55: rangestore.CommandTime
-	(*Empty)(nil),            // 56: rangestore.Empty
-	(*BucketConfig)(nil),     // 57: rangestore.BucketConfig
-	(*Error)(nil),            // 58: rangestore.Error
-	(*RollBackKeys)(nil),     // 59: rangestore.RollBackKeys
-	(*ResumeRange)(nil),      // 60: rangestore.ResumeRange
-	(*MarkRecovered)(nil),    // 61: rangestore.MarkRecovered
-	(*ReconcileRange)(nil),   // 62: rangestore.ReconcileRange
-	(Versioning)(0),          // 63: rangestore.Versioning
-	(*RollbackOutcome)(nil),  // 64: rangestore.RollbackOutcome
-	(*GetUsage)(nil),         // 65: rangestore.GetUsage
-	(*PlanRollback)(nil),     // 66: rangestore.PlanRollback
-	(*InspectRange)(nil),     // 67: rangestore.InspectRange
-	(*UsagePage)(nil),        // 68: rangestore.UsagePage
-	(*RollbackPlan)(nil),     // 69: rangestore.RollbackPlan
-	(*RangeInspection)(nil),  // 70: rangestore.RangeInspection
+	(DateUniqueness)(0),      // 5: rangestore.DateUniqueness
+	(*Checksum)(nil),         // 6: rangestore.Checksum
+	(*ETag)(nil),             // 7: rangestore.ETag
+	(*Retention)(nil),        // 8: rangestore.Retention
+	(*ObjectAttributes)(nil), // 9: rangestore.ObjectAttributes
+	(*Part)(nil),             // 10: rangestore.Part
+	(*VersionID)(nil),        // 11: rangestore.VersionID
+	(*Version)(nil),          // 12: rangestore.Version
+	(*RequestToken)(nil),     // 13: rangestore.RequestToken
+	(*Precondition)(nil),     // 14: rangestore.Precondition
+	(*Command)(nil),          // 15: rangestore.Command
+	(*PutObject)(nil),        // 16: rangestore.PutObject
+	(*ExpectedSource)(nil),   // 17: rangestore.ExpectedSource
+	(*CreateUpload)(nil),     // 18: rangestore.CreateUpload
+	(*CommitPart)(nil),       // 19: rangestore.CommitPart
+	(*PartRun)(nil),          // 20: rangestore.PartRun
+	(*CompleteUpload)(nil),   // 21: rangestore.CompleteUpload
+	(*AbortUpload)(nil),      // 22: rangestore.AbortUpload
+	(*DeleteObject)(nil),     // 23: rangestore.DeleteObject
+	(*PutRetention)(nil),     // 24: rangestore.PutRetention
+	(*PutLegalHold)(nil),     // 25: rangestore.PutLegalHold
+	(*PutTags)(nil),          // 26: rangestore.PutTags
+	(*AdvanceFloor)(nil),     // 27: rangestore.AdvanceFloor
+	(*GarbageID)(nil),        // 28: rangestore.GarbageID
+	(*RemoveGarbage)(nil),    // 29: rangestore.RemoveGarbage
+	(*MoveChunk)(nil),        // 30: rangestore.MoveChunk
+	(*ExpireRecords)(nil),    // 31: rangestore.ExpireRecords
+	(*ApplyLifecycle)(nil),   // 32: rangestore.ApplyLifecycle
+	(*Outcome)(nil),          // 33: rangestore.Outcome
+	(*LifecycleEffect)(nil),  // 34: rangestore.LifecycleEffect
+	(*TokenRecord)(nil),      // 35: rangestore.TokenRecord
+	(*TokenRecords)(nil),     // 36: rangestore.TokenRecords
+	(*ScanTokens)(nil),       // 37: rangestore.ScanTokens
+	(*TokenPage)(nil),        // 38: rangestore.TokenPage
+	(*Query)(nil),            // 39: rangestore.Query
+	(*CopyClaim)(nil),        // 40: rangestore.CopyClaim
+	(*CopyClaimResult)(nil),  // 41: rangestore.CopyClaimResult
+	(*ByteRange)(nil),        // 42: rangestore.ByteRange
+	(*GetObject)(nil),        // 43: rangestore.GetObject
+	(*GetParts)(nil),         // 44: rangestore.GetParts
+	(*Upload)(nil),           // 45: rangestore.Upload
+	(*List)(nil),             // 46: rangestore.List
+	(*ListEntry)(nil),        // 47: rangestore.ListEntry
+	(*ListResult)(nil),       // 48: rangestore.ListResult
+	(*ChunkOwner)(nil),       // 49: rangestore.ChunkOwner
+	(*ChunkReference)(nil),   // 50: rangestore.ChunkReference
+	(*CheckChunks)(nil),      // 51: rangestore.CheckChunks
+	(*CheckGarbage)(nil),     // 52: rangestore.CheckGarbage
+	(*QueryResult)(nil),      // 53: rangestore.QueryResult
+	(RetentionMode)(0),       // 54: rangestore.RetentionMode
+	(*Attribute)(nil),        // 55: rangestore.Attribute
+	(*CommandTime)(nil),      // 56: rangestore.CommandTime
+	(*Empty)(nil),            // 57: rangestore.Empty
+	(*BucketConfig)(nil),     // 58: rangestore.BucketConfig
+	(*Error)(nil),            // 59: rangestore.Error
+	(*RollBackKeys)(nil),     // 60: rangestore.RollBackKeys
+	(*ResumeRange)(nil),      // 61: rangestore.ResumeRange
+	(*MarkRecovered)(nil),    // 62: rangestore.MarkRecovered
+	(*ReconcileRange)(nil),   // 63: rangestore.ReconcileRange
+	(*CommitTime)(nil),       // 64: rangestore.CommitTime
+	(Versioning)(0),          // 65: rangestore.Versioning
+	(*RollbackOutcome)(nil),  // 66: rangestore.RollbackOutcome
+	(*GetUsage)(nil),         // 67: rangestore.GetUsage
+	(*PlanRollback)(nil),     // 68: rangestore.PlanRollback
+	(*InspectRange)(nil),     // 69: rangestore.InspectRange
+	(*UsagePage)(nil),        // 70: rangestore.UsagePage
+	(*RollbackPlan)(nil),     // 71: rangestore.RollbackPlan
+	(*RangeInspection)(nil),  // 72: rangestore.RangeInspection
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	53,  // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	54,  // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	54,  // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
-	7,   // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
+	54,  // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	55,  // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	55,  // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	8,   // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
 	1,   // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
-	5,   // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
+	6,   // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
 	2,   // 7: rangestore.Part.encryption:type_name -> rangestore.PartEncryption
-	10,  // 8: rangestore.Version.id:type_name -> rangestore.VersionID
-	6,   // 9: rangestore.Version.etag:type_name -> rangestore.ETag
-	8,   // 10: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
-	5,   // 11: rangestore.Version.checksum:type_name -> rangestore.Checksum
-	55,  // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
-	12,  // 13: rangestore.Command.token:type_name -> rangestore.RequestToken
-	13,  // 14: rangestore.Command.precondition:type_name -> rangestore.Precondition
-	15,  // 15: rangestore.Command.put_object:type_name -> rangestore.PutObject
-	17,  // 16: rangestore.Command.create_upload:type_name -> rangestore.CreateUpload
-	18,  // 17: rangestore.Command.commit_part:type_name -> rangestore.CommitPart
-	20,  // 18: rangestore.Command.complete_upload:type_name -> rangestore.CompleteUpload
-	21,  // 19: rangestore.Command.abort_upload:type_name -> rangestore.AbortUpload
-	22,  // 20: rangestore.Command.delete_object:type_name -> rangestore.DeleteObject
-	23,  // 21: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
-	24,  // 22: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
-	25,  // 23: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	56,  // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	57,  // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
-	26,  // 26: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
-	28,  // 27: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
-	30,  // 28: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
-	31,  // 29: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	58,  // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
-	35,  // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	56,  // 32: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
-	59,  // 33: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
-	60,  // 34: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
-	29,  // 35: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
-	61,  // 36: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
-	62,  // 37: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
-	8,   // 38: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	9,   // 39: rangestore.PutObject.part:type_name -> rangestore.Part
-	16,  // 40: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
-	10,  // 41: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
-	6,   // 42: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
-	8,   // 43: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	5,   // 44: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	9,   // 45: rangestore.CommitPart.part:type_name -> rangestore.Part
-	19,  // 46: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	19,  // 47: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	5,   // 48: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	5,   // 49: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
-	10,  // 50: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	10,  // 51: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	7,   // 52: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	10,  // 53: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,   // 54: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	10,  // 55: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	54,  // 56: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	27,  // 57: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	49,  // 58: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	58,  // 59: rangestore.Outcome.error:type_name -> rangestore.Error
-	11,  // 60: rangestore.Outcome.version:type_name -> rangestore.Version
-	63,  // 61: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	9,   // 62: rangestore.Outcome.part:type_name -> rangestore.Part
-	64,  // 63: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	33,  // 64: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	11,  // 65: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	34,  // 66: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	34,  // 67: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	42,  // 68: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	43,  // 69: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	45,  // 70: rangestore.Query.list:type_name -> rangestore.List
-	50,  // 71: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	36,  // 72: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	65,  // 73: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	66,  // 74: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	67,  // 75: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	51,  // 76: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	12,  // 77: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	58,  // 78: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	10,  // 79: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	41,  // 80: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	5,   // 81: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	3,   // 82: rangestore.List.kind:type_name -> rangestore.ListKind
-	10,  // 83: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 84: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	46,  // 85: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	48,  // 86: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	49,  // 87: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	27,  // 88: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	58,  // 89: rangestore.QueryResult.error:type_name -> rangestore.Error
-	11,  // 90: rangestore.QueryResult.version:type_name -> rangestore.Version
-	63,  // 91: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	9,   // 92: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	44,  // 93: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	47,  // 94: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,   // 95: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	37,  // 96: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	68,  // 97: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	69,  // 98: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	70,  // 99: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	32,  // 100: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	101, // [101:101] is the sub-list for method output_type
-	101, // [101:101] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	11,  // 8: rangestore.Version.id:type_name -> rangestore.VersionID
+	7,   // 9: rangestore.Version.etag:type_name -> rangestore.ETag
+	9,   // 10: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
+	6,   // 11: rangestore.Version.checksum:type_name -> rangestore.Checksum
+	56,  // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
+	13,  // 13: rangestore.Command.token:type_name -> rangestore.RequestToken
+	14,  // 14: rangestore.Command.precondition:type_name -> rangestore.Precondition
+	16,  // 15: rangestore.Command.put_object:type_name -> rangestore.PutObject
+	18,  // 16: rangestore.Command.create_upload:type_name -> rangestore.CreateUpload
+	19,  // 17: rangestore.Command.commit_part:type_name -> rangestore.CommitPart
+	21,  // 18: rangestore.Command.complete_upload:type_name -> rangestore.CompleteUpload
+	22,  // 19: rangestore.Command.abort_upload:type_name -> rangestore.AbortUpload
+	23,  // 20: rangestore.Command.delete_object:type_name -> rangestore.DeleteObject
+	24,  // 21: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
+	25,  // 22: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
+	26,  // 23: rangestore.Command.put_tags:type_name -> rangestore.PutTags
+	57,  // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	58,  // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	27,  // 26: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
+	29,  // 27: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
+	31,  // 28: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
+	32,  // 29: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
+	59,  // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
+	36,  // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
+	57,  // 32: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
+	60,  // 33: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
+	61,  // 34: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	30,  // 35: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
+	62,  // 36: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
+	63,  // 37: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
+	64,  // 38: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
+	9,   // 39: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	10,  // 40: rangestore.PutObject.part:type_name -> rangestore.Part
+	17,  // 41: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
+	11,  // 42: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
+	7,   // 43: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
+	9,   // 44: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	6,   // 45: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	10,  // 46: rangestore.CommitPart.part:type_name -> rangestore.Part
+	20,  // 47: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	20,  // 48: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	6,   // 49: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	6,   // 50: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
+	11,  // 51: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	11,  // 52: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	8,   // 53: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	11,  // 54: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,   // 55: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	11,  // 56: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	55,  // 57: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	28,  // 58: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	50,  // 59: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	59,  // 60: rangestore.Outcome.error:type_name -> rangestore.Error
+	12,  // 61: rangestore.Outcome.version:type_name -> rangestore.Version
+	65,  // 62: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	10,  // 63: rangestore.Outcome.part:type_name -> rangestore.Part
+	66,  // 64: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	34,  // 65: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	12,  // 66: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	35,  // 67: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	35,  // 68: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	43,  // 69: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	44,  // 70: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	46,  // 71: rangestore.Query.list:type_name -> rangestore.List
+	51,  // 72: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	37,  // 73: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	67,  // 74: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	68,  // 75: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	69,  // 76: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	52,  // 77: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	13,  // 78: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	59,  // 79: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	11,  // 80: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	42,  // 81: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	6,   // 82: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	3,   // 83: rangestore.List.kind:type_name -> rangestore.ListKind
+	11,  // 84: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 85: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	47,  // 86: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	49,  // 87: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	50,  // 88: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	28,  // 89: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	59,  // 90: rangestore.QueryResult.error:type_name -> rangestore.Error
+	12,  // 91: rangestore.QueryResult.version:type_name -> rangestore.Version
+	65,  // 92: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	10,  // 93: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	5,   // 94: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	45,  // 95: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	48,  // 96: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,   // 97: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	38,  // 98: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	70,  // 99: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	71,  // 100: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	72,  // 101: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	33,  // 102: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -4831,7 +4920,7 @@ func file_object_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,

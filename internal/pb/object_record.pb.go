@@ -60,6 +60,8 @@ type ObjectRangeState struct {
 	TraceWriteCount uint64 `protobuf:"varint,16,opt,name=trace_write_count,json=traceWriteCount,proto3" json:"trace_write_count,omitempty"`
 	// A token with a former_id has been recorded.
 	HasRenumberedTokens bool `protobuf:"varint,17,opt,name=has_renumbered_tokens,json=hasRenumberedTokens,proto3" json:"has_renumbered_tokens,omitempty"`
+	// The highest date of a version whose key has lost its head record with it. From cluster version 4.
+	ForgottenDateUs int64 `protobuf:"varint,42,opt,name=forgotten_date_us,json=forgottenDateUs,proto3" json:"forgotten_date_us,omitempty"`
 	// For write IDs that began in these intervals, a missing record proves nothing. Sorted and disjoint.
 	Quarantines []*UptimeInterval `protobuf:"bytes,50,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
 	// Absent unless the range or an ancestor was rebuilt.
@@ -231,6 +233,13 @@ func (x *ObjectRangeState) GetHasRenumberedTokens() bool {
 		return x.HasRenumberedTokens
 	}
 	return false
+}
+
+func (x *ObjectRangeState) GetForgottenDateUs() int64 {
+	if x != nil {
+		return x.ForgottenDateUs
+	}
+	return 0
 }
 
 func (x *ObjectRangeState) GetQuarantines() []*UptimeInterval {
@@ -629,7 +638,7 @@ var File_object_record_proto protoreflect.FileDescriptor
 const file_object_record_proto_rawDesc = "" +
 	"\n" +
 	"\x13object_record.proto\x12\n" +
-	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\xd4\a\n" +
+	"rangestore\x1a\fobject.proto\x1a\x14reconciliation.proto\x1a\rwitness.proto\"\x80\b\n" +
 	"\x10ObjectRangeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -650,7 +659,8 @@ const file_object_record_proto_rawDesc = "" +
 	"\x12has_shared_content\x18\x0e \x01(\bR\x10hasSharedContent\x12$\n" +
 	"\x0etrace_start_us\x18\x0f \x01(\x03R\ftraceStartUs\x12*\n" +
 	"\x11trace_write_count\x18\x10 \x01(\x04R\x0ftraceWriteCount\x122\n" +
-	"\x15has_renumbered_tokens\x18\x11 \x01(\bR\x13hasRenumberedTokens\x12<\n" +
+	"\x15has_renumbered_tokens\x18\x11 \x01(\bR\x13hasRenumberedTokens\x12*\n" +
+	"\x11forgotten_date_us\x18* \x01(\x03R\x0fforgottenDateUs\x12<\n" +
 	"\vquarantines\x182 \x03(\v2\x1a.rangestore.UptimeIntervalR\vquarantines\x126\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x19.rangestore.RangeRecoveryR\brecovery\x12 \n" +
 	"\vusage_epoch\x18\x8d\x01 \x01(\x04R\n" +

@@ -42,6 +42,7 @@ func (m *ObjectRangeState) CloneVT() *ObjectRangeState {
 	r.TraceStartUs = m.TraceStartUs
 	r.TraceWriteCount = m.TraceWriteCount
 	r.HasRenumberedTokens = m.HasRenumberedTokens
+	r.ForgottenDateUs = m.ForgottenDateUs
 	r.Recovery = m.Recovery.CloneVT()
 	r.UsageEpoch = m.UsageEpoch
 	if rhs := m.UsageCursor; rhs != nil {
@@ -250,6 +251,9 @@ func (this *ObjectRangeState) EqualVT(that *ObjectRangeState) bool {
 		return false
 	}
 	if this.SampleSequence != that.SampleSequence {
+		return false
+	}
+	if this.ForgottenDateUs != that.ForgottenDateUs {
 		return false
 	}
 	if len(this.Quarantines) != len(that.Quarantines) {
@@ -493,6 +497,13 @@ func (m *ObjectRangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if m.ForgottenDateUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenDateUs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.SampleSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SampleSequence))
@@ -1022,6 +1033,9 @@ func (m *ObjectRangeState) SizeVT() (n int) {
 	}
 	if m.SampleSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SampleSequence))
+	}
+	if m.ForgottenDateUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenDateUs))
 	}
 	if len(m.Quarantines) > 0 {
 		for _, e := range m.Quarantines {
@@ -1573,6 +1587,25 @@ func (m *ObjectRangeState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SampleSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenDateUs", wireType)
+			}
+			m.ForgottenDateUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenDateUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -291,6 +291,7 @@ func (m *Command) CloneVT() *Command {
 	r.KeepsNullVersion = m.KeepsNullVersion
 	r.SourceVersionId = m.SourceVersionId
 	r.RequiredVersion = m.RequiredVersion
+	r.CommitTime = m.CommitTime.CloneVT()
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -1553,6 +1554,8 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.FirstPartOffset = m.FirstPartOffset
 	r.HasMoreParts = m.HasMoreParts
 	r.CreatedUptimeUs = m.CreatedUptimeUs
+	r.ChangedAtUs = m.ChangedAtUs
+	r.DateUniqueness = m.DateUniqueness
 	r.Upload = m.Upload.CloneVT()
 	r.List = m.List.CloneVT()
 	r.TokenPage = m.TokenPage.CloneVT()
@@ -1954,6 +1957,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.RequiredVersion != that.RequiredVersion {
+		return false
+	}
+	if !this.CommitTime.EqualVT(that.CommitTime) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3995,6 +4001,12 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 	if this.CreatedUptimeUs != that.CreatedUptimeUs {
 		return false
 	}
+	if this.ChangedAtUs != that.ChangedAtUs {
+		return false
+	}
+	if this.DateUniqueness != that.DateUniqueness {
+		return false
+	}
 	if len(this.GarbageDigests) != len(that.GarbageDigests) {
 		return false
 	}
@@ -4706,6 +4718,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.CommitTime != nil {
+		size, err := m.CommitTime.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.RequiredVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVersion))
@@ -7717,6 +7741,20 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.DateUniqueness != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DateUniqueness))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ChangedAtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedAtUs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CreatedUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedUptimeUs))
 		i--
@@ -8151,6 +8189,10 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.RequiredVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredVersion))
+	}
+	if m.CommitTime != nil {
+		l = m.CommitTime.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9456,6 +9498,12 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.CreatedUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedUptimeUs))
+	}
+	if m.ChangedAtUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangedAtUs))
+	}
+	if m.DateUniqueness != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DateUniqueness))
 	}
 	if len(m.GarbageDigests) > 0 {
 		for _, b := range m.GarbageDigests {
@@ -12122,6 +12170,42 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CommitTime == nil {
+				m.CommitTime = &CommitTime{}
+			}
+			if err := m.CommitTime.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResumeRange", wireType)
@@ -18610,6 +18694,44 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CreatedUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedAtUs", wireType)
+			}
+			m.ChangedAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangedAtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DateUniqueness", wireType)
+			}
+			m.DateUniqueness = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DateUniqueness |= DateUniqueness(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -25,11 +25,16 @@ const (
 
 // PlanRollback compares a bounded number of keys, from the request's key to end_key, with their state at time_us.
 type PlanRollback struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EndKey        []byte                 `protobuf:"bytes,1,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	TimeUs        int64                  `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	EndKey []byte                 `protobuf:"bytes,1,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	TimeUs int64                  `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// The first and the last moment that time_us can mean. The third release sends neither.
+	FirstPosition *TimePosition `protobuf:"bytes,3,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	LastPosition  *TimePosition `protobuf:"bytes,4,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// Select the state that had certainly been committed, instead of listing uncertain_keys.
+	AcceptsUncertainTime bool `protobuf:"varint,5,opt,name=accepts_uncertain_time,json=acceptsUncertainTime,proto3" json:"accepts_uncertain_time,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PlanRollback) Reset() {
@@ -76,6 +81,27 @@ func (x *PlanRollback) GetTimeUs() int64 {
 	return 0
 }
 
+func (x *PlanRollback) GetFirstPosition() *TimePosition {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return nil
+}
+
+func (x *PlanRollback) GetLastPosition() *TimePosition {
+	if x != nil {
+		return x.LastPosition
+	}
+	return nil
+}
+
+func (x *PlanRollback) GetAcceptsUncertainTime() bool {
+	if x != nil {
+		return x.AcceptsUncertainTime
+	}
+	return false
+}
+
 type RollbackPlan struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Actions []*RollbackAction      `protobuf:"bytes,1,rep,name=actions,proto3" json:"actions,omitempty"`
@@ -86,8 +112,10 @@ type RollbackPlan struct {
 	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// A version that was deleted before this time may have left no trace.
 	HistoryStartUs int64 `protobuf:"varint,5,opt,name=history_start_us,json=historyStartUs,proto3" json:"history_start_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The object keys that have changed so close to that time that their state is unknown.
+	UncertainKeys [][]byte `protobuf:"bytes,6,rep,name=uncertain_keys,json=uncertainKeys,proto3" json:"uncertain_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RollbackPlan) Reset() {
@@ -153,6 +181,13 @@ func (x *RollbackPlan) GetHistoryStartUs() int64 {
 		return x.HistoryStartUs
 	}
 	return 0
+}
+
+func (x *RollbackPlan) GetUncertainKeys() [][]byte {
+	if x != nil {
+		return x.UncertainKeys
+	}
+	return nil
 }
 
 type RollbackAction struct {
@@ -403,6 +438,10 @@ type VersionTrace struct {
 	RemovedAtUs    int64 `protobuf:"varint,3,opt,name=removed_at_us,json=removedAtUs,proto3" json:"removed_at_us,omitempty"`
 	// Empty for a delete marker.
 	ContentId []byte `protobuf:"bytes,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	// From cluster version 4. created is absent for a version from before that.
+	CreatedUptimeUs int64       `protobuf:"varint,5,opt,name=created_uptime_us,json=createdUptimeUs,proto3" json:"created_uptime_us,omitempty"`
+	Created         *CommitTime `protobuf:"bytes,6,opt,name=created,proto3" json:"created,omitempty"`
+	Removed         *CommitTime `protobuf:"bytes,7,opt,name=removed,proto3" json:"removed,omitempty"`
 	// From format version 4.
 	IsNull        bool `protobuf:"varint,20,opt,name=is_null,json=isNull,proto3" json:"is_null,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -467,6 +506,27 @@ func (x *VersionTrace) GetContentId() []byte {
 	return nil
 }
 
+func (x *VersionTrace) GetCreatedUptimeUs() int64 {
+	if x != nil {
+		return x.CreatedUptimeUs
+	}
+	return 0
+}
+
+func (x *VersionTrace) GetCreated() *CommitTime {
+	if x != nil {
+		return x.Created
+	}
+	return nil
+}
+
+func (x *VersionTrace) GetRemoved() *CommitTime {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
 func (x *VersionTrace) GetIsNull() bool {
 	if x != nil {
 		return x.IsNull
@@ -479,16 +539,20 @@ var File_rollback_proto protoreflect.FileDescriptor
 const file_rollback_proto_rawDesc = "" +
 	"\n" +
 	"\x0erollback.proto\x12\n" +
-	"rangestore\"@\n" +
+	"rangestore\x1a\fcommon.proto\"\xf6\x01\n" +
 	"\fPlanRollback\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12\x17\n" +
-	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"\xd2\x01\n" +
+	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12?\n" +
+	"\x0efirst_position\x18\x03 \x01(\v2\x18.rangestore.TimePositionR\rfirstPosition\x12=\n" +
+	"\rlast_position\x18\x04 \x01(\v2\x18.rangestore.TimePositionR\flastPosition\x124\n" +
+	"\x16accepts_uncertain_time\x18\x05 \x01(\bR\x14acceptsUncertainTime\"\xf9\x01\n" +
 	"\fRollbackPlan\x124\n" +
 	"\aactions\x18\x01 \x03(\v2\x1a.rangestore.RollbackActionR\aactions\x12\x1b\n" +
 	"\tlost_keys\x18\x02 \x03(\fR\blostKeys\x12*\n" +
 	"\x11scanned_key_count\x18\x03 \x01(\rR\x0fscannedKeyCount\x12\x19\n" +
 	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12(\n" +
-	"\x10history_start_us\x18\x05 \x01(\x03R\x0ehistoryStartUs\"\xa8\x01\n" +
+	"\x10history_start_us\x18\x05 \x01(\x03R\x0ehistoryStartUs\x12%\n" +
+	"\x0euncertain_keys\x18\x06 \x03(\fR\runcertainKeys\"\xa8\x01\n" +
 	"\x0eRollbackAction\x12\x1d\n" +
 	"\n" +
 	"object_key\x18\x01 \x01(\fR\tobjectKey\x12)\n" +
@@ -505,13 +569,16 @@ const file_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x01(\v2\x18.rangestore.RollBackKeysR\x04keys\x12\x1f\n" +
 	"\vbucket_name\x18\x03 \x01(\tR\n" +
 	"bucketName\x12\x17\n" +
-	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xbe\x01\n" +
+	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xce\x02\n" +
 	"\fVersionTrace\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12(\n" +
 	"\x10last_modified_us\x18\x02 \x01(\x03R\x0elastModifiedUs\x12\"\n" +
 	"\rremoved_at_us\x18\x03 \x01(\x03R\vremovedAtUs\x12\x1d\n" +
 	"\n" +
-	"content_id\x18\x04 \x01(\fR\tcontentId\x12\x17\n" +
+	"content_id\x18\x04 \x01(\fR\tcontentId\x12*\n" +
+	"\x11created_uptime_us\x18\x05 \x01(\x03R\x0fcreatedUptimeUs\x120\n" +
+	"\acreated\x18\x06 \x01(\v2\x16.rangestore.CommitTimeR\acreated\x120\n" +
+	"\aremoved\x18\a \x01(\v2\x16.rangestore.CommitTimeR\aremoved\x12\x17\n" +
 	"\ais_null\x18\x14 \x01(\bR\x06isNullB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
@@ -535,16 +602,22 @@ var file_rollback_proto_goTypes = []any{
 	(*RollbackOutcome)(nil), // 4: rangestore.RollbackOutcome
 	(*RollbackRequest)(nil), // 5: rangestore.RollbackRequest
 	(*VersionTrace)(nil),    // 6: rangestore.VersionTrace
+	(*TimePosition)(nil),    // 7: rangestore.TimePosition
+	(*CommitTime)(nil),      // 8: rangestore.CommitTime
 }
 var file_rollback_proto_depIdxs = []int32{
-	2, // 0: rangestore.RollbackPlan.actions:type_name -> rangestore.RollbackAction
-	2, // 1: rangestore.RollBackKeys.actions:type_name -> rangestore.RollbackAction
-	3, // 2: rangestore.RollbackRequest.keys:type_name -> rangestore.RollBackKeys
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 0: rangestore.PlanRollback.first_position:type_name -> rangestore.TimePosition
+	7, // 1: rangestore.PlanRollback.last_position:type_name -> rangestore.TimePosition
+	2, // 2: rangestore.RollbackPlan.actions:type_name -> rangestore.RollbackAction
+	2, // 3: rangestore.RollBackKeys.actions:type_name -> rangestore.RollbackAction
+	3, // 4: rangestore.RollbackRequest.keys:type_name -> rangestore.RollBackKeys
+	8, // 5: rangestore.VersionTrace.created:type_name -> rangestore.CommitTime
+	8, // 6: rangestore.VersionTrace.removed:type_name -> rangestore.CommitTime
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_rollback_proto_init() }
@@ -552,6 +625,7 @@ func file_rollback_proto_init() {
 	if File_rollback_proto != nil {
 		return
 	}
+	file_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

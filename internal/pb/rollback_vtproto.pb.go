@@ -25,6 +25,9 @@ func (m *PlanRollback) CloneVT() *PlanRollback {
 	}
 	r := new(PlanRollback)
 	r.TimeUs = m.TimeUs
+	r.FirstPosition = m.FirstPosition.CloneVT()
+	r.LastPosition = m.LastPosition.CloneVT()
+	r.AcceptsUncertainTime = m.AcceptsUncertainTime
 	if rhs := m.EndKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -68,6 +71,15 @@ func (m *RollbackPlan) CloneVT() *RollbackPlan {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.NextKey = tmpBytes
+	}
+	if rhs := m.UncertainKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.UncertainKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -173,6 +185,9 @@ func (m *VersionTrace) CloneVT() *VersionTrace {
 	r.ExpiryUptimeUs = m.ExpiryUptimeUs
 	r.LastModifiedUs = m.LastModifiedUs
 	r.RemovedAtUs = m.RemovedAtUs
+	r.CreatedUptimeUs = m.CreatedUptimeUs
+	r.Created = m.Created.CloneVT()
+	r.Removed = m.Removed.CloneVT()
 	r.IsNull = m.IsNull
 	if rhs := m.ContentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -200,6 +215,15 @@ func (this *PlanRollback) EqualVT(that *PlanRollback) bool {
 		return false
 	}
 	if this.TimeUs != that.TimeUs {
+		return false
+	}
+	if !this.FirstPosition.EqualVT(that.FirstPosition) {
+		return false
+	}
+	if !this.LastPosition.EqualVT(that.LastPosition) {
+		return false
+	}
+	if this.AcceptsUncertainTime != that.AcceptsUncertainTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -252,6 +276,15 @@ func (this *RollbackPlan) EqualVT(that *RollbackPlan) bool {
 	}
 	if this.HistoryStartUs != that.HistoryStartUs {
 		return false
+	}
+	if len(this.UncertainKeys) != len(that.UncertainKeys) {
+		return false
+	}
+	for i, vx := range this.UncertainKeys {
+		vy := that.UncertainKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -392,6 +425,15 @@ func (this *VersionTrace) EqualVT(that *VersionTrace) bool {
 	if string(this.ContentId) != string(that.ContentId) {
 		return false
 	}
+	if this.CreatedUptimeUs != that.CreatedUptimeUs {
+		return false
+	}
+	if !this.Created.EqualVT(that.Created) {
+		return false
+	}
+	if !this.Removed.EqualVT(that.Removed) {
+		return false
+	}
 	if this.IsNull != that.IsNull {
 		return false
 	}
@@ -434,6 +476,36 @@ func (m *PlanRollback) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsUncertainTime {
+		i--
+		if m.AcceptsUncertainTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.LastPosition != nil {
+		size, err := m.LastPosition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.FirstPosition != nil {
+		size, err := m.FirstPosition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.TimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
@@ -479,6 +551,15 @@ func (m *RollbackPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UncertainKeys) > 0 {
+		for iNdEx := len(m.UncertainKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UncertainKeys[iNdEx])
+			copy(dAtA[i:], m.UncertainKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UncertainKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.HistoryStartUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartUs))
@@ -766,6 +847,31 @@ func (m *VersionTrace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Removed != nil {
+		size, err := m.Removed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.Created != nil {
+		size, err := m.Created.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.CreatedUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedUptimeUs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.ContentId) > 0 {
 		i -= len(m.ContentId)
 		copy(dAtA[i:], m.ContentId)
@@ -804,6 +910,17 @@ func (m *PlanRollback) SizeVT() (n int) {
 	if m.TimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
 	}
+	if m.FirstPosition != nil {
+		l = m.FirstPosition.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastPosition != nil {
+		l = m.LastPosition.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptsUncertainTime {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -835,6 +952,12 @@ func (m *RollbackPlan) SizeVT() (n int) {
 	}
 	if m.HistoryStartUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryStartUs))
+	}
+	if len(m.UncertainKeys) > 0 {
+		for _, b := range m.UncertainKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -938,6 +1061,17 @@ func (m *VersionTrace) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CreatedUptimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedUptimeUs))
+	}
+	if m.Created != nil {
+		l = m.Created.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Removed != nil {
+		l = m.Removed.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.IsNull {
 		n += 3
 	}
@@ -1027,6 +1161,98 @@ func (m *PlanRollback) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FirstPosition == nil {
+				m.FirstPosition = &TimePosition{}
+			}
+			if err := m.FirstPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastPosition == nil {
+				m.LastPosition = &TimePosition{}
+			}
+			if err := m.LastPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsUncertainTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsUncertainTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1216,6 +1442,38 @@ func (m *RollbackPlan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncertainKeys = append(m.UncertainKeys, make([]byte, postIndex-iNdEx))
+			copy(m.UncertainKeys[len(m.UncertainKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1829,6 +2087,97 @@ func (m *VersionTrace) UnmarshalVT(dAtA []byte) error {
 			m.ContentId = append(m.ContentId[:0], dAtA[iNdEx:postIndex]...)
 			if m.ContentId == nil {
 				m.ContentId = []byte{}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedUptimeUs", wireType)
+			}
+			m.CreatedUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Created", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Created == nil {
+				m.Created = &CommitTime{}
+			}
+			if err := m.Created.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Removed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Removed == nil {
+				m.Removed = &CommitTime{}
+			}
+			if err := m.Removed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 20:
