@@ -111,8 +111,19 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 	if request.Conditions.IfModifiedSince != 0 || request.Conditions.IfUnmodifiedSince != 0 {
 		sample = g.cluster.GetTimeSample()
 	}
+	conditions := request.Conditions
+	if versionID != nil && len(conditions.IfMatch) > 0 && !matchesETag(conditions.IfMatch, version.Etag) {
+		// A locked version that is current again has a second ETag, which a read without its ID has reported.
+		current, err := g.metadata.Query(ctx, key, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}})
+		if err = convertMetadataError(err); err != nil && !isRejection(err) {
+			return ObjectResult{}, nil, err
+		}
+		if current.GetVersion().GetId().EqualVT(version.Id) && matchesETag(conditions.IfMatch, current.Version.Etag) {
+			conditions.IfMatch = []string{"*"}
+		}
+	}
 	// HTTP evaluates conditions before the range.
-	if result.IsNotModified, err = request.Conditions.evaluateVersion(version, layout.CreatedUptimeUs, sample); err != nil || result.IsNotModified {
+	if result.IsNotModified, err = conditions.evaluateVersion(version, layout.CreatedUptimeUs, sample); err != nil || result.IsNotModified {
 		return result, nil, err
 	}
 	result.Offset, result.Length = layout.Offset, layout.Length

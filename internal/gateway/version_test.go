@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // deleteItems returns the version ID of each item's outcome.
@@ -46,4 +47,54 @@ func TestBatchDeletionAppliesOnceAcrossTheUpgradeToVersion4(t *testing.T) {
 	_, err := g.DeleteObjects(t.Context(), testCaller, testBucket, later)
 	require.ErrorIs(t, err, object.SlowDown)
 	require.Equal(t, 4, countVersions(t, g))
+}
+
+func deleteVersion(t *testing.T, g *Gateway, versionID string, ifMatch ...string) (VersionResult, error) {
+	return g.DeleteObject(t.Context(), &DeleteObjectRequest{
+		VersionName: VersionName{ObjectName: testName, VersionID: versionID}, Precondition: &pb.Precondition{IfMatch: ifMatch},
+	})
+}
+
+func TestVersionDeletionLosesAgainstAConsumedETag(t *testing.T) {
+	_, g := newFakeCluster(t)
+	overwritten, consumed := putBytes(t, g, testName.Key, []byte("a")), putBytes(t, g, testName.Key, []byte("b"))
+	_, err := deleteVersion(t, g, "", formatETag(consumed.Version.Etag))
+	require.NoError(t, err)
+	_, err = deleteVersion(t, g, consumed.VersionID, formatETag(consumed.Version.Etag))
+	require.ErrorIs(t, err, object.PreconditionFailed)
+	_, err = deleteVersion(t, g, overwritten.VersionID, formatETag(overwritten.Version.Etag))
+	require.NoError(t, err)
+}
+
+func TestLockedVersionKeepsItsETagWhenItIsCurrentAgain(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	cluster.changeConfig(func(config *pb.BucketConfig) {
+		config.IsLockEnabled = true
+		config.DefaultRetention = &pb.DefaultRetention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, Years: 7}
+	})
+	locked := putBytes(t, g, testName.Key, []byte("a"))
+	original := formatETag(locked.Version.Etag)
+	marker, err := deleteVersion(t, g, "", original)
+	require.NoError(t, err)
+	_, err = deleteVersion(t, g, marker.VersionID)
+	require.NoError(t, err)
+	_, err = g.PutTags(t.Context(), Caller{}, currentTestVersion, nil)
+	require.NoError(t, err)
+
+	readETag := func(versionID string, ifMatch ...string) string {
+		result, err := g.HeadObject(t.Context(), &GetObjectRequest{
+			VersionName: VersionName{ObjectName: testName, VersionID: versionID}, Conditions: ReadConditions{IfMatch: ifMatch},
+		})
+		require.NoError(t, err)
+		return formatETag(result.Version.Etag)
+	}
+	unique := readETag("")
+	require.NotEqual(t, original, unique)
+	require.Equal(t, original, readETag(locked.VersionID, original))
+	require.Equal(t, original, readETag(locked.VersionID, unique))
+	_, err = deleteVersion(t, g, "", original)
+	require.ErrorIs(t, err, object.PreconditionFailed)
+	_, err = deleteVersion(t, g, "", unique)
+	require.NoError(t, err)
+	require.Equal(t, original, readETag(locked.VersionID, original))
 }

@@ -11,7 +11,8 @@
 //     refuses it forever, and a garbage record owns its chunks until they are deleted.
 //  4. A request token has one outcome, which is stored in the batch of its mutation. A deleted
 //     bucket keeps its outcomes until they expire, and records no new one.
-//  5. The current version of a key never has an ETag that an If-Match write has consumed.
+//  5. The head of a key never has an ETag that an If-Match write has consumed, and no write wins against one. The record of a
+//     locked version keeps its ETag even then.
 //  6. removeVersion is the only function that deletes a version record, and it checks retention and
 //     legal hold. A retention ends only when both the wall time and the uptime have passed it.
 //  7. A bucket with a version or an open upload in the range is neither frozen nor deleted there.

@@ -47,10 +47,14 @@ func (t *transaction) consumeETag(h *head) {
 	h.hasConsumedETags = true
 }
 
+func (t *transaction) isConsumed(h *head, value etag) bool {
+	return h.hasConsumedETags && t.hasRecord(keys.ColumnETag, h.key, makeETagSuffix(value))
+}
+
 // replaceConsumedETag gives a version that is becoming current a unique ETag if its own is consumed.
 // The multipart form keeps clients from comparing it with an MD5.
 func (t *transaction) replaceConsumedETag(h *head, v *version) (isReplaced bool) {
-	for h.hasConsumedETags && !v.isDeleteMarker && t.hasRecord(keys.ColumnETag, h.key, makeETagSuffix(v.etag)) {
+	for !v.isDeleteMarker && t.isConsumed(h, v.etag) {
 		seed := binary.BigEndian.AppendUint64(makeETagSuffix(v.etag), t.allocateSequence())
 		v.etag, v.hasUniqueETag, isReplaced = etag{digest: md5.Sum(seed), partCount: 1}, true, true
 	}

@@ -94,7 +94,7 @@ var errSourceChanged = object.NewError(object.Conflict, "the source of the copy 
 // hasExpectedSource reports whether a copy onto its own key would read the same version, ETag and tags now.
 func (t *transaction) hasExpectedSource(request *pb.PutObject) bool {
 	expected := request.ExpectedSource
-	v, err := t.findVersion(t.key, expected.Selector)
+	v, err := t.findReadVersion(t.key, expected.Selector)
 	return err == nil && v.sequence == expected.Sequence && v.describeOutcome().Etag.EqualVT(expected.Etag) &&
 		(!expected.HasCopiedTags || slices.EqualFunc(v.details.Attributes.GetTags(), request.Attributes.GetTags(), (*pb.Attribute).EqualVT))
 }

@@ -101,7 +101,7 @@ func resolveByteRange(byteRange *pb.ByteRange, size int64) (offset, length int64
 }
 
 func (r *reader) getObject(result *pb.QueryResult, key keys.RangeKey, request *pb.GetObject) error {
-	v, err := r.findVersion(key, request.Version)
+	v, err := r.findReadVersion(key, request.Version)
 	if err != nil {
 		return err
 	}

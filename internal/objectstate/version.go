@@ -78,13 +78,31 @@ func (r *reader) getVersion(key keys.RangeKey, sequence uint64) *version {
 
 func selectsCurrent(id *pb.VersionID) bool { return id.GetSequence() == 0 && !id.GetIsNull() }
 
+func (r *reader) findCurrentVersion(h head) (*version, error) {
+	if v := r.getVersion(h.key, h.current.sequence); v != nil {
+		return v, nil
+	}
+	return nil, object.NewError(object.NoSuchKey, "the key does not exist")
+}
+
+// findReadVersion is findVersion with the ETag that a read reports, which for the current version is that of the head.
+// The result must not be saved.
+func (r *reader) findReadVersion(key keys.RangeKey, id *pb.VersionID) (*version, error) {
+	if !selectsCurrent(id) {
+		return r.findVersion(key, id)
+	}
+	h := r.getHead(key)
+	v, err := r.findCurrentVersion(h)
+	if err == nil {
+		v.etag = h.current.etag
+	}
+	return v, err
+}
+
 // findVersion returns the version that id selects, which may be a delete marker.
 func (r *reader) findVersion(key keys.RangeKey, id *pb.VersionID) (*version, error) {
 	if selectsCurrent(id) {
-		if v := r.getVersion(key, r.getHead(key).current.sequence); v != nil {
-			return v, nil
-		}
-		return nil, object.NewError(object.NoSuchKey, "the key does not exist")
+		return r.findCurrentVersion(r.getHead(key))
 	}
 	sequence := id.Sequence
 	if sequence == 0 {
@@ -182,7 +200,8 @@ func (t *transaction) promoteOlderVersion(h *head) {
 		t.setCurrentVersion(h, &version{})
 		return
 	}
-	if t.replaceConsumedETag(h, older) {
+	// A locked version keeps its own ETag, and only the head gets the unique one.
+	if t.replaceConsumedETag(h, older) && (t.predatesVersion4() || checkUnlocked(older.details, t.now, false) == nil) {
 		t.saveVersion(h.key, older)
 	}
 	t.setCurrentVersion(h, older)
@@ -223,15 +242,17 @@ func (t *transaction) deleteObject(bucket *pb.BucketConfig, request *pb.DeleteOb
 	var v *version
 	if !selectsCurrent(request.Version) {
 		// Deleting a version that does not exist succeeds.
-		if v, _ = t.findVersion(t.key, request.Version); v != nil {
-			target = v.summary
-		} else {
+		if v, _ = t.findVersion(t.key, request.Version); v == nil {
 			target = summary{}
+		} else if v.sequence != h.current.sequence {
+			target = v.summary
 		}
 	}
 	consumesETag, err := evaluatePrecondition(t.command.Precondition, &target)
 	switch {
 	case err != nil:
+	case consumesETag && v != nil && !t.predatesVersion4() && t.isConsumed(&h, target.etag):
+		err = object.NewError(object.PreconditionFailed, "another write has won against the ETag that If-Match names")
 	case selectsCurrent(request.Version) && t.command.KeepsNullVersion && t.wouldReplaceObject(bucket, &h):
 		err = object.NewError(object.AccessDenied,
 			"versioning is suspended, so this deletion would remove the null version permanently, which needs the action delete-version")
