@@ -9,7 +9,7 @@ import (
 
 // PutObject stores a new version. It may fail before it has read the body.
 func (g *Gateway) PutObject(ctx context.Context, request *PutObjectRequest) (VersionResult, error) {
-	token, err := g.newToken(&request.Caller, 0, makePutCommand(request.Attributes, request.Precondition), "")
+	token, err := g.newBodyToken(&request.Caller, 0, makePutCommand(request.Attributes, request.Precondition), "", &request.Body)
 	if err != nil {
 		return VersionResult{}, err
 	}

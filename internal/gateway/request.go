@@ -46,6 +46,8 @@ type Body struct {
 	IsDeferred bool
 	// ExpectedMD5 is the decoded Content-MD5, or nil.
 	ExpectedMD5 []byte
+	// DeclaredSHA256 is the hexadecimal payload hash that Reader verifies, or "".
+	DeclaredSHA256 string
 	// ChecksumAlgorithm selects the checksum to compute and store.
 	ChecksumAlgorithm pb.ChecksumAlgorithm
 	// ExpectedChecksum is the decoded checksum header, or nil.

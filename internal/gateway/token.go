@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -53,6 +54,35 @@ func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, c
 		WindowUs:        window.Microseconds(),
 		StartedUptimeUs: getLatestUptime(now),
 	}, nil
+}
+
+// The first byte of RequestToken.declared_body. The values are stored, and so must never change.
+const (
+	declaresSize byte = 1 + iota
+	declaresMD5
+	declaresSHA256
+	// declaresChecksum is added to the checksum algorithm.
+	declaresChecksum
+)
+
+// newBodyToken is newToken for a request with a body, which an attempt that gets a recorded rejection does not read.
+func (g *Gateway) newBodyToken(caller *Caller, itemIndex int, command *pb.Command, description string, body *Body) (*pb.RequestToken, error) {
+	token, err := g.newToken(caller, itemIndex, command, description)
+	if err != nil || token.IsGenerated || body.Size == UnknownSize || g.cluster.GetClusterVersion() < clusterversion.Fourth {
+		return token, err
+	}
+	kind, digest := declaresSize, ""
+	switch {
+	case caller.CustomerKey != nil: // The range must not hold a digest of the plaintext.
+	case body.ExpectedMD5 != nil:
+		kind, digest = declaresMD5, string(body.ExpectedMD5)
+	case body.DeclaredSHA256 != "":
+		kind, digest = declaresSHA256, body.DeclaredSHA256
+	case body.ExpectedChecksum != nil:
+		kind, digest = declaresChecksum+byte(body.ChecksumAlgorithm), string(body.ExpectedChecksum)
+	}
+	token.DeclaredBody = append([]byte{kind}, digestFields(strconv.FormatInt(body.Size, 10), digest)[:fingerprintSize]...)
+	return token, nil
 }
 
 // deriveTokenID returns the ID of the client's token in the scope of one item of an operation.

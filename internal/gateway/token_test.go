@@ -205,3 +205,20 @@ func TestOverlappingCopiesReportOneSource(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestTokenOfARejectedWriteRefusesAnotherBody(t *testing.T) {
+	_, g := newFakeCluster(t)
+	putBytes(t, g, testName.Key, nil)
+	putDeclaredBody := func(content, declaredSHA256 string) error {
+		request := &PutObjectRequest{
+			Caller: testCaller, ObjectName: testName, Precondition: &pb.Precondition{IfNoneMatch: []string{"*"}}, Body: makeBody([]byte(content)),
+		}
+		request.Body.DeclaredSHA256 = declaredSHA256
+		_, err := g.PutObject(t.Context(), request)
+		return err
+	}
+	require.ErrorIs(t, putDeclaredBody("a", "hash of a"), object.PreconditionFailed)
+	require.ErrorIs(t, putDeclaredBody("b", "hash of b"), object.IdempotentParameterMismatch)
+	require.ErrorIs(t, putDeclaredBody("a", "hash of a"), object.PreconditionFailed)
+	require.ErrorIs(t, putDeclaredBody("a", ""), object.PreconditionFailed, "a retry may declare its body in another way")
+}

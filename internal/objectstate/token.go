@@ -72,10 +72,15 @@ func evaluateToken(token *pb.RequestToken, record *pb.OutcomeRecord, bodyMD5 []b
 		return nil, nil
 	}
 	hasOtherBody := len(bodyMD5) > 0 && len(record.BodyMd5) > 0 && !bytes.Equal(bodyMD5, record.BodyMd5)
-	if hasOtherBody || !bytes.Equal(record.Fingerprint, token.Fingerprint) {
+	if hasOtherBody || declaresOtherBody(token.DeclaredBody, record.DeclaredBody) || !bytes.Equal(record.Fingerprint, token.Fingerprint) {
 		return record, object.NewError(object.IdempotentParameterMismatch, "the request token was used for a request with other parameters")
 	}
 	return record, nil
+}
+
+// declaresOtherBody compares two values of declared_body if they have the same kind.
+func declaresOtherBody(declared, recorded []byte) bool {
+	return len(declared) > 0 && bytes.HasPrefix(recorded, declared[:1]) && !bytes.Equal(declared, recorded)
 }
 
 // recordToken stores outcome until a retry that starts within the window can no longer execute.
@@ -87,6 +92,7 @@ func (t *transaction) recordToken(token *pb.RequestToken, bodyMD5 []byte, outcom
 	t.setOutcomeRecord(t.key, kindToken, token.Id, &pb.OutcomeRecord{
 		ExpiryUptimeUs: getCommitDeadline(token) + token.WindowUs + tokenExpiryMargin,
 		Fingerprint:    token.Fingerprint,
+		DeclaredBody:   token.DeclaredBody,
 		BodyMd5:        bodyMD5,
 		Outcome:        outcome,
 	})

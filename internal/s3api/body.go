@@ -3,8 +3,10 @@ package s3api
 import (
 	"bytes"
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/base64"
 	"io"
+	"strings"
 
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/checksum"
@@ -74,6 +76,9 @@ func (c *call) parseObjectBody() (gateway.Body, error) {
 		body.Reader = c.meterUpload()
 	}
 	body.IsDeferred = (body.Size >= minDeferredSize || body.Size == gateway.UnknownSize) && c.Header.Has("expect")
+	if payloadHash := c.Header.Get("x-amz-content-sha256"); len(payloadHash) == 2*sha256.Size {
+		body.DeclaredSHA256 = strings.ToLower(payloadHash)
+	}
 	return body, err
 }
 
