@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -56,7 +58,7 @@ func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket strin
 					continue
 				}
 				result.VersionResult, result.Err = g.deleteItem(ctx, &caller, bucket, scopes[index], &items[index])
-				if result.Err != nil && (!isRejection(result.Err) || object.GetCode(result.Err) == object.NoSuchBucket) {
+				if result.Err != nil && !isRejection(result.Err) {
 					return result.Err
 				}
 			}
@@ -64,6 +66,11 @@ func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket strin
 	}
 	if err := workers.Wait(); err != nil {
 		return nil, err
+	}
+	// A 404 means that nothing has changed. If the bucket was deleted after some items, only the others report that.
+	index := slices.IndexFunc(results, func(result DeleteResult) bool { return errors.Is(result.Err, object.NoSuchBucket) })
+	if index >= 0 && !slices.ContainsFunc(results, func(result DeleteResult) bool { return result.Err == nil }) {
+		return nil, results[index].Err
 	}
 	return results, nil
 }

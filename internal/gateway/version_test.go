@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -97,4 +99,26 @@ func TestLockedVersionKeepsItsETagWhenItIsCurrentAgain(t *testing.T) {
 	_, err = deleteVersion(t, g, "", unique)
 	require.NoError(t, err)
 	require.Equal(t, original, readETag(locked.VersionID, original))
+}
+
+func TestBatchDeletionReportsTheItemsBeforeItsBucketWasDeleted(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	items := []DeleteItem{{Key: "a", VersionID: putBytes(t, g, "a", nil).VersionID}, {Key: "b", VersionID: nullVersionID}}
+	isBucketDeleted := make(chan struct{})
+	cluster.beforePropose = func(key keys.RangeKey) {
+		if _, objectKey, _ := key.ParseObjectKey(); string(objectKey) == "b" {
+			<-isBucketDeleted
+		}
+	}
+	cluster.afterPropose = sync.OnceValue(func() error {
+		cluster.deleteBucket()
+		close(isBucketDeleted)
+		return nil
+	})
+	results, err := g.DeleteObjects(t.Context(), Caller{}, testBucket, items)
+	require.NoError(t, err)
+	require.NoError(t, results[0].Err)
+	require.ErrorIs(t, results[1].Err, object.NoSuchBucket)
+	_, err = g.DeleteObjects(t.Context(), Caller{}, testBucket, items)
+	require.ErrorIs(t, err, object.NoSuchBucket)
 }
