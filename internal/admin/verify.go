@@ -79,7 +79,9 @@ type verifier struct {
 // versionCheck is the verification of one version. Its other fields are final once done is closed.
 type versionCheck struct {
 	name gateway.VersionName
-	done chan struct{}
+	// idMarker continues the listing after this version.
+	idMarker string
+	done     chan struct{}
 	// version is nil if its record is unreadable, or without err if it has been deleted.
 	version       *pb.Version
 	checkedBytes  int64
@@ -136,7 +138,7 @@ func (v *verifier) checkVersions(ctx context.Context) error {
 		var workers errgroup.Group
 		workers.SetLimit(verifyConcurrency)
 		listingErr = v.visitVersions(ctx, request, func(entry *pb.ListEntry) {
-			check := &versionCheck{done: make(chan struct{})}
+			check := &versionCheck{idMarker: gateway.FormatVersionMarker(entry.Sequence, entry.IsNull), done: make(chan struct{})}
 			check.name.ObjectName = gateway.ObjectName{Bucket: v.Bucket, Key: string(entry.Key)}
 			check.name.VersionID = string(gateway.AppendVersionID(nil, entry.Sequence, entry.IsNull))
 			workers.Go(func() error { check.err = v.verifyVersion(ctx, check); close(check.done); return nil })
@@ -201,7 +203,7 @@ func (v *verifier) recordVersion(check *versionCheck) error {
 		return err
 	}
 	state := &v.state
-	state.KeyMarker, state.IDMarker = check.name.Key, check.name.VersionID
+	state.KeyMarker, state.IDMarker = check.name.Key, check.idMarker
 	state.VersionCount++
 	switch check.describeEncryption() {
 	case encryptionNone:

@@ -51,7 +51,8 @@ func parseVersionID(text string) (*pb.VersionID, error) {
 	return &pb.VersionID{Sequence: binary.BigEndian.Uint64(encoded[:])}, nil
 }
 
-func formatVersionMarker(sequence uint64, isNull bool) string {
+// FormatVersionMarker returns the version-id-marker that continues a listing after a version, even once that is deleted.
+func FormatVersionMarker(sequence uint64, isNull bool) string {
 	marker := formatVersionID(&pb.VersionID{Sequence: sequence})
 	if isNull {
 		return nullMarkerPrefix + marker
@@ -59,7 +60,7 @@ func formatVersionMarker(sequence uint64, isNull bool) string {
 	return marker
 }
 
-// parseVersionMarker accepts a version ID or the result of formatVersionMarker.
+// parseVersionMarker accepts a version ID or the result of FormatVersionMarker.
 func parseVersionMarker(text string) (*pb.VersionID, error) {
 	if sequence, isNull := strings.CutPrefix(text, nullMarkerPrefix); isNull {
 		if id, _ := parseVersionID(sequence); id.GetSequence() != 0 {

@@ -42,7 +42,7 @@ func FuzzVersionMarker(f *testing.F) {
 			require.ErrorIs(t, err, object.InvalidArgument)
 		}
 		expected := &pb.VersionID{Sequence: max(sequence, 1), IsNull: isNull}
-		actual, err := parseVersionMarker(formatVersionMarker(expected.Sequence, isNull))
+		actual, err := parseVersionMarker(FormatVersionMarker(expected.Sequence, isNull))
 		require.NoError(t, err)
 		require.True(t, expected.EqualVT(actual))
 	})

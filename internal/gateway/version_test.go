@@ -122,3 +122,41 @@ func TestBatchDeletionReportsTheItemsBeforeItsBucketWasDeleted(t *testing.T) {
 	_, err = g.DeleteObjects(t.Context(), Caller{}, testBucket, items)
 	require.ErrorIs(t, err, object.NoSuchBucket)
 }
+
+func TestListingContinuesAfterADeletedNullVersion(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.Third, clusterversion.Fourth} {
+		checkListingAfterDeletedNullVersion(t, version)
+	}
+}
+
+func checkListingAfterDeletedNullVersion(t *testing.T, version clusterversion.Version) {
+	cluster, g := newFakeCluster(t)
+	cluster.clusterVersion = version
+	older := putBytes(t, g, testName.Key, nil)
+	cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_SUSPENDED })
+	putBytes(t, g, testName.Key, nil)
+	cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_ENABLED })
+	putBytes(t, g, testName.Key, nil)
+	_, err := deleteVersion(t, g, nullVersionID)
+	require.NoError(t, err)
+	request := &ListRequest{Bucket: testBucket, MaxEntries: MaxPageSize, KeyMarker: testName.Key, IDMarker: nullVersionID}
+	page, err := g.ListVersions(t.Context(), request)
+	require.NoError(t, err)
+	require.Len(t, page.Entries, 1)
+	require.Equal(t, older.Version.Id.Sequence, page.Entries[0].Sequence)
+	require.False(t, page.Entries[0].IsLatest)
+
+	_, err = deleteVersion(t, g, putBytes(t, g, testName.Key, nil).VersionID)
+	require.NoError(t, err)
+	page, err = g.ListVersions(t.Context(), request)
+	if version == clusterversion.Third {
+		require.ErrorIs(t, err, object.InvalidArgument, "either trace may be that of the null version")
+	} else {
+		require.Len(t, page.Entries, 1)
+	}
+
+	request.KeyMarker = "without a null version"
+	putBytes(t, g, request.KeyMarker, nil)
+	_, err = g.ListVersions(t.Context(), request)
+	require.ErrorIs(t, err, object.InvalidArgument)
+}

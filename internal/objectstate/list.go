@@ -2,6 +2,7 @@ package objectstate
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -64,7 +65,10 @@ func (r *reader) listEntries(startKey keys.RangeKey, request *pb.List) ([]byte, 
 
 	var startSuffix []byte
 	if bytes.Compare(startKey, prefix) >= 0 {
-		startSuffix = l.findStartSuffix(startKey)
+		var err error
+		if startSuffix, err = l.findStartSuffix(startKey); err != nil {
+			return nil, err
+		}
 	} else {
 		startKey = prefix
 	}
@@ -83,28 +87,31 @@ func (r *reader) listEntries(startKey keys.RangeKey, request *pb.List) ([]byte, 
 }
 
 // findStartSuffix returns the lowest record suffix of key that follows the request's marker.
-func (l *lister) findStartSuffix(key keys.RangeKey) []byte {
+func (l *lister) findStartSuffix(key keys.RangeKey) ([]byte, error) {
 	request := l.request
 	if request.Kind == pb.ListKind_LIST_KIND_UPLOADS && len(request.AfterUploadId) > 0 {
-		return append(bytes.Clone(request.AfterUploadId), 0)
+		return append(bytes.Clone(request.AfterUploadId), 0), nil
 	}
 	if request.Kind != pb.ListKind_LIST_KIND_VERSIONS || selectsCurrent(request.AfterVersion) {
-		return nil
+		return nil, nil
 	}
 	h := l.getHead(key)
-	sequence := request.AfterVersion.Sequence
+	if h.current.sequence == 0 {
+		return nil, nil
+	}
+	sequence := cmp.Or(request.AfterVersion.Sequence, h.nullSequence)
 	if sequence == 0 {
-		sequence = h.nullSequence
+		sequence = l.findRemovedNullSequence(key)
 	}
 	if sequence == 0 {
-		// The position of a deleted null version is unknown. Starting over skips nothing.
-		return nil
+		return nil, object.NewError(object.InvalidArgument,
+			"version-id-marker is null, but the key has no null version; continue with the NextVersionIdMarker of the previous page")
 	}
 	if h.current.sequence >= sequence {
 		l.previousKey = bytes.Clone(key)
 	}
 	suffix := makeVersionSuffix(sequence - 1)
-	return suffix[:]
+	return suffix[:], nil
 }
 
 // scanEntries adds entries up to the limit, and returns the end of the last common prefix, if any.

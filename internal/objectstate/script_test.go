@@ -252,6 +252,7 @@ func (s *script) buildCommand() *pb.Command {
 	for _, name := range s.getValues("if-none-match") {
 		command.Precondition.IfNoneMatch = append(command.Precondition.IfNoneMatch, cmp.Or(s.etags[name], name))
 	}
+	command.RequiredVersion = uint32(s.getInteger("cluster-version", int64(command.RequiredVersion)))
 	if s.directive.HasArg("token") {
 		command.Token = &pb.RequestToken{
 			Id: []byte(s.getString("token")), Fingerprint: []byte(s.getString("fingerprint")),

@@ -1,6 +1,7 @@
 package objectstate
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -41,6 +42,7 @@ func (t *transaction) addTrace(key keys.RangeKey, v *version) {
 	trace := &pb.VersionTrace{
 		ExpiryUptimeUs: t.now.latestUptime + traceLifetime, LastModifiedUs: v.lastModified, RemovedAtUs: t.getLatestDate(),
 	}
+	trace.IsNull = v.isNull && t.state.FormatVersion >= clusterversion.Fourth
 	if !v.isDeleteMarker {
 		trace.ContentId = v.contentID[:]
 	}
@@ -56,4 +58,29 @@ func (t *transaction) hasTraceAfter(key keys.RangeKey, sequence uint64) bool {
 	}
 	suffix := makeVersionSuffix(sequence)
 	return t.findFirstRecordKey(makeRecordKey(keys.ColumnTrace, key, nil), makeRecordKey(keys.ColumnTrace, key, suffix[:])) != nil
+}
+
+// maxNullSearchCount bounds the work of findRemovedNullSequence.
+const maxNullSearchCount = 100_000
+
+// findRemovedNullSequence returns the sequence of the last null version that was removed from key, or 0 if that is unknown.
+// Below format version 4 that may be any trace, and it returns one if all have the same position among the remaining versions.
+func (r *reader) findRemovedNullSequence(key keys.RangeKey) uint64 {
+	lower, upper := getKeyBounds(keys.ColumnTrace, key)
+	var newest, oldest uint64
+	scannedCount := 0
+	for recordKey, value := range r.scanRecords(lower, upper) {
+		oldest = ^binary.BigEndian.Uint64(recordKey[len(lower):])
+		var trace pb.VersionTrace
+		if r.decodeMessage(&trace, value); trace.IsNull {
+			return oldest
+		}
+		if newest, scannedCount = max(newest, oldest), scannedCount+1; scannedCount == maxNullSearchCount {
+			return 0
+		}
+	}
+	if between := r.findVersionUpTo(key, newest); between != nil && between.sequence > oldest {
+		return 0
+	}
+	return newest
 }
