@@ -106,3 +106,24 @@ func TestRetryOfARetentionChangeKeepsItsOutcomeDuringAnUpgrade(t *testing.T) {
 		})
 	}
 }
+
+func TestExemptKeyCannotCompleteAnOldUploadBelowTheDefault(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	const compliance = pb.RetentionMode_RETENTION_MODE_COMPLIANCE
+	cluster.changeConfig(func(config *pb.BucketConfig) {
+		config.IsLockEnabled, config.DefaultRetention = true, &pb.DefaultRetention{Mode: compliance, Years: 7}
+	})
+	// In the record, an exempt creator of cluster version 2 equals any creator of format 1.
+	cluster.isUpgrading = true
+	retention := &pb.Retention{Mode: pb.RetentionMode_RETENTION_MODE_GOVERNANCE, RetainUntilUs: cluster.GetTime().WallUs + time.Hour.Microseconds()}
+	request := uploadOnePart(t, g, &CreateUploadRequest{
+		Caller: Caller{MayConfigureLock: true}, ObjectName: testName, Attributes: &pb.ObjectAttributes{Retention: retention},
+	}, "a")
+	cluster.isUpgrading, request.MayConfigureLock = false, true
+	_, err := g.CompleteUpload(t.Context(), request)
+	require.ErrorIs(t, err, object.AccessDenied)
+	request.MayConfigureLock = false
+	result, err := g.CompleteUpload(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, compliance, result.Version.Attributes.Retention.Mode)
+}

@@ -14,9 +14,9 @@ func formatETag(etag *pb.ETag) string {
 	return string(object.AppendETag(nil, etag.Digest, etag.PartCount))
 }
 
-// prepareCompletion creates an upload of testName with one part.
-func prepareCompletion(t *testing.T, g *Gateway, precondition *pb.Precondition, content string) *CompleteUploadRequest {
-	id, err := g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName, Precondition: precondition})
+// uploadOnePart creates an upload of testName with one part, and returns the request that completes it.
+func uploadOnePart(t *testing.T, g *Gateway, create *CreateUploadRequest, content string) *CompleteUploadRequest {
+	id, err := g.CreateUpload(t.Context(), create)
 	require.NoError(t, err)
 	name := UploadName{ObjectName: testName, UploadID: id}
 	part, err := g.UploadPart(t.Context(), &UploadPartRequest{UploadName: name, PartNumber: 1, Body: makeBody([]byte(content))})
@@ -30,10 +30,11 @@ func TestPreconditionOfAnUploadDecidesItsCompletion(t *testing.T) {
 	// The second winner repeats the content, so it must consume the ETag.
 	for range 2 {
 		cluster.clusterVersion = clusterversion.Fourth
-		winner, loser := prepareCompletion(t, g, precondition, "winner"), prepareCompletion(t, g, precondition, "loser")
+		create := &CreateUploadRequest{ObjectName: testName, Precondition: precondition}
+		winner, loser := uploadOnePart(t, g, create, "winner"), uploadOnePart(t, g, create, "loser")
 		result, err := g.CompleteUpload(t.Context(), winner)
 		require.NoError(t, err)
-		_, err = g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName, Precondition: precondition})
+		_, err = g.CreateUpload(t.Context(), create)
 		require.ErrorIs(t, err, object.PreconditionFailed)
 		repeated, err := g.CompleteUpload(t.Context(), winner)
 		require.NoError(t, err)

@@ -36,6 +36,21 @@ func (t *transaction) lockNewVersion(bucket *pb.BucketConfig, details *pb.Versio
 	return nil
 }
 
+// checkUnknownCreator refuses to complete an upload with a retention outside the bounds, unless a key is known to be bound by
+// them or both are known to be exempt. Format 1 did not record the creator, and its records equal those of exempt keys in format 2.
+func (t *transaction) checkUnknownCreator(bucket *pb.BucketConfig, upload *pb.UploadRecord) error {
+	requested := upload.Details.Attributes.GetRetention()
+	if t.predatesVersion4() || requested == nil || upload.HasPackedParts || upload.IsRetentionBounded || t.command.IsRetentionBounded {
+		return nil
+	}
+	minRetainUntil := object.AddPeriod(upload.InitiatedAtUs, object.GetDefaultPeriod(bucket))
+	if hasComplianceDefault(bucket) && !requested.EqualVT(raiseRetention(requested, minRetainUntil)) {
+		return object.NewError(object.AccessDenied, "the upload predates cluster version 3, and its retention is below the bucket's default; "+
+			"create it again, or complete it with a key that lacks write-bucket-config, which raises the retention")
+	}
+	return t.checkMaxRetention(bucket, requested)
+}
+
 // raiseRetention never moves the requested date back.
 func raiseRetention(requested *pb.Retention, minRetainUntil int64) *pb.Retention {
 	return &pb.Retention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, RetainUntilUs: max(requested.RetainUntilUs, minRetainUntil)}
