@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -126,4 +127,43 @@ func TestExemptKeyCannotCompleteAnOldUploadBelowTheDefault(t *testing.T) {
 	result, err := g.CompleteUpload(t.Context(), request)
 	require.NoError(t, err)
 	require.Equal(t, compliance, result.Version.Attributes.Retention.Mode)
+}
+
+// makeSlowBody returns a body whose transfer takes duration.
+func (c *fakeCluster) makeSlowBody(size int, duration time.Duration) Body {
+	body := makeBody(generateBytes(size))
+	body.Reader = &hookReader{Reader: body.Reader, hook: sync.OnceFunc(func() { c.uptime.Add(duration.Microseconds()) })}
+	return body
+}
+
+func TestWriteThatOutlastsTheCommitFloorIsRefused(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	for _, size := range []int{1, object.ChunkSize + 1} {
+		_, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: cluster.makeSlowBody(size, testCommitFloor+time.Second)})
+		require.ErrorIs(t, err, object.ServiceUnavailable)
+	}
+	require.Zero(t, countVersions(t, g))
+}
+
+func TestSlowBodyDoesNotLengthenItsLock(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	cluster.changeConfig(func(config *pb.BucketConfig) { config.IsLockEnabled = true })
+	putLocked := func(period time.Duration) string {
+		signedAt := cluster.GetTime().WallUs
+		retention := &pb.Retention{Mode: pb.RetentionMode_RETENTION_MODE_COMPLIANCE, RetainUntilUs: signedAt + period.Microseconds()}
+		result, err := g.PutObject(t.Context(), &PutObjectRequest{
+			Caller: Caller{SignedAt: signedAt}, ObjectName: testName, Attributes: &pb.ObjectAttributes{Retention: retention},
+			Body: cluster.makeSlowBody(1, time.Hour),
+		})
+		require.NoError(t, err)
+		return result.VersionID
+	}
+	putLocked(time.Minute) // This date passes during the transfer.
+	versionID := putLocked(time.Hour + time.Minute)
+	cluster.uptime.Add((59 * time.Second).Microseconds())
+	_, err := deleteVersion(t, g, versionID)
+	require.ErrorIs(t, err, object.AccessDenied)
+	cluster.uptime.Add((2 * time.Second).Microseconds())
+	_, err = deleteVersion(t, g, versionID)
+	require.NoError(t, err)
 }
