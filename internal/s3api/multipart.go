@@ -19,6 +19,9 @@ func (c *call) createUpload() error {
 	if request.Checksum, err = c.parseUploadChecksum(); err != nil {
 		return err
 	}
+	if request.Precondition, err = c.parsePrecondition(); err != nil {
+		return err
+	}
 	uploadID, err := c.server.gateway.CreateUpload(c.Context, &request)
 	if err != nil {
 		return err
