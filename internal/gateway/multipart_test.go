@@ -49,3 +49,20 @@ func TestPreconditionOfAnUploadDecidesItsCompletion(t *testing.T) {
 	_, err := g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName, Precondition: precondition})
 	require.ErrorIs(t, err, object.NotImplemented)
 }
+
+func TestListedPartIsTheOneThatItsNumberReads(t *testing.T) {
+	_, g := newFakeCluster(t)
+	putParts(t, g, [][]byte{generateBytes(1), generateBytes(2), generateBytes(3)}) // The uploaded numbers are 1, 3 and 5.
+	head, err := g.HeadObject(t.Context(), &GetObjectRequest{VersionName: currentTestVersion})
+	require.NoError(t, err)
+	for marker := range uint32(5) {
+		page, err := g.ListPartsByPosition(t.Context(), &head, marker, MaxPageSize)
+		require.NoError(t, err)
+		require.Len(t, page.Parts, max(0, 3-int(marker)))
+		for _, part := range page.Parts {
+			selected, err := g.HeadObject(t.Context(), &GetObjectRequest{VersionName: currentTestVersion, PartNumber: part.Number})
+			require.NoError(t, err)
+			require.Equal(t, part.Size, selected.Length)
+		}
+	}
+}

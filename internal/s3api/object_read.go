@@ -177,7 +177,7 @@ func (c *call) writeObjectParts(head *gateway.ObjectResult) error {
 	if err := errors.Join(maxPartsErr, markerErr); err != nil {
 		return err
 	}
-	page, err := c.server.gateway.ListVersionParts(c.Context, head, uint32(marker), maxParts)
+	page, err := c.server.gateway.ListPartsByPosition(c.Context, head, uint32(marker), maxParts)
 	if err != nil {
 		return err
 	}
