@@ -55,7 +55,7 @@ func (g *Gateway) copyOnce(
 	ctx context.Context, caller *Caller, attempt *copyAttempt, execute func() (*pb.Outcome, error),
 ) (*pb.Outcome, error) {
 	target, token := attempt.target, attempt.token
-	if outcome, err := attempt.findOutcome(ctx); outcome != nil || err != nil {
+	if outcome, err := g.findOutcome(ctx, target, token); outcome != nil || err != nil {
 		return outcome, err
 	}
 	if attempt.source.Refusal != nil {
@@ -141,8 +141,7 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 func (g *Gateway) CopyPart(ctx context.Context, request *CopyPartRequest) (CopyPartResult, error) {
 	description := fmt.Sprintf("%s %q %t %d %d", request.Source.describeRequest(&request.Caller), request.UploadID,
 		request.Range != nil, request.Range.GetFirst(), request.Range.GetLast())
-	command := &pb.Command{Operation: &pb.Command_CommitPart{CommitPart: &pb.CommitPart{}}}
-	token, err := g.newToken(&request.Caller, int(request.PartNumber), command, description)
+	token, err := g.newToken(&request.Caller, int(request.PartNumber), makePartCommand(), description)
 	if err != nil {
 		return CopyPartResult{}, err
 	}

@@ -41,18 +41,6 @@ func (a *copyAttempt) reportStart(openedVersionID string) {
 	a.source.OnStart(openedVersionID)
 }
 
-// findOutcome returns neither an outcome nor an error if the token has no record.
-func (a *copyAttempt) findOutcome(ctx context.Context) (*pb.Outcome, error) {
-	if a.token.IsGenerated {
-		return nil, nil
-	}
-	result, err := a.gateway.queryObject(ctx, a.target, &pb.Query{Operation: &pb.Query_FindOutcome{FindOutcome: a.token}})
-	if err != nil || result.Outcome == nil {
-		return nil, err
-	}
-	return result.Outcome, object.DecodeError(result.Outcome.Error)
-}
-
 // transferBytes calls store with the bytes of source. A copy of several chunks that its client may retry first waits for
 // any other attempt, and returns that one's outcome if it has one.
 func (a *copyAttempt) transferBytes(
@@ -72,7 +60,7 @@ func (a *copyAttempt) transferBytes(
 	copyContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	go a.holdClaim(copyContext, ctx, cancel)
-	if outcome, err := a.findOutcome(ctx); outcome != nil || err != nil {
+	if outcome, err := a.gateway.findOutcome(ctx, a.target, a.token); outcome != nil || err != nil {
 		return outcome, err
 	}
 	reader.ctx = copyContext

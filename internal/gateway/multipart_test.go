@@ -66,3 +66,29 @@ func TestListedPartIsTheOneThatItsNumberReads(t *testing.T) {
 		}
 	}
 }
+
+func TestRetriedPartReplacesNoNewerPart(t *testing.T) {
+	_, g := newFakeCluster(t)
+	complete := uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName}, "initial")
+	uploadPart := func(token, content string) (StoredPart, error) {
+		body := makeBody([]byte(content))
+		body.IsDeferred = true
+		return g.UploadPart(t.Context(), &UploadPartRequest{Caller: Caller{ClientToken: token}, UploadName: complete.UploadName, PartNumber: 1, Body: body})
+	}
+	older, err := uploadPart("first", "older")
+	require.NoError(t, err)
+	newer, err := uploadPart("second", "newer")
+	require.NoError(t, err)
+	_, err = uploadPart("first", "other")
+	require.ErrorIs(t, err, object.IdempotentParameterMismatch)
+	complete.Parts[0].ETag = formatETag(&pb.ETag{Digest: newer.MD5[:]})
+	// The second retry follows the completion.
+	for range 2 {
+		retried, err := uploadPart("first", "older")
+		require.NoError(t, err)
+		require.Equal(t, older.MD5, retried.MD5)
+		_, err = g.CompleteUpload(t.Context(), complete)
+		require.NoError(t, err)
+	}
+	requireContent(t, g, nil, []byte("newer"))
+}
