@@ -161,7 +161,17 @@ func (g *Gateway) PutBucketLock(ctx context.Context, caller Caller, name string,
 
 // PutBucketLifecycle replaces the lifecycle rules. No rules removes the configuration.
 func (g *Gateway) PutBucketLifecycle(ctx context.Context, caller Caller, name string, lifecycle *pb.Lifecycle) error {
-	return g.changeBucket(ctx, &caller, &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}})
+	makeChange := func(lifecycle *pb.Lifecycle) *pb.BucketChange {
+		return &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}}
+	}
+	if token, _ := caller.getToken(); token != "" && lifecycle.HasTransitionSizeByClass {
+		// An attempt before cluster version 3 lacked that field, and so had another request ID.
+		formerID := deriveChangeID(&caller, makeChange(&pb.Lifecycle{Rules: lifecycle.Rules}))
+		if err := g.findChangeOutcome(ctx, formerID); !errors.Is(err, object.NotFound) {
+			return err
+		}
+	}
+	return g.changeBucket(ctx, &caller, makeChange(lifecycle))
 }
 
 // PutBucketTags replaces the bucket's tags.

@@ -44,3 +44,11 @@ func TestOnlyTheSettingOfAPendingChangeIsUnavailable(t *testing.T) {
 		}
 	}
 }
+
+func TestLifecycleRetryFindsItsOutcomeFromClusterVersion2(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	lifecycle := &pb.Lifecycle{Rules: []*pb.LifecycleRule{{Id: "a"}}}
+	cluster.publishedChangeID = deriveChangeID(&testCaller, &pb.BucketChange{Name: testBucket, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}})
+	lifecycle.HasTransitionSizeByClass = true
+	require.NoError(t, g.PutBucketLifecycle(t.Context(), testCaller, testBucket, lifecycle))
+}
