@@ -242,6 +242,8 @@ func (t *term) configureSpan(ctx context.Context, bucket *pb.Bucket, span keys.S
 		}
 		if bucket.Config.Quota != nil || bucket.Config.Encryption != nil {
 			command.RequiredVersion = clusterversion.Third
+		} else if bucket.Config.Generation == 1 {
+			command.RequiredVersion = t.getTracingVersion()
 		}
 		outcome, err := t.proposeObject(ctx, key, command)
 		switch {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -34,8 +35,9 @@ func (t *term) inheritTokens(predecessorID uint64, bucket *pb.Bucket) error {
 func (t *term) storeTokens(bucketID uint64, records []*pb.TokenRecord) error {
 	for len(records) > 0 {
 		outcome, err := t.proposeObject(t.ctx, keys.MakeObjectKey(bucketID, records[0].ObjectKey), &pb.Command{
-			Time:      t.getTime(t.confirmed.Load().sample),
-			Operation: &pb.Command_InheritTokens{InheritTokens: &pb.TokenRecords{Records: records}},
+			Time:            t.getTime(t.confirmed.Load().sample),
+			RequiredVersion: t.getTracingVersion(),
+			Operation:       &pb.Command_InheritTokens{InheritTokens: &pb.TokenRecords{Records: records}},
 		})
 		if err != nil {
 			return err
@@ -45,4 +47,10 @@ func (t *term) storeTokens(bucketID uint64, records []*pb.TokenRecord) error {
 		})
 	}
 	return nil
+}
+
+// getTracingVersion returns the version for a command that prepares a range for a new bucket. Below version 3 a range keeps
+// no traces, and counts the sequence and the time of such a command as history that a rollback cannot know.
+func (t *term) getTracingVersion() clusterversion.Version {
+	return min(t.GetClusterVersion(), clusterversion.Third)
 }

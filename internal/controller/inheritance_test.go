@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
@@ -92,5 +93,23 @@ func TestLargeOutcomesAreInheritedWithinTheCommandSizeLimit(t *testing.T) {
 		for index := range tokenCount {
 			require.ErrorIs(t, c.proposeRejection(keys.MakeObjectKey(bucket.Id, objectKey), index, object.InvalidRequest), object.PreconditionFailed)
 		}
+	})
+}
+
+// A range that gets its first sequence below version 3 refuses every rollback to before a minute later.
+func TestRecreatedBucketIsPreparedWithTraces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		require.ErrorIs(t, c.proposeRejection(makeTestKey(c.createBucket(1), 0), 0, object.NoSuchKey), object.NoSuchKey)
+		require.NoError(t, c.deleteBucket())
+		var versions []clusterversion.Version
+		c.interceptObject.Store(new(func(_ keys.RangeKey, command *pb.Command) error {
+			if command.GetInheritTokens() != nil || command.GetConfigureBucket() != nil {
+				versions = append(versions, command.RequiredVersion)
+			}
+			return c.ctx.Err()
+		}))
+		c.createBucket(1)
+		require.Equal(t, []clusterversion.Version{clusterversion.Third, clusterversion.Third}, versions)
 	})
 }
