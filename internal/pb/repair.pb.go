@@ -253,11 +253,15 @@ type VolumeTaskResult struct {
 	NextSweepDelayUs int64 `protobuf:"varint,5,opt,name=next_sweep_delay_us,json=nextSweepDelayUs,proto3" json:"next_sweep_delay_us,omitempty"`
 	// Sweep: identifies the inventories if every chunk in them is referenced, else 0.
 	CheckedDigest uint64 `protobuf:"fixed64,6,opt,name=checked_digest,json=checkedDigest,proto3" json:"checked_digest,omitempty"`
-	// Repair: other recorded members that did not answer, and may have chunks that complete_slots lack.
+	// Repair: other recorded members that did not answer or have unread records, and may have chunks that complete_slots lack.
 	// It is 0 if a member that did answer is known to be complete.
 	UnreachableSlots uint64 `protobuf:"varint,7,opt,name=unreachable_slots,json=unreachableSlots,proto3" json:"unreachable_slots,omitempty"`
 	// Repair: if not empty, the target is in the record but lacks chunks that cannot be rebuilt now.
 	SkippedCause string `protobuf:"bytes,8,opt,name=skipped_cause,json=skippedCause,proto3" json:"skipped_cause,omitempty"`
+	// Repair: no skipped chunk can belong to a stored version or part.
+	AreSkippedChunksUnreferenced bool `protobuf:"varint,9,opt,name=are_skipped_chunks_unreferenced,json=areSkippedChunksUnreferenced,proto3" json:"are_skipped_chunks_unreferenced,omitempty"`
+	// Repair: members of RepairMemberRequest.complete_boot_ids that lack a referenced chunk.
+	IncompleteSlots uint64 `protobuf:"varint,10,opt,name=incomplete_slots,json=incompleteSlots,proto3" json:"incomplete_slots,omitempty"`
 	// Sweep: the size of the quarantined chunks.
 	QuarantinedBytes int64 `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
 	// Sweep: the volume is replicated, and has a referenced large chunk.
@@ -357,6 +361,20 @@ func (x *VolumeTaskResult) GetSkippedCause() string {
 		return x.SkippedCause
 	}
 	return ""
+}
+
+func (x *VolumeTaskResult) GetAreSkippedChunksUnreferenced() bool {
+	if x != nil {
+		return x.AreSkippedChunksUnreferenced
+	}
+	return false
+}
+
+func (x *VolumeTaskResult) GetIncompleteSlots() uint64 {
+	if x != nil {
+		return x.IncompleteSlots
+	}
+	return 0
 }
 
 func (x *VolumeTaskResult) GetQuarantinedBytes() int64 {
@@ -549,7 +567,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x14records_large_copies\x18< \x01(\bR\x12recordsLargeCopies\"^\n" +
 	"\x15ReencodeVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12(\n" +
-	"\x10target_volume_id\x18\x02 \x01(\x04R\x0etargetVolumeId\"\xc5\x04\n" +
+	"\x10target_volume_id\x18\x02 \x01(\x04R\x0etargetVolumeId\"\xb7\x05\n" +
 	"\x10VolumeTaskResult\x12*\n" +
 	"\x06volume\x18\x01 \x01(\v2\x12.rangestore.VolumeR\x06volume\x12\x1f\n" +
 	"\vmember_size\x18\x02 \x01(\x03R\n" +
@@ -559,7 +577,10 @@ const file_repair_proto_rawDesc = "" +
 	"\x13next_sweep_delay_us\x18\x05 \x01(\x03R\x10nextSweepDelayUs\x12%\n" +
 	"\x0echecked_digest\x18\x06 \x01(\x06R\rcheckedDigest\x12+\n" +
 	"\x11unreachable_slots\x18\a \x01(\x04R\x10unreachableSlots\x12#\n" +
-	"\rskipped_cause\x18\b \x01(\tR\fskippedCause\x12+\n" +
+	"\rskipped_cause\x18\b \x01(\tR\fskippedCause\x12E\n" +
+	"\x1fare_skipped_chunks_unreferenced\x18\t \x01(\bR\x1careSkippedChunksUnreferenced\x12)\n" +
+	"\x10incomplete_slots\x18\n" +
+	" \x01(\x04R\x0fincompleteSlots\x12+\n" +
 	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x12(\n" +
 	"\x10has_large_copies\x18@ \x01(\bR\x0ehasLargeCopies\x12!\n" +
 	"\fcopied_bytes\x18< \x01(\x03R\vcopiedBytes\x12'\n" +

@@ -97,6 +97,8 @@ func (m *VolumeTaskResult) CloneVT() *VolumeTaskResult {
 	r.CheckedDigest = m.CheckedDigest
 	r.UnreachableSlots = m.UnreachableSlots
 	r.SkippedCause = m.SkippedCause
+	r.AreSkippedChunksUnreferenced = m.AreSkippedChunksUnreferenced
+	r.IncompleteSlots = m.IncompleteSlots
 	r.QuarantinedBytes = m.QuarantinedBytes
 	r.HasLargeCopies = m.HasLargeCopies
 	r.CopiedBytes = m.CopiedBytes
@@ -270,6 +272,12 @@ func (this *VolumeTaskResult) EqualVT(that *VolumeTaskResult) bool {
 		return false
 	}
 	if this.SkippedCause != that.SkippedCause {
+		return false
+	}
+	if this.AreSkippedChunksUnreferenced != that.AreSkippedChunksUnreferenced {
+		return false
+	}
+	if this.IncompleteSlots != that.IncompleteSlots {
 		return false
 	}
 	if this.QuarantinedBytes != that.QuarantinedBytes {
@@ -610,6 +618,21 @@ func (m *VolumeTaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.IncompleteSlots != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncompleteSlots))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.AreSkippedChunksUnreferenced {
+		i--
+		if m.AreSkippedChunksUnreferenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.SkippedCause) > 0 {
 		i -= len(m.SkippedCause)
 		copy(dAtA[i:], m.SkippedCause)
@@ -862,6 +885,12 @@ func (m *VolumeTaskResult) SizeVT() (n int) {
 	l = len(m.SkippedCause)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AreSkippedChunksUnreferenced {
+		n += 2
+	}
+	if m.IncompleteSlots != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncompleteSlots))
 	}
 	if m.QuarantinedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantinedBytes))
@@ -1549,6 +1578,45 @@ func (m *VolumeTaskResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SkippedCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreSkippedChunksUnreferenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreSkippedChunksUnreferenced = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteSlots", wireType)
+			}
+			m.IncompleteSlots = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncompleteSlots |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedBytes", wireType)

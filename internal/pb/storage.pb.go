@@ -88,7 +88,8 @@ type Volume struct {
 	IsSealed   bool            `protobuf:"varint,5,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// The volume is sealed, and the sweeper has checked every chunk since the last repair.
 	IsSwept bool `protobuf:"varint,6,opt,name=is_swept,json=isSwept,proto3" json:"is_swept,omitempty"`
-	// Members that were replaced when no other member was known to be complete, or a chunk could not be rebuilt.
+	// Members that were replaced when no other member was known to be complete, or a chunk could not be rebuilt, and
+	// members that had unread records when another was rebuilt without a complete source.
 	// Each may hold shards that the recorded members need, so the volume is degraded until the list is empty.
 	UncheckedMembers []*VolumeMember `protobuf:"bytes,7,rep,name=unchecked_members,json=uncheckedMembers,proto3" json:"unchecked_members,omitempty"`
 	// A repair has skipped chunks that it could not rebuild, so members may lack chunks that are referenced.
@@ -874,7 +875,11 @@ type MemberInfo struct {
 	InventoryDigest uint64 `protobuf:"fixed64,6,opt,name=inventory_digest,json=inventoryDigest,proto3" json:"inventory_digest,omitempty"`
 	IsDamaged       bool   `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// How often the member has found, in this boot, that it has lost records.
-	LossCount     uint64 `protobuf:"varint,8,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	LossCount uint64 `protobuf:"varint,8,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	// Read errors hide records, so the member may hold any shard besides those that it lists.
+	HasUnreadRecords bool `protobuf:"varint,9,opt,name=has_unread_records,json=hasUnreadRecords,proto3" json:"has_unread_records,omitempty"`
+	// Read errors hide the whole file. has_unread_records is set too.
+	IsUnreadable  bool `protobuf:"varint,10,opt,name=is_unreadable,json=isUnreadable,proto3" json:"is_unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +968,20 @@ func (x *MemberInfo) GetLossCount() uint64 {
 		return x.LossCount
 	}
 	return 0
+}
+
+func (x *MemberInfo) GetHasUnreadRecords() bool {
+	if x != nil {
+		return x.HasUnreadRecords
+	}
+	return false
+}
+
+func (x *MemberInfo) GetIsUnreadable() bool {
+	if x != nil {
+		return x.IsUnreadable
+	}
+	return false
 }
 
 type ConfirmRepairRequest struct {
@@ -1384,7 +1403,7 @@ const file_storage_proto_rawDesc = "" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12(\n" +
 	"\x10has_full_history\x18\x03 \x01(\bR\x0ehasFullHistory\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12(\n" +
-	"\x10has_lost_records\x18\x05 \x01(\bR\x0ehasLostRecords\"\x87\x02\n" +
+	"\x10has_lost_records\x18\x05 \x01(\bR\x0ehasLostRecords\"\xda\x02\n" +
 	"\n" +
 	"MemberInfo\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x12\n" +
@@ -1397,7 +1416,10 @@ const file_storage_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18\a \x01(\bR\tisDamaged\x12\x1d\n" +
 	"\n" +
-	"loss_count\x18\b \x01(\x04R\tlossCount\"c\n" +
+	"loss_count\x18\b \x01(\x04R\tlossCount\x12,\n" +
+	"\x12has_unread_records\x18\t \x01(\bR\x10hasUnreadRecords\x12#\n" +
+	"\ris_unreadable\x18\n" +
+	" \x01(\bR\fisUnreadable\"c\n" +
 	"\x14ConfirmRepairRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12\x1d\n" +
 	"\n" +

@@ -303,6 +303,8 @@ func (m *MemberInfo) CloneVT() *MemberInfo {
 	r.InventoryDigest = m.InventoryDigest
 	r.IsDamaged = m.IsDamaged
 	r.LossCount = m.LossCount
+	r.HasUnreadRecords = m.HasUnreadRecords
+	r.IsUnreadable = m.IsUnreadable
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -845,6 +847,12 @@ func (this *MemberInfo) EqualVT(that *MemberInfo) bool {
 		return false
 	}
 	if this.LossCount != that.LossCount {
+		return false
+	}
+	if this.HasUnreadRecords != that.HasUnreadRecords {
+		return false
+	}
+	if this.IsUnreadable != that.IsUnreadable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1853,6 +1861,26 @@ func (m *MemberInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnreadable {
+		i--
+		if m.IsUnreadable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.HasUnreadRecords {
+		i--
+		if m.HasUnreadRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.LossCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossCount))
 		i--
@@ -2558,6 +2586,12 @@ func (m *MemberInfo) SizeVT() (n int) {
 	}
 	if m.LossCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossCount))
+	}
+	if m.HasUnreadRecords {
+		n += 2
+	}
+	if m.IsUnreadable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4641,6 +4675,46 @@ func (m *MemberInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadRecords = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnreadable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnreadable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,6 @@
 //     as damaged, and its volume is reported until the shard is rewritten or deleted.
 //   - A member file is replaced or resized while the node runs: The next append, read or scrub reloads and seals it. Missing
 //     shards are reported and rebuilt.
-//   - A member file is deleted, or too unreadable to load: The member is rebuilt. An unreadable file stays as *.unreadable
-//     until the member is dropped.
+//   - A member file is deleted, or too unreadable to load: The member is rebuilt. An unreadable file stays as *.unreadable,
+//     and every repair reads it again, until its shards are copied or the member is rebuilt from a complete source.
 package storage

@@ -38,8 +38,8 @@ func (d *disk) throttleMaintenance(ctx context.Context, size int64) error {
 // file is missing or unreadable has reported that itself.
 func (d *disk) reportError(ctx context.Context, action string, member *volumefile.Member, err error) {
 	switch {
-	case err == nil || errors.Is(err, object.NoSuchMember):
-	case isDeviceError(err) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, object.ShardDamaged):
+	case err == nil || errors.Is(err, object.NoSuchMember) || errors.Is(err, object.ShardDamaged):
+	case isDeviceError(err) && !errors.Is(err, fs.ErrNotExist):
 		_ = d.store.FailDisk(err)
 	case ctx.Err() == nil:
 		d.options.Logger.Warn("member maintenance failed", "action", action, "directory", d.directory, "volume", member.GetVolumeID(), "error", err)

@@ -178,27 +178,6 @@ func TestRecoverySkipsBadSectorsInIndexPagesAndRecords(t *testing.T) {
 	})
 }
 
-func TestUnreadableFileIsReportedAsLostAndKept(t *testing.T) {
-	runWithEachReadError(t, func(t *testing.T, fileSystem *faultyFS, setBadRange func(start, end int64)) {
-		options := newTestOptions(fileSystem)
-		member, shards := createMember(t, options), makeShards(0, 3, 100)
-		writeOneByOne(t, member, shards)
-		member.store.Close()
-		member = reopenMember(t, options)
-		setBadRange(0, 1<<30)
-		_, err := member.GetInfo()
-		require.ErrorIs(t, err, object.NoSuchMember)
-		requireReported(t, member)
-
-		created, err := member.store.CreateMember(testVolumeID, 2, true)
-		require.NoError(t, err)
-		fileSystem.badRange.Store(nil)
-		requireShards(t, created, nil)
-		require.NoError(t, fileSystem.RenameFile(member.path+unreadableSuffix, member.path))
-		requireShards(t, reopenMember(t, options), shards)
-	})
-}
-
 func TestHarmlessReadErrorIsNoDamage(t *testing.T) {
 	fileSystem := &faultyFS{FS: NewMemoryFS()}
 	member, shards := createMember(t, newTestOptions(fileSystem)), makeShards(0, 3, 100)
@@ -277,7 +256,7 @@ func TestLossDuringARepairIsNotConfirmedByIt(t *testing.T) {
 	lossCount := getInfo(t, member).LossCount
 	overwriteFile(t, fileSystem, member.path, nil)
 	require.NoError(t, member.ScrubShards(t.Context(), skipThrottle))
-	member.ConfirmRepair(lossCount)
+	require.NoError(t, member.ConfirmRepair(lossCount))
 	requireReported(t, member)
 }
 

@@ -13,6 +13,8 @@
 //     disk a deletion takes effect first, and is acknowledged once its record fits.
 //  7. A failed read is damage unless its cause is known to be harmless, and affects only its member.
 //  8. No batch is appended to a file that another program has removed, replaced or resized.
+//  9. A read error may pass. Records that one has hidden from a load, in some blocks or in a whole file, are kept and get
+//     no footer until they have been read again, or until ConfirmRepair.
 //
 // # Cost
 //
@@ -40,6 +42,7 @@
 //	DATA_DIR/mounts                                     levels between each data directory and its mount point
 //	DATA_DIR/members-DISK_ID/VOLUME_ID-SLOT.member
 //	DATA_DIR/members-DISK_ID/VOLUME_ID-SLOT.archive     a member of an archive volume, in the same format
+//	DATA_DIR/members-DISK_ID/*.unreadable               a member's former file, while it is being rebuilt
 //	DATA_DIR/witness                                    progress and boots of the metadata tier
 //
 // The first four hold the same line twice, each padded to a block: a CRC-32 in hexadecimal, a space, and

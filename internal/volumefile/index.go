@@ -52,6 +52,8 @@ type memberFile struct {
 	totals totals
 	// isTailTorn means that recovery or a scrub found an incomplete batch, and that no footer follows it yet.
 	isTailTorn bool
+	// hasUnreadBlocks means that recovery skipped unreadable blocks of the log.
+	hasUnreadBlocks bool
 	// isSettled means that no further shards are expected, so a footer is due after a shorter log.
 	isSettled bool
 	// prefetchedEnd is the end of the range that PrefetchNeighbors has loaded last.

@@ -68,6 +68,8 @@ type Member struct {
 	// If hasLostRecords is set, expectedDigest is the PresentDigest with those records.
 	hasLostRecords bool
 	expectedDigest uint64
+	// The lost records may be in blocks that the last load could not read, or in the file with unreadableSuffix.
+	hasUnreadBlocks, hasFormerFile bool
 	// lossCount is pb.MemberInfo.LossCount.
 	lossCount uint64
 	// hasFullHistory is pb.ListShardsResponse.HasFullHistory.
@@ -86,9 +88,10 @@ func (m *Member) GetSlot() uint32 { return m.slot }
 // isFileLost reports whether the file is missing or unreadable, after another attempt to load it.
 func (m *Member) isFileLost() bool {
 	m.mutex.Lock()
-	wasLost := errors.Is(m.loadErr, object.NoSuchMember)
+	loadErr := m.loadErr
 	m.mutex.Unlock()
-	return wasLost && errors.Is(m.LoadIndex(), object.NoSuchMember)
+	isLost := func(err error) bool { return errors.Is(err, object.NoSuchMember) || errors.Is(err, errFileUnreadable) }
+	return isLost(loadErr) && isLost(m.LoadIndex())
 }
 
 func (m *Member) isDamaged() bool {
@@ -107,7 +110,7 @@ func (m *Member) LoadTotals() error {
 }
 
 // GetInfo summarizes the member. The first call after a restart waits for its recovery. A member
-// whose file is missing or unreadable is object.NoSuchMember. After another failure to load, it is damaged.
+// whose file is missing is object.NoSuchMember. After another failure to load, it is damaged.
 func (m *Member) GetInfo() (*pb.MemberInfo, error) {
 	m.checkPath()
 	err := m.LoadTotals()
@@ -119,21 +122,32 @@ func (m *Member) GetInfo() (*pb.MemberInfo, error) {
 	return &pb.MemberInfo{
 		VolumeId: m.volumeID, Slot: m.slot, IsSealed: m.isSealed, IsDamaged: m.isDamaged(), LossCount: m.lossCount,
 		ShardCount: uint64(m.totals.ShardCount), StoredBytes: m.totals.StoredBytes, InventoryDigest: m.totals.IntactDigest,
+		HasUnreadRecords: m.hasUnreadRecords(), IsUnreadable: errors.Is(m.loadErr, errFileUnreadable),
 	}, nil
 }
 
-// ConfirmRepair stops reporting records whose chunk IDs were lost with their headers. The caller
+// ConfirmRepair stops reporting records whose chunk IDs were lost with their headers, and discards unread records. The caller
 // has read lossCount, then compared the inventory with the other members' and restored what was missing.
-func (m *Member) ConfirmRepair(lossCount uint64) {
+func (m *Member) ConfirmRepair(lossCount uint64) error {
 	m.commitMutex.Lock()
-	if m.reloadIfChanged(); m.file != nil { // Every later load would replay the rebuilt shards.
+	defer m.commitMutex.Unlock()
+	m.reloadIfChanged()
+	m.mutex.Lock()
+	isCurrent := m.lossCount == lossCount
+	m.mutex.Unlock()
+	if isCurrent {
+		if err := m.removeFormerFile(); err != nil {
+			return err
+		}
+		m.mutex.Lock()
+		m.hasLostRecords = false
+		m.mutex.Unlock()
+	}
+	if m.file != nil { // Every later load would replay the rebuilt shards.
 		m.file.isSettled = true
 		m.writeFooterIfDue()
 	}
-	m.commitMutex.Unlock()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.hasLostRecords = m.hasLostRecords && m.lossCount != lossCount
+	return nil
 }
 
 func (m *Member) publishTotals() {
@@ -204,6 +218,12 @@ func (m *Member) loadFile(useFooter bool) error {
 	if err == nil && m.hasTotals && loaded.totals.PresentDigest != m.totals.PresentDigest {
 		lostDigest = loaded.totals.PresentDigest ^ m.totals.PresentDigest
 	}
+	if err == nil {
+		m.hasUnreadBlocks = loaded.hasUnreadBlocks
+	}
+	if err == nil && m.hasUnreadBlocks && !m.hasTotals {
+		lostDigest = unknownDigest // The trailer that would show a loss may be unreadable itself.
+	}
 	if err == nil && lostDigest != 0 {
 		if !m.hasLostRecords {
 			m.expectedDigest = loaded.totals.PresentDigest ^ lostDigest
@@ -221,7 +241,8 @@ func (m *Member) loadFile(useFooter bool) error {
 	return nil
 }
 
-// recoverPath opens and recovers the file. The error is object.NoSuchMember if that is missing or unreadable.
+// recoverPath opens and recovers the file. The error is object.NoSuchMember if that is missing, and
+// object.ShardDamaged if it is unreadable.
 func (m *Member) recoverPath(useFooter bool) (loaded *memberFile, lostDigest uint64, err error) {
 	file, err := m.store.options.FS.OpenFile(m.path)
 	if err == nil {
@@ -243,7 +264,7 @@ func (m *Member) recoverPath(useFooter bool) (loaded *memberFile, lostDigest uin
 	case errors.Is(err, fs.ErrNotExist):
 		err = object.NewError(object.NoSuchMember, "file %q is missing", m.path)
 	case errors.Is(err, errFileUnreadable):
-		err = errors.Join(object.NewError(object.NoSuchMember, "file %q is unreadable", m.path), err)
+		err = errors.Join(object.NewError(object.ShardDamaged, "file %q is unreadable", m.path), err)
 	case err != nil:
 		err = fmt.Errorf("load member %q: %w", m.path, err)
 	}
@@ -277,8 +298,9 @@ func (m *Member) replaceFile(next *memberFile) {
 func (m *Member) writeFooterIfDue() {
 	m.mutex.Lock()
 	isDrained := m.isSealed && !slices.ContainsFunc(m.queue, func(group *commitGroup) bool { return group.hasClientWrites })
+	hasUnreadRecords := m.hasUnreadRecords() // A footer would hide them from every later load.
 	m.mutex.Unlock()
-	if m.file == nil || m.store.GetFailure() != nil {
+	if m.file == nil || hasUnreadRecords || m.store.GetFailure() != nil {
 		return
 	}
 	if isDue := isDrained && m.file.isFooterDue() || m.file.isCheckpointDue(m.store.options.MaxMemberSize) && !isDrained; !isDue {

@@ -285,6 +285,8 @@ func TestScrubFindsAnUnlinkedFile(t *testing.T) {
 	member, err = member.store.CreateMember(testVolumeID, 2, true)
 	require.NoError(t, err)
 	require.NoError(t, writeShards(member, true, shards...))
+	requireReported(t, member)
+	require.NoError(t, member.ConfirmRepair(getInfo(t, member).LossCount))
 	requireShards(t, member, shards)
 	require.Empty(t, member.store.GetSummary().DamagedVolumeIDs)
 }

@@ -199,6 +199,8 @@ func recoverFile(file File, seed checksumSeed, useFooter bool) (f *memberFile, l
 	if errors.Is(err, errFooterDamaged) {
 		return recoverFile(file, seed, false)
 	}
+	f.hasUnreadBlocks = reader.unreadableCount > 0 && f.footer.end < size
+	f.isTailTorn = f.isTailTorn || f.hasUnreadBlocks
 	if err == nil && !isComplete && f.footer.offset > 0 {
 		// A deletion record may be lost. The footer then lists deallocated shards, which a scan does not find.
 		if scanned, scannedDigest, err := recoverFile(file, seed, false); err == nil {

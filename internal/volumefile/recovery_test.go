@@ -267,7 +267,7 @@ func TestZeroedRegionLosesOnlyItsRecords(t *testing.T) {
 	overwriteFile(t, damaged, member.path, content)
 	member = reopenMember(t, newTestOptions(damaged))
 	require.True(t, getInfo(t, member).IsDamaged)
-	member.ConfirmRepair(getInfo(t, member).LossCount)
+	require.NoError(t, member.ConfirmRepair(getInfo(t, member).LossCount))
 	requireShards(t, member, slices.Delete(shards, 25, 45))
 }
 
@@ -347,7 +347,7 @@ func FuzzRecovery(f *testing.F) {
 		member.store.Close()
 		member = reopenMember(t, newTestOptions(fileSystem))
 		require.NoError(t, member.LoadIndex())
-		member.ConfirmRepair(getInfo(t, member).LossCount)
+		require.NoError(t, member.ConfirmRepair(getInfo(t, member).LossCount))
 		requireShards(t, member, shards)
 	})
 }

@@ -131,7 +131,7 @@ func TestRestartLoadsEachMemberOnce(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, writeShards(member, true, shards[0]))
 		require.NoError(t, writeShards(member, true, shards[1:]...))
-		member.ConfirmRepair(0)
+		require.NoError(t, member.ConfirmRepair(0))
 	}
 	store.Close()
 	store = openStore(t, options)

@@ -21,7 +21,7 @@ import (
 
 const (
 	temporarySuffix = ".rewrite"
-	// unreadableSuffix marks a file that repair has replaced. It is kept until its member is removed.
+	// unreadableSuffix marks a member's former file, which repair has replaced because it was unreadable.
 	unreadableSuffix = ".unreadable"
 	// commitSlotCount is the number of batches that one disk writes concurrently. A low count makes
 	// batches large; see journal/group-commit.md.
@@ -95,19 +95,38 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	slices.Sort(names) // A former file follows its successor.
 	for _, name := range names {
-		var volumeID uint64
-		var slot uint32
-		if strings.HasSuffix(name, temporarySuffix) {
-			if err := options.FS.RemoveFile(filepath.Join(options.Directory, name)); err != nil {
-				return nil, err
-			}
-		} else if _, err := fmt.Sscanf(name, "%d-%d.", &volumeID, &slot); err == nil && name == formatMemberName(volumeID, slot) {
-			s.members[volumeID] = s.newMember(volumeID, slot, true)
+		if err := s.addFile(name); err != nil {
+			return nil, err
 		}
 	}
 	// After a process crash a creation or rename may be visible and still not durable.
 	return s, options.FS.SyncDirectory(options.Directory)
+}
+
+// addFile handles one directory entry during Open.
+func (s *Store) addFile(name string) error {
+	path := filepath.Join(s.options.Directory, name)
+	if strings.HasSuffix(name, temporarySuffix) {
+		return s.options.FS.RemoveFile(path)
+	}
+	var volumeID uint64
+	var slot uint32
+	memberName, isFormer := strings.CutSuffix(name, unreadableSuffix)
+	if _, err := fmt.Sscanf(name, "%d-%d.", &volumeID, &slot); err != nil || memberName != formatMemberName(volumeID, slot) {
+		return nil //nolint:nilerr // It is not a member file.
+	}
+	switch successor := s.members[volumeID]; {
+	case !isFormer:
+		s.members[volumeID] = s.newMember(volumeID, slot, true)
+	case successor == nil:
+		s.members[volumeID] = s.newMember(volumeID, slot, true)
+		return s.options.FS.RenameFile(path, s.members[volumeID].path)
+	case successor.slot == slot:
+		successor.markRecordsLost(true)
+	}
+	return nil
 }
 
 func formatMemberName(volumeID uint64, slot uint32) string {
@@ -160,6 +179,7 @@ func (s *Store) syncDirectory() error {
 
 // CreateMember durably creates an empty member, or returns the existing one if it has the same
 // slot. It never unseals: asking for an open member where a sealed one exists is object.MemberSealed.
+// A sealed member replaces one whose file is missing or unreadable, and has lost records until ConfirmRepair.
 func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Member, error) {
 	s.directoryMutex.Lock()
 	defer s.directoryMutex.Unlock()
@@ -167,10 +187,7 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 		return nil, s.newClosedError()
 	}
 	if member, err := s.GetMember(volumeID); err == nil && isSealed && member.isFileLost() {
-		if err := s.options.FS.RenameFile(member.path, member.path+unreadableSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, s.convertWriteError(err)
-		}
-		member.closeFile(s.newMissingError(volumeID))
+		return s.replaceLostMember(member, slot)
 	} else if err == nil {
 		member.mutex.Lock()
 		defer member.mutex.Unlock()
@@ -183,7 +200,11 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 		member.isSealed = member.isSealed || isSealed
 		return member, nil
 	}
-	member := s.newMember(volumeID, slot, isSealed)
+	return s.addEmptyMember(s.newMember(volumeID, slot, isSealed))
+}
+
+// addEmptyMember durably creates the file of a new member. It needs directoryMutex.
+func (s *Store) addEmptyMember(member *Member) (*Member, error) {
 	created, err := s.createFile(member.path, member.seed)
 	if err != nil {
 		return nil, err
@@ -197,7 +218,7 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 	member.replaceFile(created)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.members[volumeID] = member
+	s.members[member.volumeID] = member
 	return member, nil
 }
 
@@ -243,9 +264,12 @@ func (s *Store) RemoveMember(volumeID uint64) error {
 	// A rewrite fails at its next step, and must be gone before the name is reused.
 	member.maintenanceMutex.Lock()
 	defer member.maintenanceMutex.Unlock()
-	_ = s.options.FS.RemoveFile(member.path + unreadableSuffix) // It rarely exists, and nothing reads it.
+	_ = s.options.FS.RemoveFile(member.path + unreadableSuffix) // If it stays, it is a stale member after a restart.
 	if err := s.options.FS.RemoveFile(member.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		if class := diskerror.ClassifyError(err); class == diskerror.Transient || class == diskerror.OutOfSpace {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.members[volumeID] = s.newMember(volumeID, member.slot, true) // The closed one would pass for removed.
 			return s.convertWriteError(err)
 		}
 		return s.FailDisk(err)

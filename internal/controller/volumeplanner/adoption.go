@@ -10,9 +10,6 @@ import (
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
-// withdrawnBootID replaces the ComparedBoot of a disk.
-const withdrawnBootID = 1
-
 // adopter offers the members that no record names to their records before they can be dropped. It does so permanently once a
 // volume range has been recovered, because a node that was down then can return at any time. It always does so for a retired
 // archive volume.
@@ -91,9 +88,8 @@ func (p *Planner) dispatchCandidate(d *disk, v *volume, member staleMember) {
 		result, err := p.storage.AdoptMember(ctx, d.node.address, request)
 		reloaded := p.reloadAfterError(ctx, member.volumeID, err)
 		return func() {
-			if d.uncomparedCount--; d.inspection == inspectionRecorded {
-				d.inspection = inspectionComparing
-			}
+			d.uncomparedCount--
+			d.withdrawComparison()
 			if v != nil {
 				v.isBusy = false
 			}

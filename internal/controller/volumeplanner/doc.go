@@ -8,7 +8,7 @@
 //  3. A member counts toward redundancy only if its disk is online and undamaged, and it was opened,
 //     rebuilt or compared with its peers during its current boot.
 //  4. A volume is degraded while its record lists an unchecked member. The planner removes that entry
-//     only if the disk is lost or its node is decommissioned.
+//     only if the disk is lost or its node is decommissioned, and the volume lacks no referenced chunk.
 //  5. The planner deletes nothing. Package repair verifies each task against the current record.
 //  6. A misplaced volume (see package failuredomain) counts as degraded, and is sealed and spread. No move
 //     adds a member to a domain at its limit unless the nodes allow nothing else, so spreading ends.

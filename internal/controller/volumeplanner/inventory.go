@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/storage/repair"
 )
 
 const (
@@ -147,7 +148,7 @@ func (p *Planner) inspectDisk(ctx context.Context, d *disk, bootID uint64) error
 	exchanged := &pb.ComparedBoot{DiskId: d.id}
 	p.runLocked(func() {
 		if p.distrustsComparisons() && d.inspection == inspectionPending {
-			exchanged.BootId = withdrawnBootID
+			exchanged.BootId = repair.WithdrawnBootID
 		}
 	})
 	compared, err := p.storage.ExchangeComparedBoot(ctx, d.node.address, exchanged)
@@ -235,12 +236,12 @@ func (p *Planner) dispatchStaleMembers() {
 			p.dispatchCandidate(d, v, member)
 		case !isUnchecked && (isGone || isNamed && (!v.isSealed || !isReportedOpen)):
 			p.removeStaleMember(member.memberKey)
-		case isGone && p.now >= member.dueAt && !v.isBusy:
+		case isGone && p.now >= member.dueAt && !v.isBusy && !p.mayLackReferencedChunks(v):
 			p.startRelease(v, member)
 		case p.now < member.dueAt, d.condition != conditionOnline, d.node.isSaturated(),
 			p.recovery.GetVolumeEpoch() != 0 && d.isAwaitingInspection(),
 			open != nil && open.record == nil,
-			v != nil && (v.isBusy || v.isDegraded && (!isNamed || isUnchecked) && !p.needsUncheckedMember(v, d)):
+			v != nil && (v.isBusy || v.isDegraded && (!isNamed || isUnchecked) && p.skippedChunks[v].slots == 0):
 			p.staleMembers = append(p.staleMembers, member)
 		default:
 			p.startDrop(d, v, member)

@@ -185,8 +185,9 @@ func (p *Planner) CheckRemoval(address string) error {
 				memberCount++
 			}
 		}
-		// A running task may be about to put one of the node's disks into a record.
-		if memberCount == 0 && n.taskLoad == 0 {
+		// A running task may be about to put one of the node's disks into a record, and only an inspection finds the stale
+		// members that an earlier controller has left.
+		if memberCount == 0 && n.taskLoad == 0 && n.condition != conditionUnknown && !slices.ContainsFunc(n.disks, (*disk).isAwaitingInspection) {
 			return nil
 		}
 		for v, cause := range p.blockingCauses {

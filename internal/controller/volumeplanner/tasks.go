@@ -111,15 +111,17 @@ func (p *Planner) startRepair(v *volume, next action) {
 			target.repairCount--
 			p.finishMove(v)
 			// The task may have withdrawn the comparison, without which the next planner knows no complete member on the disk.
-			if target.inspection == inspectionRecorded {
-				target.inspection = inspectionComparing
-			}
+			target.withdrawComparison()
 			p.finishTask(v, result.GetVolume(), reloaded)
 			if err != nil {
 				p.handleRepairError(v, next, err)
 			} else {
 				p.repairedBytes += result.WrittenBytes
-				p.recordSkippedChunks(v, next.slot, result.SkippedCause)
+				p.recordSkippedChunks(v, next.slot, result)
+				for slot := range (slotset.Set(result.IncompleteSlots) & v.getUnchangedSlots(disks, bootIDs)).ListSlots() {
+					v.setUncompared(v.uncompared | 1<<slot)
+					v.disks[slot].withdrawComparison()
+				}
 				if result.UnreachableSlots == 0 {
 					v.markCompared(slotset.Set(result.CompleteSlots), disks, bootIDs)
 				} else {
@@ -128,7 +130,8 @@ func (p *Planner) startRepair(v *volume, next action) {
 				if silent := result.UnreachableSlots &^ request.OfflineSlots; silent == 0 {
 					p.clearFailure(v)
 				} else {
-					p.recordFailure(v, fmt.Sprintf("slots %v did not answer %s", slices.Collect(slotset.Set(silent).ListSlots()), target.node.address))
+					p.recordFailure(v, fmt.Sprintf("slots %v did not answer %s, or have unreadable records",
+						slices.Collect(slotset.Set(silent).ListSlots()), target.node.address))
 				}
 				v.damaged &^= 1 << next.slot
 				v.unhealable &^= 1 << next.slot

@@ -109,6 +109,18 @@ func (d *disk) isAwaitingInspection() bool {
 	return d != nil && d.condition == conditionOnline && d.inspection == inspectionPending && !d.hasInspectionFailed
 }
 
+// withdrawComparison has the comparison of d recorded again once it has no uncompared member.
+func (d *disk) withdrawComparison() {
+	if d.inspection == inspectionRecorded {
+		d.inspection = inspectionComparing
+	}
+}
+
+// mayStillExist is false once the node of d has reported that all its directories work, and hold other disks.
+func (d *disk) mayStillExist() bool {
+	return d.condition != conditionLost || slices.ContainsFunc(d.node.report.GetDisks(), (*pb.DiskReport).GetIsFailed)
+}
+
 func (n *node) getMemberCount() (memberCount int) {
 	for _, d := range n.disks {
 		memberCount += len(d.volumes)

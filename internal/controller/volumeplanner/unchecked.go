@@ -41,20 +41,25 @@ func (p *Planner) startRelease(v *volume, member staleMember) {
 	})
 }
 
-// needsUncheckedMember reports whether the degraded volume v may be waiting for shards that only d has.
-func (p *Planner) needsUncheckedMember(v *volume, d *disk) bool {
-	_, hasSkippedChunks := p.skippedChunks[v]
-	return hasSkippedChunks && v.getSlotsIn(conditionOnline).GetCount() == len(v.disks) && slices.Contains(p.uncheckedDisks[v], d)
+// mayLackReferencedChunks is false if every member of v is known to have the chunks of all stored versions and parts.
+func (p *Planner) mayLackReferencedChunks(v *volume) bool {
+	return (v.getUsableSlots() | p.skippedChunks[v].unreferencedSlots&v.getSlotsIn(conditionOnline)).GetCount() < len(v.disks)
 }
 
-// countPendingChecks returns the number of unchecked members on the online disks of n whose shards are not copied yet.
+// countPendingChecks returns the number of replaced members on n that may have the last copy of a chunk. An unchecked member
+// that cannot be read is given up only after its volume is complete without it.
 func (p *Planner) countPendingChecks(n *node) (pendingCount int) {
-	for v, disks := range p.uncheckedDisks {
-		for _, d := range disks {
-			if _, isCopied := p.keptMembers[memberKey{d.id, v.id}]; d.node == n && d.condition == conditionOnline && !isCopied {
-				pendingCount++
-			}
+	for key := range p.isStale {
+		d, v := p.disks[key.diskID], p.volumes[key.volumeID]
+		if d.node != n || v == nil || !d.mayStillExist() {
+			continue
 		}
+		_, isNeeded := p.keptMembers[key]
+		if slices.Contains(p.uncheckedDisks[v], d) {
+			isNeeded = isNeeded || d.condition == conditionOnline || p.mayLackReferencedChunks(v)
+		}
+		skipped := p.skippedChunks[v]
+		pendingCount += convertBool(isNeeded || skipped.slots != skipped.unreferencedSlots)
 	}
 	return pendingCount
 }

@@ -5,30 +5,36 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
 )
 
 // skippedChunks describes a volume whose repair has finished without some chunks. The members in slots stay
 // uncompared. Their heals take turns, one per delay and after all other repairs, so that they hold up none.
 type skippedChunks struct {
-	slots    slotset.Set
-	lastSlot int
-	cause    string
-	delay    time.Duration
-	retryAt  time.Duration
+	slots slotset.Set
+	// unreferencedSlots are those of slots that lack no chunk of a stored version or part.
+	unreferencedSlots slotset.Set
+	lastSlot          int
+	cause             string
+	delay             time.Duration
+	retryAt           time.Duration
 }
 
-// recordSkippedChunks notes the result of a repair of slot. cause is empty if it skipped nothing.
-func (p *Planner) recordSkippedChunks(v *volume, slot int, cause string) {
-	skipped := p.skippedChunks[v]
+// recordSkippedChunks notes the result of a repair of slot.
+func (p *Planner) recordSkippedChunks(v *volume, slot int, result *pb.VolumeTaskResult) {
+	skipped, cause := p.skippedChunks[v], result.SkippedCause
+	if skipped.unreferencedSlots &^= 1 << slot; result.AreSkippedChunksUnreferenced {
+		skipped.unreferencedSlots |= 1 << slot
+	}
 	if cause == "" {
 		skipped.slots, skipped.retryAt = skipped.slots&^(1<<slot), 0
 	} else {
 		if cause != skipped.cause {
 			p.logger.Warn("volume repair skipped chunks", "volume_id", v.id, "slot", slot, "cause", cause)
 		}
-		delay := min(max(2*skipped.delay, minRetryDelay), maxRetryDelay)
-		skipped = skippedChunks{slots: skipped.slots | 1<<slot, lastSlot: slot, cause: cause, delay: delay, retryAt: p.now + delay}
+		skipped.delay = min(max(2*skipped.delay, minRetryDelay), maxRetryDelay)
+		skipped.slots, skipped.lastSlot, skipped.cause, skipped.retryAt = skipped.slots|1<<slot, slot, cause, p.now+skipped.delay
 	}
 	if p.skippedChunks[v] = skipped; skipped.slots == 0 {
 		delete(p.skippedChunks, v)

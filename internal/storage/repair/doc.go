@@ -18,6 +18,9 @@
 //     after every member has synced its shard, and its copies are left to the owner range.
 //  6. Only a request to the owner range decrypts a shard header. A chunk whose header fails authentication is kept and repaired.
 //  7. The blobs of an archive volume have no owner range. Every intact shard of one is kept, and is restored if it can be.
+//  8. Records that read errors hide may be any chunk. They are read again before each repair or drop of their member, and are
+//     discarded only if that member is not unchecked, and another is known to be complete or a majority has lost no record.
+//     A member that is rebuilt without such a source makes the members with unread records unchecked.
 //
 // A task trusts its request only for what to try, and for facts about named boots, which stay true: a
 // stale or repeated request is harmless.
@@ -27,7 +30,8 @@
 // The node that receives the member does all of it:
 //
 //  1. It seals every member that it can reach. From then on, a chunk that one of them lacks can never be acknowledged.
-//  2. It merges their inventories, and copies or reconstructs each shard that its own disk lacks.
+//  2. It merges their inventories, and copies or reconstructs each shard that its own disk lacks. Another member that lacks a
+//     referenced chunk stops counting as complete.
 //  3. It asks the owner ranges about chunks with too few intact shards, and reads their damaged shards again.
 //  4. It swaps the member in the record, unless too few members answer to rebuild anything.
 //
@@ -42,8 +46,8 @@
 // A member is known to be complete if, since its node last started, it was opened, or was compared with all other members or
 // with a complete one. If no member is, all that answer may be old disk images, and an unreachable one may have the only copy
 // of a chunk. It is replaced all the same, but the record keeps it as unchecked, like a member whose replacement skipped a
-// chunk. The volume is degraded until that member has returned and been compared, its node reports the disk as failed or
-// missing, or the node is decommissioned. This happens when a node stays down after a restart of the whole cluster, and not
+// chunk. The volume is degraded until that member has returned and been compared or, once no referenced chunk is missing, until
+// its node reports the disk as failed or missing, or is decommissioned. This happens when a node stays down after a restart of the whole cluster, and not
 // when nodes of a healthy cluster fail.
 //
 // A member that no record names is dropped only when every member that the record does name answers, and has each of its

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/storage"
 )
 
 func findSlot(record *pb.Volume, diskID uint64) int {
@@ -43,7 +45,7 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 	if isNamed && !record.IsSealed {
 		return result, nil
 	}
-	info, err := rpc.SealMember.Call(ctx, w.options.Client, w.address, member)
+	info, err := storage.RereadMember.Call(ctx, w.options.Client, w.address, member)
 	isMissing := errors.Is(err, object.NoSuchMember)
 	if err != nil && !isMissing {
 		return nil, err
@@ -52,22 +54,8 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 		return result, nil
 	}
 	if info.GetShardCount() > 0 || info.GetIsDamaged() {
-		// Shards are surplus only if a complete set of other members exists. A missing record proves nothing.
-		members := w.collectMemberStatuses(ctx, record, 0, rpc.GetMember)
-		if count := members.present.GetCount(); count == 0 || count < len(record.Members) {
-			return nil, object.NewError(object.ServiceUnavailable, "keeping %d shards of volume %d on disk %x: %d of its %d recorded members answer",
-				info.ShardCount, record.Id, member.DiskId, count, len(record.Members))
-		}
-		restoredCount, restoreErr := w.restoreChunks(ctx, members, member, info, false)
-		if restoredCount > 0 {
-			w.options.Logger.Warn("restored chunks from a stale volume member", "volume_id", record.Id, "chunk_count", restoredCount)
-			// A chunk may have been deleted just before its copy was written.
-			if record, err = w.updateRecord(ctx, record, func(updated *pb.Volume) { updated.IsSwept = false }); err != nil {
-				return nil, err
-			}
-		}
-		if restoreErr != nil {
-			return nil, restoreErr
+		if record, err = w.copyStaleShards(ctx, record, member, info); err != nil {
+			return nil, err
 		}
 	}
 	if isMissing || isNamed {
@@ -76,6 +64,40 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 		result.Volume, err = w.fenceAndDrop(ctx, record, member)
 	}
 	return result, err
+}
+
+// copyStaleShards completes the recorded members from the local one with info. It returns the current record if that member is
+// surplus, which takes a complete set of other members. A missing record proves nothing.
+func (w *Worker) copyStaleShards(ctx context.Context, record *pb.Volume, member *pb.MemberID, info *pb.MemberInfo) (*pb.Volume, error) {
+	members := w.collectMemberStatuses(ctx, record, 0, rpc.GetMember)
+	presentCount := members.present.GetCount()
+	var keepErr error
+	if presentCount == 0 || presentCount < len(record.Members) {
+		keepErr = object.NewError(object.ServiceUnavailable, "keeping %d shards of volume %d on disk %x: %d of its %d recorded members answer",
+			info.ShardCount, record.Id, member.DiskId, presentCount, len(record.Members))
+	} else if info.HasUnreadRecords && (isUnchecked(record, member.DiskId) || !members.hasNoKnownDamage()) {
+		keepErr = object.NewError(object.ShardDamaged, "%s", describeUnreadRecords(w.address, member))
+	}
+	if info.IsUnreadable || presentCount == 0 || presentCount < len(record.Members) && !record.HasSkippedChunks {
+		return record, keepErr
+	}
+	restoredCount, restoreErr := w.restoreChunks(ctx, members, member, info, false)
+	if restoredCount > 0 {
+		w.options.Logger.Warn("restored chunks from a stale volume member", "volume_id", record.Id, "chunk_count", restoredCount)
+		// A chunk may have been deleted just before its copy was written.
+		var err error
+		if record, err = w.updateRecord(ctx, record, func(updated *pb.Volume) { updated.IsSwept = false }); err != nil {
+			return nil, err
+		}
+	}
+	return record, cmp.Or(restoreErr, keepErr)
+}
+
+// hasNoKnownDamage requires every member to be present. Their inventories differ after interrupted writes too, so that counts
+// only if a repair has skipped chunks.
+func (s *memberStatusSet) hasNoKnownDamage() bool {
+	return !slices.ContainsFunc(s.infos, (*pb.MemberInfo).GetIsDamaged) &&
+		(!s.record.HasSkippedChunks || s.countEqualInventories(s.infos[0]) == len(s.infos))
 }
 
 // fenceAndDrop drops a local member that holds no slot of record, provided that record is current.

@@ -35,6 +35,8 @@ type memberStatusSet struct {
 	lost slotset.Set
 	// unreachable members may hold any shard.
 	unreachable slotset.Set
+	// unread members have answered that read errors hide records, which may be any shard. They are also present or unreachable.
+	unread slotset.Set
 }
 
 func getMemberID(record *pb.Volume, slot int) *pb.MemberID {
@@ -80,8 +82,26 @@ func (w *Worker) collectMemberStatuses(ctx context.Context, record *pb.Volume, o
 		default:
 			result.present |= 1 << slot
 		}
+		if result.infos[slot].GetHasUnreadRecords() && !result.lost.HasSlot(slot) {
+			result.unread |= 1 << slot
+		}
 	}
 	return result
+}
+
+// getWholeSlots returns the present members that know of no lost record. Their shards may be damaged.
+func (s *memberStatusSet) getWholeSlots() slotset.Set {
+	whole := s.present
+	for slot, info := range s.infos {
+		if info.GetLossCount() > 0 && info.GetIsDamaged() {
+			whole &^= 1 << slot
+		}
+	}
+	return whole
+}
+
+func (s *memberStatusSet) hasWholeMajority() bool {
+	return 2*s.getWholeSlots().GetCount() > len(s.record.Members)
 }
 
 func (s *memberStatusSet) getMemberSize() (size int64) {

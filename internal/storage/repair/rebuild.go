@@ -39,6 +39,10 @@ type rebuildPass struct {
 	// skippedCount counts the chunks that the target needs and lacks. firstSkipCause describes one.
 	skippedCount   int
 	firstSkipCause string
+	// hasSkippedReferenced means that one of them may belong to a stored version or part.
+	hasSkippedReferenced bool
+	// disputed holds chunks that a supposedly complete member lacks until their owners are asked.
+	disputed []*listedChunk
 
 	resultMutex  sync.Mutex
 	writtenBytes int64
@@ -92,6 +96,9 @@ func (p *rebuildPass) rebuildMissingChunks(ctx context.Context) error {
 func (p *rebuildPass) listMissingChunks(ctx context.Context, rebuild func(*listedChunk)) error {
 	for ctx.Err() == nil {
 		chunk, err := p.readNextChunk(ctx, p.cursors)
+		if err == nil {
+			p.checkOtherMembers(ctx, chunk)
+		}
 		switch {
 		case err != nil:
 			return err

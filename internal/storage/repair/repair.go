@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -24,10 +25,12 @@ type memberRepair struct {
 	members *memberStatusSet
 	// completeBootIDs is pb.RepairMemberRequest.CompleteBootIds.
 	completeBootIDs []uint64
-	// unchecked members are unreachable, and may hold chunks that the others lack. It is set after the listing.
+	// unchecked members are unreachable or have unread records, and may hold chunks that the others lack.
 	unchecked slotset.Set
-	// skippedCause is pb.VolumeTaskResult.SkippedCause.
-	skippedCause string
+	// These three are the fields of pb.VolumeTaskResult.
+	incomplete                   slotset.Set
+	skippedCause                 string
+	areSkippedChunksUnreferenced bool
 	// writtenBytes counts the shards of finished passes.
 	writtenBytes int64
 }
@@ -49,9 +52,12 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	if err := r.checkRequest(request.Generation); err != nil {
 		return nil, err
 	}
+	if _, err := storage.RereadMember.Call(ctx, w.options.Client, w.address, r.target); err != nil && !errors.Is(err, object.NoSuchMember) {
+		return nil, err
+	}
 	r.members = w.collectMemberStatuses(ctx, record, slotset.Set(request.OfflineSlots), rpc.SealMember)
 	result := &pb.VolumeTaskResult{CompleteSlots: 1 << r.slot, MemberSize: r.members.getMemberSize()}
-	if r.isInPlace() && r.members.unreachable.HasSlot(r.slot) {
+	if r.isInPlace() && (r.members.unreachable &^ r.members.unread).HasSlot(r.slot) {
 		return nil, object.NewError(object.InternalError, "the member of volume %d on disk %x is unreadable", record.Id, r.target.DiskId)
 	}
 	if r.members.present == 0 {
@@ -65,6 +71,7 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 		return nil, err
 	}
 	result.Volume, result.WrittenBytes, result.SkippedCause = r.record, r.writtenBytes, r.skippedCause
+	result.IncompleteSlots, result.AreSkippedChunksUnreferenced = uint64(r.incomplete), r.areSkippedChunksUnreferenced
 	if r.skippedCause != "" {
 		result.CompleteSlots = 0
 	}
@@ -112,18 +119,33 @@ func (r *memberRepair) openCursors() []*cursor {
 	return cursors
 }
 
-// findUncheckedSlots returns the unreachable slots, or none if a present member is known to be complete.
-// It runs after the inventories were read: a member that is still in a complete boot was in it then too.
+// findUncheckedSlots returns the slots that may hold chunks that the listed ones lack. Unread records may be lost for good,
+// so they count only while no majority is whole.
 func (r *memberRepair) findUncheckedSlots(ctx context.Context) slotset.Set {
-	if r.members.unreachable == 0 {
+	unknown := r.members.unreachable | r.members.unread
+	if r.members.hasWholeMajority() {
+		unknown &^= r.members.unread
+	}
+	if unknown == 0 || r.hasCompleteMember(ctx) {
 		return 0
 	}
-	for _, c := range r.openCursors() {
-		if c != nil && c.isComplete && c.fetchPage(ctx, r.options.Client) == nil && c.isComplete {
-			return 0
+	return unknown
+}
+
+// hasCompleteMember reports whether a present member is known to be complete. After the inventories were read, a member
+// that is still in a complete boot was in it then too.
+func (r *memberRepair) hasCompleteMember(ctx context.Context) bool {
+	for slot, c := range r.openCursors() {
+		if c != nil && !r.incomplete.HasSlot(slot) && c.isComplete && c.fetchPage(ctx, r.options.Client) == nil && c.isComplete {
+			return true
 		}
 	}
-	return r.members.unreachable
+	return false
+}
+
+// mayDiscardUnreadRecords reports whether the listed chunks are known to include every chunk that the target could hide.
+func (r *memberRepair) mayDiscardUnreadRecords(ctx context.Context) bool {
+	return !isUnchecked(r.record, r.target.DiskId) && (r.members.hasWholeMajority() || r.hasCompleteMember(ctx))
 }
 
 // hasSources reports whether the present members can supply shards of the slot.
@@ -134,7 +156,7 @@ func (r *memberRepair) hasSources() bool {
 // completeTarget rebuilds what the target lacks, and then puts it into the record. Chunks that cannot be
 // rebuilt do not stop that, because all others would stay without their redundancy.
 func (r *memberRepair) completeTarget(ctx context.Context) error {
-	lossCount, err := r.prepareTarget(ctx)
+	info, err := r.prepareTarget(ctx)
 	if err != nil {
 		return err
 	}
@@ -146,8 +168,15 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 		}
 		r.writtenBytes += pass.writtenBytes
 	}
-	if r.skippedCause = pass.describeSkippedChunks(); r.skippedCause == "" {
-		request := &pb.ConfirmRepairRequest{Member: r.target, LossCount: lossCount}
+	if err := r.withdrawIncompleteComparisons(ctx); err != nil {
+		return err
+	}
+	r.skippedCause, r.areSkippedChunksUnreferenced = pass.describeSkippedChunks(), pass.skippedCount > 0 && !pass.hasSkippedReferenced
+	if info.HasUnreadRecords && !r.mayDiscardUnreadRecords(ctx) {
+		r.skippedCause, r.areSkippedChunksUnreferenced = describeUnreadRecords(r.address, r.target), false
+	}
+	if r.skippedCause == "" {
+		request := &pb.ConfirmRepairRequest{Member: r.target, LossCount: info.LossCount}
 		if _, err := storage.ConfirmRepair.Call(ctx, r.options.Client, r.address, request); err != nil {
 			return err
 		}
@@ -171,14 +200,27 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 	return nil
 }
 
+func describeUnreadRecords(address string, member *pb.MemberID) string {
+	return fmt.Sprintf("the member of volume %d on disk %016x of %s has unreadable records, which may be the last copy of a chunk; "+
+		"if the read errors are permanent, replace that disk", member.VolumeId, member.DiskId, address)
+}
+
 // changeRecord makes the target the slot's member, and has the volume swept again: a repair can copy a
 // chunk just before its deletion, and an old disk brings deleted chunks back.
 func (r *memberRepair) changeRecord(ctx context.Context, hasSkippedChunks bool) (err error) {
-	mayBeNeeded := r.unchecked.HasSlot(r.slot) || r.skippedCause != "" && (r.members.present|r.members.unreachable).HasSlot(r.slot)
-	isReplaced := !r.isInPlace()
+	var mayBeNeeded slotset.Set
+	if !r.isInPlace() || !r.members.getWholeSlots().HasSlot(r.slot) {
+		// The target will pass for whole, although it may lack what the unread records of the others hide.
+		mayBeNeeded = r.unchecked & r.members.unread &^ (1 << r.slot)
+	}
+	if !r.isInPlace() && (r.unchecked.HasSlot(r.slot) || r.skippedCause != "") {
+		mayBeNeeded |= 1 << r.slot
+	}
 	r.record, err = r.updateRecord(ctx, r.record, func(updated *pb.Volume) {
-		if replaced := updated.Members[r.slot]; isReplaced && mayBeNeeded && !isUnchecked(updated, replaced.DiskId) {
-			updated.UncheckedMembers = append(updated.UncheckedMembers, replaced)
+		for slot := range mayBeNeeded.ListSlots() {
+			if member := updated.Members[slot]; member.DiskId != 0 && !isUnchecked(updated, member.DiskId) {
+				updated.UncheckedMembers = append(updated.UncheckedMembers, member)
+			}
 		}
 		updated.Members[r.slot] = &pb.VolumeMember{DiskId: r.target.DiskId, Address: r.address}
 		updated.IsSealed, updated.IsSwept, updated.HasSkippedChunks = true, false, hasSkippedChunks
@@ -186,16 +228,22 @@ func (r *memberRepair) changeRecord(ctx context.Context, hasSkippedChunks bool) 
 	return err
 }
 
-// prepareTarget creates the target member, or reuses what an earlier attempt left. It returns the member's loss count.
-func (r *memberRepair) prepareTarget(ctx context.Context) (lossCount uint64, err error) {
+// prepareTarget creates the target member, or reuses what an earlier attempt left.
+func (r *memberRepair) prepareTarget(ctx context.Context) (*pb.MemberInfo, error) {
 	if r.isInPlace() {
+		// An empty member would replace a file that may become readable again.
 		if !r.hasSources() && r.members.getMemberSize() > 0 {
-			// An empty member would replace a file that may become readable again.
-			return 0, object.NewError(object.ShardDamaged, "%d members answer, and a rebuild needs %d",
+			return nil, object.NewError(object.ShardDamaged, "%d members answer, and a rebuild needs %d",
 				r.members.present.GetCount(), r.record.Code.GetDataCount())
 		}
+		if r.members.infos[r.slot].GetIsUnreadable() && r.members.getWholeSlots() == 0 {
+			return nil, object.NewError(object.ShardDamaged, "%s", describeUnreadRecords(r.address, r.target))
+		}
+		if r.members.unread != 0 {
+			r.unchecked = r.findUncheckedSlots(ctx)
+		}
 		if err := r.changeRecord(ctx, r.record.HasSkippedChunks); err != nil {
-			return 0, err
+			return nil, err
 		}
 		r.withdrawComparison(r.target.DiskId)
 	}
@@ -203,18 +251,35 @@ func (r *memberRepair) prepareTarget(ctx context.Context) (lossCount uint64, err
 	switch {
 	case errors.Is(err, object.NoSuchMember):
 	case err != nil:
-		return 0, err
-	case holdsSlot(r.record, r.slot, info):
-		return info.LossCount, nil
-	default:
-		// The disk once held another slot, whose shards are surplus only if the present members have or can rebuild them.
-		if _, err := r.restoreChunks(ctx, r.members, r.target, info, true); err != nil {
-			return 0, err
-		}
-		if r.record, err = r.fenceAndDrop(ctx, r.record, r.target); err != nil {
-			return 0, err
+		return nil, err
+	case holdsSlot(r.record, r.slot, info) && !info.IsUnreadable:
+		return info, nil
+	case !holdsSlot(r.record, r.slot, info):
+		if err := r.dropOtherSlot(ctx, info); err != nil {
+			return nil, err
 		}
 	}
-	_, err = rpc.OpenMember.Call(ctx, r.options.Client, r.address, &pb.OpenMemberRequest{Member: r.target, Slot: uint32(r.slot), IsSealed: true})
-	return 0, err
+	request := &pb.OpenMemberRequest{Member: r.target, Slot: uint32(r.slot), IsSealed: true}
+	if info != nil && holdsSlot(r.record, r.slot, info) {
+		request.Slot = info.Slot // The checksums of the unreadable file depend on it.
+	}
+	if _, err = rpc.OpenMember.Call(ctx, r.options.Client, r.address, request); err != nil {
+		return nil, err
+	}
+	return rpc.GetMember.Call(ctx, r.options.Client, r.address, r.target)
+}
+
+// dropOtherSlot drops the member with info, from a time when the target's disk held another slot. Its shards are surplus only if the
+// present members have or can rebuild them.
+func (r *memberRepair) dropOtherSlot(ctx context.Context, info *pb.MemberInfo) (err error) {
+	if !info.IsUnreadable {
+		if _, err := r.restoreChunks(ctx, r.members, r.target, info, true); err != nil {
+			return err
+		}
+	}
+	if info.HasUnreadRecords && (r.record.HasSkippedChunks || !r.hasSources() || !r.mayDiscardUnreadRecords(ctx)) {
+		return object.NewError(object.InternalError, "%s", describeUnreadRecords(r.address, r.target))
+	}
+	r.record, err = r.fenceAndDrop(ctx, r.record, r.target)
+	return err
 }

@@ -19,7 +19,7 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 		case p.isProvenAbsent(chunk):
 			garbage = append(garbage, chunk)
 		default:
-			p.skipChunk(chunk, "has no readable header")
+			p.skipChunk(chunk, "has no readable header", true)
 		}
 	}
 	p.unrebuildable = nil
@@ -48,7 +48,7 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 		if state == pb.ChunkState_CHUNK_STATE_QUARANTINED {
 			garbage = append(garbage, chunk) // Only the target's shard is deleted, which is not intact.
 		} else if reason := p.explainNeed(chunk, state, checkErr); reason != "" {
-			p.skipChunk(chunk, reason)
+			p.skipChunk(chunk, reason, state == pb.ChunkState_CHUNK_STATE_REFERENCED || checkErr != nil)
 		}
 	}
 	if err := ctx.Err(); err != nil {
@@ -60,18 +60,13 @@ func (p *rebuildPass) resolveUnrebuildable(ctx context.Context) error {
 // isProvenAbsent reports whether the members that lack a chunk show that nothing references it. That is
 // the only evidence for an index entry whose header no member can read, and which is of no use to a reader.
 func (p *rebuildPass) isProvenAbsent(chunk *listedChunk) bool {
-	lacking := p.members.present &^ chunk.present
-	for slot, info := range p.members.infos {
-		if info.GetLossCount() > 0 && info.GetIsDamaged() {
-			lacking &^= 1 << slot
-		}
-	}
+	lacking := p.members.getWholeSlots() &^ chunk.present
 	return chunk.isUnacknowledged || !p.record.HasSkippedChunks && 2*lacking.GetCount() > len(p.record.Members)
 }
 
 // explainNeed returns why the target is incomplete without a chunk that is not reclaimable, or "".
 func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, checkErr error) string {
-	possibleCount := (chunk.present & p.members.present).GetCount() + p.members.unreachable.GetCount() + len(p.record.UncheckedMembers)
+	possibleCount := (chunk.present&p.members.present | p.members.unreachable | p.members.unread).GetCount() + len(p.record.UncheckedMembers)
 	switch {
 	case state == pb.ChunkState_CHUNK_STATE_REFERENCED:
 		return "is referenced"
@@ -90,7 +85,8 @@ func (p *rebuildPass) explainNeed(chunk *listedChunk, state pb.ChunkState, check
 	}
 }
 
-func (p *rebuildPass) skipChunk(chunk *listedChunk, reason string) {
+func (p *rebuildPass) skipChunk(chunk *listedChunk, reason string, mayBeReferenced bool) {
+	p.hasSkippedReferenced = p.hasSkippedReferenced || mayBeReferenced
 	if p.skippedCount++; p.skippedCount > 1 {
 		return
 	}

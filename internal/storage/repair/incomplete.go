@@ -1,0 +1,53 @@
+package repair
+
+import (
+	"context"
+
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slotset"
+)
+
+// WithdrawnBootID replaces the ComparedBoot of a disk that must be compared again.
+const WithdrawnBootID = 1
+
+// findDisputedSlots returns the other members that lack chunk, although the planner takes them for complete. They may have
+// been compared while the only members with that chunk were on failed disks.
+func (p *rebuildPass) findDisputedSlots(chunk *listedChunk) (slots slotset.Set) {
+	for slot := range (p.members.present &^ chunk.present &^ p.incomplete &^ (1 << p.slot)).ListSlots() {
+		if slot < len(p.completeBootIDs) && p.completeBootIDs[slot] != 0 && !p.cursors[slot].page.HasFullHistory {
+			slots |= 1 << slot
+		}
+	}
+	return slots
+}
+
+// checkOtherMembers adds to p.incomplete the members that lack a referenced chunk. It takes each chunk of the union, and then nil.
+func (p *rebuildPass) checkOtherMembers(ctx context.Context, chunk *listedChunk) {
+	if chunk != nil && chunk.hasHeader() && !object.IsArchiveVolume(p.record.Id) && p.findDisputedSlots(chunk) != 0 {
+		p.disputed = append(p.disputed, &listedChunk{header: chunk.header, present: chunk.present})
+	}
+	if len(p.disputed) == 0 || chunk != nil && len(p.disputed) < checkBatchSize {
+		return
+	}
+	states, err := p.checkChunks(ctx, p.record, p.disputed)
+	for index, disputed := range p.disputed {
+		if err != nil || states[index] == pb.ChunkState_CHUNK_STATE_REFERENCED {
+			p.incomplete |= p.findDisputedSlots(disputed)
+		}
+	}
+	p.disputed = nil
+}
+
+// withdrawIncompleteComparisons keeps the next planner from taking the members in r.incomplete for complete.
+func (r *memberRepair) withdrawIncompleteComparisons(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for slot := range r.incomplete.ListSlots() {
+		member := r.record.Members[slot]
+		if _, err := ExchangeComparedBoot.Call(ctx, r.options.Client, member.Address, &pb.ComparedBoot{DiskId: member.DiskId, BootId: WithdrawnBootID}); err != nil {
+			return object.NewError(object.ServiceUnavailable, "withdraw the comparison of the incomplete member on %s: %v", member.Address, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package repair_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// restartUnreadable restarts the nodes at indexes with member files that fail every read.
+func (c *cluster) restartUnreadable(indexes ...int) {
+	for _, index := range indexes {
+		c.nodes[index].fileSystem.isUnreadable.Store(true)
+		c.restartNode(index, c.nodes[index].directory)
+	}
+}
+
+func (c *cluster) endReadErrors() {
+	for _, n := range c.nodes {
+		n.fileSystem.isUnreadable.Store(false)
+	}
+}
+
+// repairSlotUntilSuccess lets the workers replace their connections to restarted nodes.
+func (c *cluster) repairSlotUntilSuccess(slot, index int) (result *pb.VolumeTaskResult) {
+	c.waitUntil("a repair reaches the members", func() bool {
+		result, _ = c.repairSlot(slot, index)
+		return result != nil
+	})
+	return result
+}
+
+func TestReadErrorsThatReachOneMemberAfterAnotherLoseNothing(t *testing.T) {
+	t.Parallel()
+	for _, code := range []struct{ dataCount, size int }{{1, smallSize}, {2, codedSize}} {
+		t.Run(fmt.Sprint("dataCount=", code.dataCount), func(t *testing.T) {
+			t.Parallel()
+			memberCount := code.dataCount + 2
+			c := newCluster(t, memberCount)
+			c.openVolume(code.dataCount, 2)
+			chunks := c.storeChunks(5, code.size)
+			c.restartAllNodes()
+			// The first member was set aside, and its rebuild has been interrupted.
+			path := c.getMemberPath(0)
+			c.stopNode(0)
+			require.NoError(t, os.Rename(path, path+".unreadable"))
+			require.NoError(t, os.WriteFile(path, nil, 0o600))
+			c.startNode(0)
+			for index := 1; index < memberCount; index++ {
+				c.restartUnreadable(index)
+				_, _ = c.repairSlot(index, index) // Whatever it does must lose nothing.
+			}
+			c.endReadErrors()
+			planner, _ := c.startPlanner(c)
+			c.waitUntilHealthy(planner)
+			c.requireComplete(chunks...)
+		})
+	}
+}
+
+func TestMemberThatWasSetAsideSuppliesTheLastCopy(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(1, smallSize)
+	c.flipShardBit(0, chunks[0], payloadDistance)
+	c.restartUnreadable(1, 2)
+	for index := 1; index < 3; index++ {
+		require.NotEmpty(t, c.repairSlotUntilSuccess(index, index).SkippedCause)
+	}
+	c.endReadErrors()
+	planner, _ := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(chunks...)
+}
+
+// The new member is rebuilt from an old image, because the only current one is unreadable.
+func TestUnreadableMemberIsKeptWhileNoOtherIsKnownToBeComplete(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(2, smallSize)
+	image := c.saveImage(0)
+	chunks = append(chunks, c.storeChunks(1, smallSize)...)
+	c.restartNode(0, image)
+	c.restartNode(1, "")
+	c.restartUnreadable(2)
+	c.repairSlotUntilSuccess(1, 1)
+	c.repairSlotUntilSuccess(2, 3)
+	require.ErrorContains(t, c.dropStaleMember(2), "has unreadable records")
+
+	c.endReadErrors()
+	require.NoError(t, c.dropStaleMember(2))
+	c.requireComplete(chunks...)
+}
+
+func TestComparisonCompletesAnotherMemberThatLacksAReferencedChunk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(3, smallSize)
+	c.restartAllNodes()
+	planner, _ := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	c.deleteShard(0, chunks[0])
+	c.deleteShard(1, chunks[1])
+	c.restartNode(2, c.nodes[2].directory)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(chunks...)
+}
+
+// startWithLastCopyOnFirstNode returns a cluster in which the other copies of its chunk are damaged.
+func startWithLastCopyOnFirstNode(t *testing.T) (*cluster, []*testChunk) {
+	c := newCluster(t, 4)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(1, smallSize)
+	c.flipShardBit(1, chunks[0], payloadDistance)
+	c.flipShardBit(2, chunks[0], payloadDistance)
+	return c, chunks
+}
+
+func (c *cluster) waitUntilRemovable(planner *volumeplanner.Planner, index int) {
+	c.waitUntil("the node can be removed", func() bool { return planner.CheckRemoval(c.nodes[index].address) == nil })
+}
+
+// decommissionView is a cluster whose first node is being decommissioned.
+type decommissionView struct{ deadNodeView }
+
+func (v *decommissionView) ListStorageNodes() []*pb.NodeStatus {
+	statuses := v.deadNodeView.ListStorageNodes()
+	statuses[0].State = pb.NodeState_NODE_STATE_DECOMMISSIONING
+	return statuses
+}
+
+func TestSilentNodeWithTheLastCopyIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	c, chunks := startWithLastCopyOnFirstNode(t)
+	view := &decommissionView{deadNodeView{cluster: c}}
+	view.setDead(0)
+	planner, _ := c.startPlanner(view)
+	c.waitUntil("the member is replaced", func() bool {
+		status := planner.GetStatus()
+		return status.IsLoaded && status.MemberCounts[c.nodes[0].address] == 0
+	})
+	require.ErrorContains(t, planner.CheckRemoval(c.nodes[0].address), "1 volume members remain")
+
+	view.setDead()
+	c.waitUntilRemovable(planner, 0)
+	c.requireComplete(chunks...)
+}
+
+func TestDeadNodeIsRemovedOnceItsLostChunkIsDeleted(t *testing.T) {
+	t.Parallel()
+	c, chunks := startWithLastCopyOnFirstNode(t)
+	view := &deadNodeView{cluster: c}
+	view.setDead(0)
+	planner, _ := c.startPlanner(view)
+	c.waitUntilMovedOff(0)
+	c.releaseChunk(chunks[0])
+	c.waitUntilRemovable(planner, 0)
+	view.isDecommissioned.Store(true)
+	c.waitUntilHealthy(planner)
+}
+
+func TestDiskThatReturnsAfterItsReplacementSuppliesTheLastCopy(t *testing.T) {
+	t.Parallel()
+	c, chunks := startWithLastCopyOnFirstNode(t)
+	image := c.saveImage(0)
+	c.restartNode(0, "")
+	c.repairSlotUntilSuccess(0, 3)
+	planner, _ := c.startPlanner(c)
+	c.waitForCause(planner, "is referenced")
+
+	c.restartNode(0, image)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(chunks...)
+}

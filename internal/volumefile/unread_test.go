@@ -1,0 +1,104 @@
+package volumefile
+
+import (
+	"io/fs"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+// replaceUnreadableMember returns the empty successor of a member with shards whose file has become unreadable.
+func replaceUnreadableMember(t *testing.T, options Options, shards []testShard, setBadRange func(start, end int64)) *Member {
+	member := createMember(t, options)
+	writeOneByOne(t, member, shards)
+	member.store.Close()
+	member = reopenMember(t, options)
+	setBadRange(0, 1<<30)
+	require.True(t, getInfo(t, member).IsUnreadable)
+	require.ErrorIs(t, readShard(t, member, shards[0]), object.ShardDamaged)
+	requireReported(t, member)
+	created, err := member.store.CreateMember(testVolumeID, 2, true)
+	require.NoError(t, err)
+	return created
+}
+
+func requireNoFormerFile(t *testing.T, member *Member) {
+	t.Helper()
+	_, err := member.store.options.FS.OpenFile(member.path + unreadableSuffix)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestUnreadableFileIsKeptAndMergedOnceItIsReadable(t *testing.T) {
+	runWithEachReadError(t, func(t *testing.T, fileSystem *faultyFS, setBadRange func(start, end int64)) {
+		options, shards := newTestOptions(fileSystem), makeShards(0, 3, 100)
+		member := replaceUnreadableMember(t, options, shards, setBadRange)
+		require.NoError(t, writeShards(member, true, shards[0]))
+		require.Error(t, member.RereadRecords(t.Context(), skipThrottle))
+		member.store.Close()
+
+		member = reopenMember(t, options)
+		require.True(t, getInfo(t, member).IsUnreadable)
+		_, err := member.store.CreateMember(testVolumeID, 2, true)
+		require.ErrorContains(t, err, "as its predecessor was")
+
+		fileSystem.badRange.Store(nil)
+		require.True(t, getInfo(t, member).HasUnreadRecords)
+		require.NoError(t, member.RereadRecords(t.Context(), skipThrottle))
+		requireNoFormerFile(t, member)
+		requireReported(t, member)
+		require.NoError(t, member.ConfirmRepair(getInfo(t, member).LossCount))
+		requireShards(t, member, shards)
+	})
+}
+
+func TestConfirmedRepairRemovesTheFormerFile(t *testing.T) {
+	runWithEachReadError(t, func(t *testing.T, fileSystem *faultyFS, setBadRange func(start, end int64)) {
+		shards := makeShards(0, 3, 100)
+		member := replaceUnreadableMember(t, newTestOptions(fileSystem), shards, setBadRange)
+		require.NoError(t, writeShards(member, true, shards...))
+		fileSystem.badRange.Store(nil)
+		require.NoError(t, member.ConfirmRepair(0))
+		require.True(t, getInfo(t, member).HasUnreadRecords, "the repair began before the loss")
+		require.NoError(t, member.ConfirmRepair(getInfo(t, member).LossCount))
+		requireNoFormerFile(t, member)
+		requireShards(t, member, shards)
+	})
+}
+
+func TestFormerFileWithoutASuccessorIsTheMember(t *testing.T) {
+	options, shards := newTestOptions(NewMemoryFS()), makeShards(0, 3, 100)
+	member := createMember(t, options)
+	writeOneByOne(t, member, shards)
+	member.store.Close()
+	require.NoError(t, options.FS.RenameFile(member.path, member.path+unreadableSuffix))
+	requireShards(t, reopenMember(t, options), shards)
+}
+
+func TestBlocksThatALoadCouldNotReadAreReadAgain(t *testing.T) {
+	for name, hiddenIndex := range map[string]int{"middle": 20, "tail": 39} {
+		t.Run(name, func(t *testing.T) {
+			runWithEachReadError(t, func(t *testing.T, fileSystem *faultyFS, setBadRange func(start, end int64)) {
+				memory, shards := fileSystem.FS.(*MemoryFS), makeShards(0, 41, 1000)
+				member := createMember(t, newTestOptions(memory))
+				writeOneByOne(t, member, shards[:40])
+				offset := findEntry(t, member, shards[hiddenIndex]).offset
+				fileSystem.FS = memory.CloneAfterCrash(nil)
+				setBadRange(offset, offset+1)
+				for range 2 {
+					member.store.Close()
+					member = reopenMember(t, newTestOptions(fileSystem))
+					require.True(t, getInfo(t, member).HasUnreadRecords)
+					require.NoError(t, writeShards(member, true, shards[40]))
+				}
+				fileSystem.badRange.Store(nil)
+				require.NoError(t, member.RereadRecords(t.Context(), skipThrottle))
+				require.NoError(t, member.ConfirmRepair(getInfo(t, member).LossCount))
+				requireShards(t, member, shards)
+				member.store.Close()
+				requireShards(t, reopenMember(t, newTestOptions(fileSystem)), shards)
+			})
+		})
+	}
+}
