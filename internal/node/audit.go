@@ -44,17 +44,21 @@ func (n *Node) openAccessLog(path string) (*slog.Logger, error) {
 }
 
 // makeLifecycleAuditor names a bucket by its ID, which is all that a range knows of it.
-func (n *Node) makeLifecycleAuditor() func(*pb.LifecycleEffect) {
+func (n *Node) makeLifecycleAuditor() func(*pb.LifecycleEffect, bool) {
 	logger := n.getAuditLogger()
-	return func(effect *pb.LifecycleEffect) {
+	return func(effect *pb.LifecycleEffect, isUnknown bool) {
 		bucketID, key, _ := keys.RangeKey(effect.RangeKey).ParseObjectKey()
 		details := []any{"rule_id", effect.RuleId, "bucket_id", fmt.Sprintf("%016x", bucketID), "key", string(key)}
+		effectName := s3api.DescribeDeletion(effect.AddsMarker)
 		if id := effect.Version.GetId(); id == nil {
-			details = append(details, "upload_id", string(gateway.AppendUploadID(nil, effect.UploadId)), "effect", "upload_aborted")
+			details, effectName = append(details, "upload_id", string(gateway.AppendUploadID(nil, effect.UploadId))), "upload_aborted"
 		} else {
-			details = append(details, "version_id", string(gateway.AppendVersionID(nil, id.Sequence, id.IsNull)),
-				"effect", s3api.DescribeDeletion(effect.AddsMarker))
+			details = append(details, "version_id", string(gateway.AppendVersionID(nil, id.Sequence, id.IsNull)))
 		}
+		if isUnknown {
+			effectName = "unknown"
+		}
+		details = append(details, "effect", effectName)
 		if effect.Version.GetReplacesObject() {
 			details = append(details, "replaced_version_id", "null")
 		}

@@ -28,6 +28,8 @@ type Step struct {
 	Key     keys.RangeKey
 	// NextCursor continues the scan; nil at the end of the range.
 	NextCursor []byte
+	// PlannedEffects are the lifecycle actions that Command is expected to execute. Each names the version on which it acts.
+	PlannedEffects []*pb.LifecycleEffect
 }
 
 // expiryWindow is a bounded run of records in the token or the trace column.

@@ -27,6 +27,7 @@ type lifecycleAction struct {
 	key      keys.RangeKey
 	uploadID []byte
 	sequence uint64
+	isNull   bool
 	ruleID   string
 }
 
@@ -164,7 +165,7 @@ func (s *lifecycleScan) scanVersions(firstKey keys.RangeKey, cursor, upper []byt
 		}
 		kind, ruleID := s.selectVersionAction(key, &v, s.decodeVersionFields(&v, suffix, value), position)
 		if kind != actionNone {
-			s.actions = append(s.actions, lifecycleAction{kind: kind, key: bytes.Clone(key), sequence: v.sequence, ruleID: ruleID})
+			s.actions = append(s.actions, lifecycleAction{kind: kind, key: bytes.Clone(key), sequence: v.sequence, isNull: v.isNull, ruleID: ruleID})
 		}
 		isMarkerPending = kind == actionDeleteVersion && position.newerCount == 0
 		position = versionPosition{newerCount: position.newerCount + 1, noncurrentSince: v.createdUptime}
@@ -263,6 +264,13 @@ func ScanLifecycle(view statemachine.View, cursor []byte, now *pb.CommandTime, d
 		var actions []lifecycleAction
 		step.Key, _ = r.parseRecordKey(nil, start)
 		actions, step.NextCursor = r.findLifecycleActions(step.Key, start, observeTime(r.state, now), day)
+		for _, action := range actions {
+			effect := &pb.LifecycleEffect{RuleId: action.ruleID, RangeKey: action.key, UploadId: action.uploadID}
+			if action.kind != actionAbortUpload {
+				effect.Version = &pb.Version{Id: &pb.VersionID{Sequence: action.sequence, IsNull: action.isNull}}
+			}
+			step.PlannedEffects = append(step.PlannedEffects, effect)
+		}
 		if len(actions) > 0 {
 			step.Command = &pb.Command{Time: now, Operation: &pb.Command_ApplyLifecycle{ApplyLifecycle: &pb.ApplyLifecycle{Cursor: start, DayUs: day}}}
 		}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -15,6 +16,9 @@ const (
 	// maxClaimedKeySize is below the size of a generated secret, which a client may send in place of the ID.
 	maxClaimedKeySize = 32
 	maxLoggedNameSize = 128
+	// maxLoggedRulesSize bounds the lifecycle rules of one record. loggedRuleOverhead is added to each rule for its field names.
+	maxLoggedRulesSize = 4 << 10
+	loggedRuleOverhead = 64
 )
 
 func hasLock(attributes *pb.ObjectAttributes) bool {
@@ -31,6 +35,9 @@ func appendLock(details []any, prefix string, attributes *pb.ObjectAttributes) [
 	return details
 }
 
+// addsVersion reports whether a version in the result of the operation is a new one.
+func (o *operation) addsVersion() bool { return o.setsRetention && !o.isAudited }
+
 func (c *call) needsAuditRecord(err error) bool {
 	switch operation, version := c.operation, c.result.Version; {
 	case operation.isAudited, c.auditDetails != nil:
@@ -38,12 +45,25 @@ func (c *call) needsAuditRecord(err error) bool {
 	case operation.isDeletion:
 		// A batch that has run has a record for each entry.
 		return c.key != "" || err != nil
-	case err == nil:
-		return operation.setsRetention && (hasLock(version.GetAttributes()) || version.GetReplacesObject())
+	case err == nil || version != nil && operation.addsVersion():
+		return operation.setsRetention && (hasLock(version.GetAttributes()) || version.GetReplacesObject() || c.mayReplaceObject(version))
+	case c.isOutcomeUnknown(err):
+		return operation.setsRetention
 	default:
 		return getStatus(getClientCode(err)) == http.StatusForbidden &&
 			c.server.refusals.AdmitRecord(c.getLoggedKeyID(), c.identity.AccessKey != nil)
 	}
+}
+
+// isOutcomeUnknown reports whether a call that has failed with err may still take effect. Even SlowDown can follow a command that timed out.
+func (c *call) isOutcomeUnknown(err error) bool {
+	return err != nil && c.minCommandVersion != 0 && getStatus(getClientCode(err)) >= http.StatusInternalServerError && !errors.Is(err, object.NotImplemented)
+}
+
+// mayReplaceObject reports whether the call has added a null version before cluster version 3, when no outcome says what it replaced.
+func (c *call) mayReplaceObject(version *pb.Version) bool {
+	isAdded := c.operation.addsVersion() || c.operation.isDeletion && version.GetIsDeleteMarker()
+	return isAdded && version.GetId().GetIsNull() && c.minCommandVersion < clusterversion.Third
 }
 
 func (c *call) getLoggedKeyID() string {
@@ -69,16 +89,36 @@ func (c *call) writeAuditRecord(key, versionID string, result gateway.VersionRes
 		"bypass_governance", c.bypassesGovernance, "result", getResultName(err))
 	if coded, ok := errors.AsType[*object.Error](err); ok {
 		details = append(details, "reason", truncateText(coded.Message, 2*object.MaxKeySize))
-	} else if version := result.Version; version != nil {
+	}
+	// A copy or a completion can fail to send its response after the commit.
+	if version := result.Version; version != nil && (err == nil || c.operation.addsVersion()) {
 		if c.operation.isDeletion {
 			details = append(details, "effect", DescribeDeletion(versionID == "" && version.IsDeleteMarker))
 		}
 		if version.ReplacesObject {
 			details = append(details, "replaced_version_id", "null")
+		} else if versionID == "" && c.mayReplaceObject(version) {
+			details = append(details, "replaced_version_id", "unknown")
 		}
 		details = appendLock(details, "stored_", version.Attributes)
+	} else if c.isOutcomeUnknown(err) {
+		details = append(details, "effect", "unknown")
 	}
 	c.server.auditLogger.Info(c.operation.name, append(details, c.auditDetails...)...)
+}
+
+// auditLifecycleRules sets the details of the call's record. Rules that do not fit go into earlier records, which keeps each
+// below the line limit of a system journal.
+func (c *call) auditLifecycleRules(rules []*pb.LifecycleRule, err error) {
+	start, size := 0, 0
+	for index, rule := range rules {
+		if size += rule.SizeVT() + loggedRuleOverhead; size > maxLoggedRulesSize && index > start {
+			c.auditDetails = []any{"rule_count", len(rules), "rules", rules[start:index]}
+			c.writeAuditRecord("", "", gateway.VersionResult{}, err)
+			start, size = index, rule.SizeVT()+loggedRuleOverhead
+		}
+	}
+	c.auditDetails = []any{"rule_count", len(rules), "rules", rules[start:]}
 }
 
 // DescribeDeletion returns the effect in the audit record of a deletion that has changed something.

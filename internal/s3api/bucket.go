@@ -51,6 +51,7 @@ func (c *call) createBucket() error {
 	if create.Tags, err = c.readCreationTags(); err != nil {
 		return err
 	}
+	c.auditDetails = []any{"object_lock", isLockEnabled}
 	err = c.server.gateway.CreateBucket(c.Context, c.getCaller(), c.bucket, create)
 	if errors.Is(err, object.BucketAlreadyOwnedByYou) {
 		err = c.checkExistingBucket(create)

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/rangestore/rangestore/internal/auth"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
@@ -41,6 +42,8 @@ type call struct {
 	result       gateway.VersionResult
 	status       int
 	responseSize int64
+	// minCommandVersion is a lower bound of the cluster version of the call's commands. While it is 0, the call has changed nothing.
+	minCommandVersion clusterversion.Version
 	// auditDetails, if set, holds further key-value pairs, and causes an audit record.
 	auditDetails                         []any
 	document                             xmlWriter
@@ -115,7 +118,9 @@ func (s *Server) findHostBucket(host string) string {
 
 func removePort(host string) string { return (&url.URL{Host: host}).Hostname() }
 
+// getCaller precedes every mutation, and sets c.minCommandVersion.
 func (c *call) getCaller() gateway.Caller {
+	c.minCommandVersion = c.server.cluster.GetClusterVersion()
 	return gateway.Caller{
 		AccessKeyID: c.identity.AccessKey.Id, SignedAt: c.identity.SignedAt.UnixMicro(),
 		ClientToken: c.Header.Get("x-amz-client-token"), InvocationID: c.Header.Get("amz-sdk-invocation-id"),

@@ -37,8 +37,9 @@ func (c *call) putLifecycle() error {
 	lifecycle := &pb.Lifecycle{Rules: rules, HasTransitionSizeByClass: strings.EqualFold(transitionSize, transitionSizeByClass) &&
 		c.server.cluster.GetClusterVersion() >= clusterversion.Third}
 	c.addTransitionSizeHeader(lifecycle)
-	c.auditDetails = []any{"rule_count", len(rules)}
-	return c.sendStatus(http.StatusOK, c.server.gateway.PutBucketLifecycle(c.Context, c.getCaller(), c.bucket, lifecycle))
+	err = c.server.gateway.PutBucketLifecycle(c.Context, c.getCaller(), c.bucket, lifecycle)
+	c.auditLifecycleRules(rules, err)
+	return c.sendStatus(http.StatusOK, err)
 }
 
 func (c *call) addTransitionSizeHeader(lifecycle *pb.Lifecycle) {

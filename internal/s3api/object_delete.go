@@ -36,15 +36,17 @@ func (c *call) deleteObject() error {
 
 func (c *call) deleteObjects() error {
 	items, results, isQuiet, err := c.executeDeletions()
+	// A call that has failed as a whole has the results of the items too, unless none was started.
+	for index, result := range results {
+		c.writeAuditRecord(items[index].Key, items[index].VersionID, result.VersionResult, result.Err)
+	}
 	if err != nil {
 		return err
 	}
 	c.document.startDocument("DeleteResult")
 	for index, result := range results {
-		item := &items[index]
-		c.writeAuditRecord(item.Key, item.VersionID, result.VersionResult, result.Err)
 		if result.Err != nil || !isQuiet {
-			c.writeDeleteResult(item, result)
+			c.writeDeleteResult(&items[index], result)
 		}
 	}
 	return c.sendDocument()

@@ -87,7 +87,7 @@ func (w *Worker) runSteps(ctx context.Context, startKey keys.RangeKey, scan func
 			return err
 		})
 		if err == nil && step.Command != nil {
-			err = w.proposeCommand(ctx, step.Key, step.Command)
+			err = w.proposeCommand(ctx, step.Key, step.Command, step.PlannedEffects...)
 		}
 		if err != nil || step.NextCursor == nil {
 			return err

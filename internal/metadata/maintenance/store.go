@@ -9,6 +9,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
@@ -24,7 +25,7 @@ func (w *Worker) readRange(key keys.RangeKey, read func(statemachine.View) error
 }
 
 // proposeCommand waits for the outcome and returns its error.
-func (w *Worker) proposeCommand(ctx context.Context, key keys.RangeKey, command *pb.Command) error {
+func (w *Worker) proposeCommand(ctx context.Context, key keys.RangeKey, command *pb.Command, plannedEffects ...*pb.LifecycleEffect) error {
 	encoded, err := clusterversion.EncodeCommand(command)
 	if err != nil {
 		return err
@@ -36,9 +37,15 @@ func (w *Worker) proposeCommand(ctx context.Context, key keys.RangeKey, command 
 			err = outcome.UnmarshalVT(result)
 		}
 		// Here, so that a command that commits after the timeout is reported too.
-		for _, effect := range outcome.LifecycleEffects {
+		effects := outcome.LifecycleEffects
+		// After a change of leader the command may still commit, and the next leader does not report it.
+		_, isUnknown := errors.AsType[*replica.RedirectError](err)
+		if isUnknown {
+			effects = plannedEffects
+		}
+		for _, effect := range effects {
 			if w.options.OnLifecycleEffect != nil {
-				w.options.OnLifecycleEffect(effect)
+				w.options.OnLifecycleEffect(effect, isUnknown)
 			}
 		}
 		failures <- errors.Join(err, object.DecodeError(outcome.Error))

@@ -66,8 +66,8 @@ type Options struct {
 	Chunks   ChunkDeleter
 	Cluster  Cluster
 	Logger   *slog.Logger
-	// OnLifecycleEffect may be nil. It must not block.
-	OnLifecycleEffect func(*pb.LifecycleEffect)
+	// OnLifecycleEffect may be nil. It must not block. With isUnknown, the effect was proposed and may or may not have happened.
+	OnLifecycleEffect func(effect *pb.LifecycleEffect, isUnknown bool)
 }
 
 // job is one kind of pass over a range.

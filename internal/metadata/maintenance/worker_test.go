@@ -44,6 +44,8 @@ type fixture struct {
 	reclaimDelayUs atomic.Int64
 	// deleted has the write ID of every deleted chunk.
 	deleted sync.Map
+	// unknownEffects has the range key of every lifecycle effect with an unknown outcome.
+	unknownEffects sync.Map
 }
 
 func runWithWorker(t *testing.T, lifecycle *pb.Lifecycle, test func(*testing.T, *fixture)) {
@@ -52,7 +54,12 @@ func runWithWorker(t *testing.T, lifecycle *pb.Lifecycle, test func(*testing.T, 
 		require.Nil(t, f.ConfigureBucket(bucketID, &pb.BucketConfig{Generation: 1, IsLockEnabled: true, Lifecycle: lifecycle}))
 		f.SplitRange(makeKey("m"))
 		f.reclaimDelayUs.Store(reclaimDelay.Microseconds())
-		f.worker = maintenance.New(maintenance.Options{Store: f, Majority: f, Chunks: f, Cluster: f, Logger: slog.New(slog.DiscardHandler)})
+		f.worker = maintenance.New(maintenance.Options{Store: f, Majority: f, Chunks: f, Cluster: f, Logger: slog.New(slog.DiscardHandler),
+			OnLifecycleEffect: func(effect *pb.LifecycleEffect, isUnknown bool) {
+				if isUnknown {
+					f.unknownEffects.Store(string(effect.RangeKey), effect)
+				}
+			}})
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		running.Go(func() { f.worker.Run(ctx) })
@@ -216,6 +223,17 @@ func TestReclaimingResumesAfterLeadershipChangeAndSplit(t *testing.T) {
 		f.dropsProposals.Store(false)
 		advanceTime(5 * time.Second)
 		require.Zero(t, f.CountRecords(keys.ColumnGarbage))
+	})
+}
+
+func TestLifecycleStepDuringAChangeOfLeaderIsReported(t *testing.T) {
+	lifecycle := &pb.Lifecycle{Rules: []*pb.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}}
+	runWithWorker(t, lifecycle, func(t *testing.T, f *fixture) {
+		f.putObject("a")
+		f.dropsProposals.Store(true)
+		advanceTime(2 * lifecycleDay)
+		_, isReported := f.unknownEffects.Load(string(makeKey("a")))
+		require.True(t, isReported)
 	})
 }
 
