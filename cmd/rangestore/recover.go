@@ -29,15 +29,23 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(err, c.printResult(result, func() {
-		if len(result.Ranges) == 0 {
-			fmt.Println("The cluster serves, and no range needs to be rebuilt.")
-			if result.HeldRangeCount > 0 {
-				fmt.Printf("%d ranges hold deletions since an earlier recovery; see `rangestore status`. "+
-					"Its audit records state what they may have lost.\n", result.HeldRangeCount)
+		earlierCount := 0
+		for _, recovered := range result.Ranges {
+			if recovered.IsRebuiltEarlier {
+				earlierCount++
 			}
-			return
 		}
-		fmt.Printf("Rebuilt %d ranges with %d versions. These changes may be lost:\n\n", len(result.Ranges), result.VersionCount)
+		if rebuiltCount := len(result.Ranges) - earlierCount; rebuiltCount > 0 {
+			fmt.Printf("Rebuilt %d ranges with %d versions.\n", rebuiltCount, result.VersionCount)
+		} else if err == nil {
+			fmt.Println("The cluster serves, and no range needs to be rebuilt.")
+		}
+		if len(result.Ranges) == 0 {
+			return
+		} else if earlierCount > 0 {
+			fmt.Printf("An earlier run has rebuilt %d ranges, and deletions were not resumed since.\n", earlierCount)
+		}
+		fmt.Print("These changes may be lost:\n\n")
 		printLosses(result.Ranges)
 		for _, finding := range result.Findings {
 			fmt.Println("Reconciled: " + finding)
@@ -63,15 +71,16 @@ func printLosses(ranges []admin.RecoveredRange) {
 			defects = append(defects, fmt.Sprintf("Accepted loss from %s to %s: %s\n", recovered.StartKey, recovered.EndKey, defect))
 		}
 	}
-	table := newTable("BUCKET\tRANGES\tCHANGES SINCE\tLOG ENTRIES KNOWN TO BE LOST")
+	table := newTable("BUCKET\tRANGES\tCHANGES SINCE\tLOG ENTRIES KNOWN TO BE LOST\tUNPROVEN")
 	for _, content := range slices.Sorted(maps.Keys(byContent)) {
-		since, lostCount := byContent[content][0].CompleteUntil, uint64(0)
+		since, lostCount, unprovenCount := byContent[content][0].CompleteUntil, uint64(0), uint64(0)
 		for _, recovered := range byContent[content] {
-			if lostCount += recovered.LostEntryCount; recovered.CompleteUntil.Before(since) {
+			lostCount, unprovenCount = lostCount+recovered.LostEntryCount, unprovenCount+recovered.UnprovenEntryCount
+			if recovered.CompleteUntil.Before(since) {
 				since = recovered.CompleteUntil
 			}
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%d\n", content, len(byContent[content]), admin.FormatArchiveTime(since), lostCount)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%d\n", content, len(byContent[content]), admin.FormatArchiveTime(since), lostCount, unprovenCount)
 	}
 	table.Flush()
 	fmt.Println(strings.Join(defects, ""))

@@ -90,9 +90,15 @@ func listRangeReports(ctx context.Context, metadata Reader, span keys.Span) (rep
 }
 
 // listBuckets returns all buckets in key order.
-func listBuckets(ctx context.Context, metadata Reader) (buckets []*pb.Bucket, err error) {
+func listBuckets(ctx context.Context, metadata Reader) ([]*pb.Bucket, error) {
+	return collectBuckets(func(page *pb.ListBuckets) (*pb.SystemResult, error) {
+		return metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_ListBuckets{ListBuckets: page}})
+	})
+}
+
+func collectBuckets(readPage func(*pb.ListBuckets) (*pb.SystemResult, error)) (buckets []*pb.Bucket, err error) {
 	for page := (&pb.ListBuckets{Limit: bucketPageSize}); ; page.AfterName = buckets[len(buckets)-1].Name {
-		result, err := metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_ListBuckets{ListBuckets: page}})
+		result, err := readPage(page)
 		if err != nil || len(result.Buckets) == 0 {
 			slices.SortFunc(buckets, func(left, right *pb.Bucket) int { return cmp.Compare(left.Id, right.Id) })
 			return buckets, err

@@ -2,7 +2,10 @@ package admin
 
 import (
 	"context"
+	"fmt"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -16,5 +19,29 @@ func (c *Client) ReconcileRanges(ctx context.Context) (*pb.Reconciliation, error
 func (c *Client) ResumeDeletions(ctx context.Context) (rangeCount uint64, err error) {
 	request := &pb.ControlRequest{Operation: &pb.ControlRequest_ResumeDeletions{ResumeDeletions: &pb.Empty{}}}
 	response, err := c.Metadata.CallController(ctx, request)
-	return response.GetReconciliation().GetHeldRangeCount(), err
+	if err != nil {
+		return 0, err
+	}
+	return response.GetReconciliation().GetHeldRangeCount(), c.acknowledgeLosses(ctx)
+}
+
+// acknowledgeLosses ends the report of the loss in the system range and the volume ranges, which hold no deletions.
+func (c *Client) acknowledgeLosses(ctx context.Context) error {
+	status, err := GetStatus(ctx, c.Metadata)
+	if err != nil || status.ClusterVersion < clusterversion.Fourth {
+		return err
+	}
+	query := &pb.SystemQuery{Operation: &pb.SystemQuery_GetRecoveryEpoch{GetRecoveryEpoch: &pb.Empty{}}}
+	for key := keys.MakeSystemKey(); key.GetSpace() != keys.SpaceObject; {
+		result, err := c.Metadata.QuerySystem(ctx, key, query)
+		if epoch := result.GetRecoveryEpoch(); err == nil && epoch != 0 {
+			operation := &pb.SystemCommand_AcknowledgeLoss{AcknowledgeLoss: epoch}
+			result, err = c.Metadata.ProposeSystem(ctx, key, &pb.SystemCommand{RequiredVersion: clusterversion.Fourth, Operation: operation})
+		}
+		if err != nil {
+			return fmt.Errorf("acknowledge the loss in the range of key %v: %w", key, err)
+		}
+		key = result.RangeEndKey
+	}
+	return nil
 }

@@ -59,6 +59,8 @@ type recovery struct {
 	// wasEmpty is set, by address, if the last answer of a metadata node had no replica that has served.
 	wasEmpty map[string]bool
 
+	// epochs are those of the rounds of this run.
+	epochs         []uint64
 	rebuilt        []rebuiltRange
 	failedSources  []*pb.RebuildSource
 	reconciliation *pb.Reconciliation
@@ -79,7 +81,7 @@ func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Rec
 			r.runRounds)
 	}
 	report := r.makeReport(ctx)
-	if err == nil && (len(report.Ranges) > 0 || report.HeldRangeCount > 0) {
+	if err == nil && len(report.Ranges) > 0 {
 		report.IsArchivePending = !r.waitForArchive(ctx)
 	}
 	return report, err
@@ -107,9 +109,6 @@ func (r *recovery) reportProgress(format string, arguments ...any) {
 }
 
 func (r *recovery) runRounds(ctx context.Context) error {
-	if err := r.addInterruptedRebuilds(ctx); err != nil {
-		return err
-	}
 	for failedCount := 0; ; {
 		spans, err := r.waitForServiceOrLoss(ctx)
 		if err != nil || len(spans) == 0 {
@@ -240,7 +239,7 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 		case r.reconciliation.GetPendingCause() != "":
 			r.reportProgress("Reconciling: %s", r.reconciliation.PendingCause)
 			timeout = resumptionTimeout
-		case len(r.rebuilt) > 0 && r.nodes.hasStorageMajority():
+		case len(r.listLosses()) > 0 && r.nodes.hasStorageMajority():
 			r.reportProgress("Waiting for the cluster to serve.")
 			timeout = resumptionTimeout
 		default:

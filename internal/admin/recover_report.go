@@ -2,17 +2,21 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // Recovery is the output of `rangestore recover --json`.
 type Recovery struct {
-	// Ranges are the rebuilt ranges, in key order.
+	// Ranges are those that any run has rebuilt since deletions were last resumed, in key order.
 	Ranges []RecoveredRange `json:"ranges"`
 	// VersionCount counts the versions in the ranges that this run has rebuilt.
 	VersionCount uint64 `json:"version_count"`
@@ -32,25 +36,29 @@ type RecoveredRange struct {
 	EndKey   string `json:"end_key"`
 	// Space is "system", "volume" or "object".
 	Space string `json:"space"`
-	// Buckets are those that the range overlaps, or nil if the system range does not serve.
+	// Buckets are those that the range overlaps, or nil if no replica of the system range answers.
 	Buckets []string `json:"buckets"`
 	// Source is "archive", "replica", or "none" for a range that was rebuilt empty.
 	Source string `json:"source"`
-	// CompleteUntil is the cluster time up to which the range has every acknowledged write. It is zero if that is unknown.
+	// CompleteUntil is a real time up to which the range has every acknowledged write. It is zero if that is unknown.
 	CompleteUntil time.Time `json:"complete_until,omitzero"`
 	// LostEntryCount is the number of log entries that are known to be lost.
 	LostEntryCount uint64 `json:"lost_entry_count"`
+	// UnprovenEntryCount is the number of log entries that a surviving replica has exported, because nothing proves them committed.
+	UnprovenEntryCount uint64 `json:"unproven_entry_count"`
+	// IsRebuiltEarlier is set unless this run has rebuilt the range.
+	IsRebuiltEarlier bool `json:"rebuilt_earlier"`
 	// AcceptedDefects are those that required --accept-loss.
 	AcceptedDefects []string `json:"accepted_defects,omitempty"`
 }
 
 var spaceNames = map[keys.Space]string{keys.SpaceSystem: "system", keys.SpaceVolume: "volume", keys.SpaceObject: "object"}
 
-func getArchiveTime(plan *pb.RangePlan) time.Time {
-	if plan.ArchivedAtUs == 0 {
+func convertArchiveTime(archivedAtUs int64) time.Time {
+	if archivedAtUs == 0 {
 		return time.Time{}
 	}
-	return time.UnixMicro(plan.ArchivedAtUs).UTC()
+	return time.UnixMicro(archivedAtUs).UTC()
 }
 
 // FormatArchiveTime formats RecoveredRange.CompleteUntil.
@@ -61,27 +69,51 @@ func FormatArchiveTime(completeUntil time.Time) string {
 	return completeUntil.Format(time.RFC3339)
 }
 
-// addInterruptedRebuilds adds the ranges whose loss an interrupted run has not reported. They have not served, so the archive
-// still has the state from which they were built.
-func (r *recovery) addInterruptedRebuilds(ctx context.Context) error {
-	if err := r.surveyCluster(ctx); err != nil {
-		return err
-	}
-	spans := mergeSpans(r.spans, func(span assessedSpan) bool { return span.isRebuilt && !span.needsRebuild() })
-	if len(spans) == 0 {
-		return nil
-	}
-	response, err := r.planRanges(ctx, r.makePreviewRequest(spans))
-	for _, plan := range response.GetRanges() {
-		r.rebuilt = append(r.rebuilt, rebuiltRange{plan: plan})
-	}
-	if err != nil {
-		r.reportProgress("The loss in the ranges of an interrupted run is unknown: %v", err)
-		for _, span := range spans {
-			r.rebuilt = append(r.rebuilt, rebuiltRange{plan: &pb.RangePlan{StartKey: span.Start, EndKey: span.End, Source: &pb.RebuildSource{}}})
+// listLosses returns the spans that have a loss, in key order. The plans of this run stand in for the ranges that the last survey
+// has missed, and for those that the third release has built without a time.
+func (r *recovery) listLosses() []assessedSpan {
+	losses := slices.DeleteFunc(slices.Clone(r.spans), func(span assessedSpan) bool { return span.loss == nil })
+	for _, rebuilt := range r.rebuilt {
+		planned := assessedSpan{Span: witness.GetSpan(rebuilt.plan), loss: rebuild.MakeLoss(rebuilt.plan, rebuilt.epoch)}
+		isListed := false
+		for index, listed := range losses {
+			if listed.loss.Epoch >= rebuilt.epoch && listed.Overlaps(planned.Span) {
+				if isListed = true; listed.loss.Epoch == rebuilt.epoch && listed.loss.Source == "" {
+					losses[index].loss = planned.loss
+				}
+			}
+		}
+		if !isListed {
+			losses = append(losses, planned)
 		}
 	}
-	return nil
+	slices.SortStableFunc(losses, func(left, right assessedSpan) int { return bytes.Compare(left.Start, right.Start) })
+	return losses
+}
+
+// listKnownBuckets reads the newest replica of the system range if that does not serve.
+func (r *recovery) listKnownBuckets(ctx context.Context) ([]*pb.Bucket, error) {
+	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
+	defer cancel()
+	if r.spans[0].state == spanServing {
+		return listBuckets(ctx, r.Metadata)
+	}
+	address, newest := "", &pb.Mark{}
+	for storeAddress, store := range r.tier.stores {
+		for _, replica := range store.Replicas {
+			position := &pb.Mark{Epoch: replica.History.GetEpoch(), Progress: replica.Progress}
+			if keys.RangeKey(replica.Range.StartKey).GetSpace() == keys.SpaceSystem && !replica.IsFenced && !replica.IsDamaged &&
+				witness.CompareMarks(position, newest) >= 0 {
+				address, newest = storeAddress, position
+			}
+		}
+	}
+	if address == "" {
+		return nil, errors.New("no node has a replica of the system range")
+	}
+	return collectBuckets(func(page *pb.ListBuckets) (*pb.SystemResult, error) {
+		return rebuild.ListLocalBuckets.Call(ctx, r.Transport, address, page)
+	})
 }
 
 func (r *recovery) makeReport(ctx context.Context) Recovery {
@@ -95,30 +127,29 @@ func (r *recovery) makeReport(ctx context.Context) Recovery {
 			report.AbsentNodes = append(report.AbsentNodes, node.Address)
 		}
 	}
-	if len(r.rebuilt) == 0 {
+	losses := r.listLosses()
+	if len(losses) == 0 {
 		return report
 	}
-	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
-	defer cancel()
-	buckets, listingErr := listBuckets(ctx, r.Metadata)
-	// Of a range that was rebuilt twice, the first plan states the loss.
-	slices.SortStableFunc(r.rebuilt, func(left, right rebuiltRange) int { return bytes.Compare(left.plan.StartKey, right.plan.StartKey) })
-	for _, rebuilt := range slices.CompactFunc(r.rebuilt, func(left, right rebuiltRange) bool {
-		return bytes.Equal(left.plan.StartKey, right.plan.StartKey) && bytes.Equal(left.plan.EndKey, right.plan.EndKey)
-	}) {
-		plan, start := rebuilt.plan, keys.RangeKey(rebuilt.plan.StartKey)
-		entry := RecoveredRange{StartKey: start.String(), EndKey: keys.RangeKey(plan.EndKey).String(), Space: spaceNames[start.GetSpace()],
-			Buckets: listBucketNames(&pb.RangeDescriptor{StartKey: start, EndKey: plan.EndKey}, buckets), Source: "archive",
-			CompleteUntil: getArchiveTime(plan), LostEntryCount: plan.LostEntryCount, AcceptedDefects: plan.Defects}
+	buckets, listingErr := r.listKnownBuckets(ctx)
+	for _, span := range losses {
+		loss := span.loss
+		entry := RecoveredRange{StartKey: span.Start.String(), EndKey: span.End.String(), Space: spaceNames[span.Start.GetSpace()],
+			Buckets: listBucketNames(&pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End}, buckets), Source: cmp.Or(loss.Source, "archive"),
+			CompleteUntil: convertArchiveTime(loss.CompleteUntilUs), LostEntryCount: loss.LostEntryCount, AcceptedDefects: loss.Defects,
+			UnprovenEntryCount: loss.UnprovenEntryCount, IsRebuiltEarlier: !slices.Contains(r.epochs, loss.Epoch)}
 		if listingErr != nil {
 			entry.Buckets = nil
 		}
-		if plan.Source == nil {
-			entry.Source = "none"
-		} else if plan.Source.Address != "" {
-			entry.Source = "replica"
-		}
-		report.Ranges, report.VersionCount = append(report.Ranges, entry), report.VersionCount+rebuilt.response.GetVersionCount()
+		report.Ranges = append(report.Ranges, entry)
+	}
+	// A later round may have rebuilt a range again.
+	versionCounts := map[string]uint64{}
+	for _, rebuilt := range r.rebuilt {
+		versionCounts[string(rebuilt.plan.StartKey)] = rebuilt.response.VersionCount
+	}
+	for _, count := range versionCounts {
+		report.VersionCount += count
 	}
 	return report
 }

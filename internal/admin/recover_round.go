@@ -26,8 +26,8 @@ const (
 		"--accept-loss to use the newest state that remains: the writes and locks that it lacks are then lost"
 )
 
-// rebuiltRange has no response if an earlier run has rebuilt it.
 type rebuiltRange struct {
+	epoch    uint64
 	plan     *pb.RangePlan
 	response *pb.RebuildResponse
 	err      error
@@ -57,6 +57,7 @@ func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
 	if err != nil {
 		return err
 	}
+	r.epochs = append(r.epochs, round.Epoch)
 	plans, err := r.planAcceptedRanges(ctx, round.MakePlanRequest())
 	if err != nil {
 		return err
@@ -119,7 +120,7 @@ func (r *recovery) planAcceptedRanges(ctx context.Context, request *pb.PlanReque
 		}
 		if len(plan.Defects) > 0 && !r.AcceptsLoss {
 			defects = append(defects, fmt.Sprintf("keys from %v, archived until %s: %s", keys.RangeKey(plan.StartKey),
-				FormatArchiveTime(getArchiveTime(plan)), strings.Join(plan.Defects, "; ")))
+				FormatArchiveTime(convertArchiveTime(plan.ArchivedAtUs)), strings.Join(plan.Defects, "; ")))
 		}
 	}
 	if len(defects) > 0 {
@@ -164,7 +165,7 @@ func (r *recovery) rebuildRanges(ctx context.Context, round *rebuild.Round, plan
 	results := make(chan rebuiltRange)
 	rebuildRange := func(address string, request *pb.RebuildRequest) error {
 		response, err := rebuild.RebuildRange.Call(ctx, r.Transport, address, request)
-		results <- rebuiltRange{request.Plan, response, err}
+		results <- rebuiltRange{round.Epoch, request.Plan, response, err}
 		return err
 	}
 	startRebuilds(round.Stores, requests, rebuildRange)

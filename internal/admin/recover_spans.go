@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -31,8 +32,8 @@ const minQuorumSize = 2
 type assessedSpan struct {
 	keys.Span
 	state spanState
-	// isRebuilt is set from the rebuild of a range until it first serves.
-	isRebuilt bool
+	// loss is set from the rebuild of a range until deletions are resumed.
+	loss *pb.RangeLoss
 }
 
 func (s assessedSpan) needsRebuild() bool { return s.state >= spanLost }
@@ -43,6 +44,16 @@ type surveyedRange struct {
 	descriptor *pb.RangeDescriptor
 	reports    map[uint64]*pb.RangeReport
 	replicas   map[uint64]*pb.SurvivingReplica
+}
+
+// getNewestReplica returns nil if the stores have only reported the range.
+func (r *surveyedRange) getNewestReplica() (newest *pb.SurvivingReplica) {
+	for _, replica := range r.replicas {
+		if newest == nil || replica.Progress > newest.Progress {
+			newest = replica
+		}
+	}
+	return newest
 }
 
 // tierSurvey is the state of the metadata tier according to its stores.
@@ -109,8 +120,7 @@ func (s *tierSurvey) assessSpans() (spans []assessedSpan) {
 			span.End = ranges[index+1].descriptor.StartKey // These replicas have not applied a split.
 		}
 		addGap(span.Start)
-		isRebuilt := !slices.ContainsFunc(slices.Collect(maps.Values(surveyed.replicas)), hasServed)
-		spans, position = append(spans, assessedSpan{span, s.assessRange(surveyed, gapState), isRebuilt}), span.End
+		spans, position = append(spans, assessedSpan{span, s.assessRange(surveyed, gapState), rebuild.GetPendingLoss(surveyed.getNewestReplica())}), span.End
 	}
 	addGap(keys.GetFullSpan().End)
 	return spans

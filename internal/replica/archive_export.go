@@ -177,7 +177,7 @@ func (s *Store) ExportSnapshot(rangeID uint64, write func(base *pb.ArchiveBase, 
 		r.mutex.Lock()
 		if !r.isStopped && r.isLeader() && r.isServing() {
 			base = &pb.ArchiveBase{Range: r.record.Range, Progress: r.applied.Progress, MachineState: r.applied.MachineState,
-				History: &pb.History{Epoch: r.applied.History.GetEpoch(), Eras: r.applied.History.GetEras()}}
+				History: &pb.History{Epoch: r.applied.History.GetEpoch(), Eras: r.applied.History.GetEras(), Loss: r.applied.History.GetLoss()}}
 			view = s.db.NewEventuallyFileOnlySnapshot(getColumnBounds(r.span))
 		}
 		r.mutex.Unlock()

@@ -46,10 +46,12 @@ type RangeBuilder struct {
 	// tables holds the base until the first command or split.
 	tables *tableWriter
 	batch  *pebble.Batch
+	loss   *pb.RangeLoss
 }
 
 // RebuildRange builds a range from what load passes to the builder, and returns once every replica in record is durable.
-// The generation of the descriptor is the range's epoch. A repeated call must load the same state.
+// The generation of the descriptor is the range's epoch. A repeated call must load the same state. An error with a
+// response means that some replicas may exist.
 func (s *Store) RebuildRange(ctx context.Context, record *pb.RangeRecord, progress uint64, load func(*RangeBuilder) error,
 ) (_ *pb.RebuildResponse, err error) {
 	if err := s.beginUse(); err != nil {
@@ -79,7 +81,7 @@ func (s *Store) RebuildRange(ctx context.Context, record *pb.RangeRecord, progre
 	}
 	applied := newInitialAppliedRecord(b.machine.EncodeState(), response.Size)
 	// Without boots and eras, the range serves only after ResumeRange.
-	applied.History, applied.Progress = &pb.History{Epoch: record.Range.Generation}, progress
+	applied.History, applied.Progress = &pb.History{Epoch: record.Range.Generation, Loss: b.loss}, progress
 	var installs sync.WaitGroup
 	failures := make([]error, len(record.Range.Replicas))
 	for index, listed := range record.Range.Replicas {
@@ -134,6 +136,12 @@ func (b *RangeBuilder) PutRecord(key, value []byte) error {
 	}
 	return b.tables.putRecord(key, value)
 }
+
+// GetMachineState returns the range state after the base and the steps so far.
+func (b *RangeBuilder) GetMachineState() []byte { return b.machine.EncodeState() }
+
+// SetLoss sets pb.History.Loss of the rebuilt range.
+func (b *RangeBuilder) SetLoss(loss *pb.RangeLoss) { b.loss = loss }
 
 func (b *RangeBuilder) resetMachine(span keys.Span, machineState []byte) (err error) {
 	if !span.Contains(b.target.Start) || bytes.Compare(b.target.End, span.End) > 0 {

@@ -40,6 +40,8 @@ type machine struct {
 	formatVersion clusterversion.Version
 	// recoveryEpoch follows it as a varint, unless it is 0.
 	recoveryEpoch uint64
+	// isLossAcknowledged is one more byte, if it is set.
+	isLossAcknowledged bool
 }
 
 // NewMachine is the statemachine.Factory of the system and volume key spaces. Commands are
@@ -53,7 +55,8 @@ func NewMachine(span keys.Span, state []byte) (statemachine.Machine, error) {
 		return nil, fmt.Errorf("%w: range at %v has format version %d, but this build reads only up to version %d",
 			clusterversion.ErrUnsupported, span.Start, formatVersion, clusterversion.Latest)
 	}
-	return &machine{span: span, formatVersion: formatVersion, recoveryEpoch: DecodeRecoveryEpoch(state)}, nil
+	return &machine{span: span, formatVersion: formatVersion, recoveryEpoch: DecodeRecoveryEpoch(state),
+		isLossAcknowledged: IsLossAcknowledged(state)}, nil
 }
 
 func (m *machine) Apply(batch *pebble.Batch, key keys.RangeKey, encoded []byte, _ bool) ([]byte, error) {
@@ -67,6 +70,10 @@ func (m *machine) Apply(batch *pebble.Batch, key keys.RangeKey, encoded []byte, 
 		m.markRecovered(transaction, mark)
 		return []byte{}, transaction.err
 	}
+	if epoch := command.GetAcknowledgeLoss(); epoch != 0 {
+		m.isLossAcknowledged = m.isLossAcknowledged || epoch == m.recoveryEpoch
+		return (&pb.SystemResult{RangeEndKey: m.span.End}).MarshalVT()
+	}
 	result, rejection := transaction.applyCommand(key, command)
 	if transaction.err != nil {
 		return nil, transaction.err
@@ -78,6 +85,9 @@ func (m *machine) EncodeState() []byte {
 	state := []byte{byte(m.formatVersion)}
 	if m.recoveryEpoch != 0 {
 		state = binary.AppendUvarint(state, m.recoveryEpoch)
+	}
+	if m.isLossAcknowledged {
+		state = append(state, 1)
 	}
 	return state
 }

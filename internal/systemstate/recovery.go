@@ -25,11 +25,17 @@ func DecodeRecoveryEpoch(state []byte) uint64 {
 	return epoch
 }
 
+// IsLossAcknowledged reports whether such a state has applied acknowledge_loss since its last rebuild.
+func IsLossAcknowledged(state []byte) bool {
+	_, epochSize := binary.Uvarint(state[min(1, len(state)):])
+	return len(state) > 1+epochSize
+}
+
 func (m *machine) markRecovered(t *transaction, mark *pb.MarkRecovered) {
 	if mark.Epoch <= m.recoveryEpoch {
 		return
 	}
-	if m.recoveryEpoch = mark.Epoch; m.span.Start.GetSpace() == keys.SpaceVolume {
+	if m.recoveryEpoch, m.isLossAcknowledged = mark.Epoch, false; m.span.Start.GetSpace() == keys.SpaceVolume {
 		t.markVolumesRecovered(m.span, mark)
 	} else {
 		t.markSystemRecovered(mark.Epoch)
@@ -101,6 +107,11 @@ func RequiresArchivedState(view statemachine.View, change *pb.BucketChange) (boo
 	bucket, err := ReadBucketHeader(view, change.GetName())
 	config := bucket.GetConfig()
 	return change.GetSetObjectLock() != nil && !config.GetIsLockEnabled() && config.GetVersioning() == pb.Versioning_VERSIONING_ENABLED, err
+}
+
+// ReadBucketPage answers a list_buckets query from the records of view.
+func ReadBucketPage(view statemachine.View, page *pb.ListBuckets) ([]*pb.Bucket, error) {
+	return listBuckets(view, page)
 }
 
 // ReadFindings returns the oldest findings of reconciliation.

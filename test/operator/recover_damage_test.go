@@ -88,7 +88,7 @@ func TestRecoverWithoutAMajorityOfTheStorageNodes(t *testing.T) {
 	killNodes(d.cluster, "storage-0", "storage-1")
 	eraseNodes(t, d.cluster, metadataNames...)
 	output := requireFailure(t, "--skip-absent-witnesses", "recover", "--accept-loss", "--dir", d.cluster.Directory)
-	require.Contains(t, string(output), "(objects of unknown buckets)")
+	require.Regexp(t, `(?m)^backups +2 +20\d\d-`, string(output))
 	d.cluster.RunCommand(t, "node", "confirm-disk", "--all", "--skip-absent-witnesses")
 	d.runRecover()
 	d.requireRecovered()

@@ -119,6 +119,11 @@ func (o *outage) startRecoverUntil(prefix string) *exec.Cmd {
 	return command
 }
 
+// countRebuiltRanges omits the ranges of earlier runs.
+func countRebuiltRanges(ranges []admin.RecoveredRange) int {
+	return len(slices.DeleteFunc(slices.Clone(ranges), func(recovered admin.RecoveredRange) bool { return recovered.IsRebuiltEarlier }))
+}
+
 const fenceRecord = `"msg":"spans fenced"`
 
 func TestRecoverErasedTier(t *testing.T) {
@@ -137,12 +142,16 @@ func TestRecoverErasedTier(t *testing.T) {
 	require.Regexp(t, `(?m)^backups +2 +20\d\d-`, output)
 	require.Equal(t, "100h0m0s", runJSON[map[string]string](t, d.cluster, "settings")["scrub-interval"])
 	require.Regexp(t, fenceRecord+`.*"log":"audit"`, readLogs(t, d.cluster.Nodes))
-	require.Empty(t, d.runRecover().Ranges)
+	repeated := d.runRecover().Ranges
+	require.Len(t, repeated, len(runJSON[[]admin.Range](t, d.cluster, "range", "list")))
+	require.Zero(t, countRebuiltRanges(repeated))
+	require.Contains(t, output, admin.FormatArchiveTime(repeated[0].CompleteUntil))
 	steps := remedyCommand.FindAllStringSubmatch(output, -1)
 	require.Len(t, steps, 2)
 	for _, step := range steps {
 		d.cluster.RunCommand(t, strings.Fields(strings.Replace(step[1], "BUCKET", bucket, 1))...)
 	}
+	require.Empty(t, d.runRecover().Ranges)
 	d.cluster.WaitUntilHealthy(t)
 }
 
@@ -263,7 +272,7 @@ func TestRecoverContinuesAfterItIsKilled(t *testing.T) {
 		command := d.startRecoverUntil(step)
 		require.NoError(t, command.Process.Kill())
 		require.Error(t, command.Wait())
-		d.runRecover()
+		require.Len(t, d.runRecover().Ranges, rangeCount)
 		d.requireRecovered()
 	}
 }
@@ -286,13 +295,14 @@ func TestConcurrentRecoveriesRebuildEachRangeOnce(t *testing.T) {
 	other := startProcess(t, "recover", "--json", "--dir", d.cluster.Directory)
 	rebuilt := d.runRecover().Ranges
 	other.requireSuccess(t)
-	require.Len(t, append(rebuilt, decodeJSON[admin.Recovery](t, other.output.Bytes()).Ranges...), rangeCount)
+	require.Equal(t, rangeCount, countRebuiltRanges(append(rebuilt, decodeJSON[admin.Recovery](t, other.output.Bytes()).Ranges...)))
 	d.requireRecovered()
 
 	// The next disaster finds the writes since the first.
 	d.waitUntilArchived()
 	eraseNodes(t, d.cluster, metadataNames...)
 	d.runLastCommand("controller_unavailable")
+	require.Equal(t, rebuilt[0].CompleteUntil, d.runRecover().Ranges[0].CompleteUntil, "the loss of the first disaster")
 	requireObject(t, d.client, "after", "after")
 	d.requireRecovered()
 }

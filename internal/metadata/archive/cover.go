@@ -38,7 +38,7 @@ type Reader struct {
 type State struct {
 	Position
 	Span keys.Span
-	// History has the epoch and the eras.
+	// History has the epoch, the eras and the loss.
 	History *pb.History
 	// Size estimates the logical size, from that of the base and the stored size of the segments.
 	Size int64
@@ -262,7 +262,7 @@ func (s *State) listSuccessors(segment storedSegment) []*State {
 	left := *s
 	left.Position, left.previous, left.blob, left.segment = segment.name.Position, s, segment.blob, segment.name
 	if left.Size += int64(segment.size); left.EraID != s.EraID {
-		left.History = &pb.History{Epoch: s.Epoch, Eras: witness.AppendEra(s.History.Eras, left.EraID, s.Progress)}
+		left.History = &pb.History{Epoch: s.Epoch, Eras: witness.AppendEra(s.History.Eras, left.EraID, s.Progress), Loss: s.History.Loss}
 	}
 	if segment.name.RightRangeID == 0 {
 		return []*State{&left}

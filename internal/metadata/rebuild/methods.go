@@ -16,4 +16,6 @@ var (
 	// RebuildRange fails with object.NotFound if the source is unreadable, and with object.Conflict if a later round has fenced
 	// the span. After any other error the same request may be repeated.
 	RebuildRange = rpc.NewMethod[pb.RebuildRequest, pb.RebuildResponse](194, rpc.LaneBackground)
+	// ListLocalBuckets reads the node's replica of the system range, which need not serve. The third release lacks it.
+	ListLocalBuckets = rpc.NewMethod[pb.ListBuckets, pb.SystemResult](195, rpc.LaneBackground)
 )

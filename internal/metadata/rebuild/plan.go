@@ -216,7 +216,7 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 	}
 	plan.EndKey, plan.Source, plan.Size, plan.Progress = span.End, chosen.source, chosen.size, chosen.provenProgress
 	epoch, marks := chosen.history.GetEpoch(), p.marks.ListOverlapping(span)
-	plan.FirstUncertainProgress = plan.Progress + 1
+	plan.FirstUncertainProgress, plan.EarlierLoss = plan.Progress+1, getRecordedLoss(chosen.history, span.Start)
 	isWitnessed, archivedAtUs := len(marks) > 0, chosen.getArchiveTime(candidates)
 	for _, c := range candidates {
 		if c.history.GetEpoch() == epoch && bytes.Equal(c.rangeStart, chosen.rangeStart) && c.lastProgress > max(c.provenProgress, plan.Progress) {

@@ -12,6 +12,8 @@
 //  4. A source that is not the newest known state has a defect in its plan.
 //  5. A rebuild applies only steps that are proven committed. Any other may be that of a deposed leader, whose client got
 //     another outcome from its successor.
+//  6. Every replica of a rebuilt range has its loss, which a later rebuild includes until deletions are resumed. So the
+//     report depends on no response and no run.
 package rebuild
 
 import (

@@ -22,6 +22,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/systemstate"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -70,6 +71,7 @@ func NewService(options Options) *Service {
 	fenceStore.Handle(s.Server, s.fenceSpans)
 	PlanRanges.Handle(s.Server, s.planRanges)
 	RebuildRange.Handle(s.Server, s.rebuildRange)
+	ListLocalBuckets.Handle(s.Server, s.listLocalBuckets)
 	return s
 }
 
@@ -79,6 +81,16 @@ func (s *Service) surveyStore(context.Context, *pb.Empty) (*pb.StoreSurvey, erro
 		survey.Identity.FailureDomain = s.FailureDomain
 	}
 	return survey, err
+}
+
+func (s *Service) listLocalBuckets(ctx context.Context, request *pb.ListBuckets) (*pb.SystemResult, error) {
+	location, _ := s.Store.LocateRange(keys.MakeSystemKey())
+	view, err := s.Store.ReadReplica(ctx, location.GetRange().GetRangeId(), 0, keys.MakeSystemKey())
+	if err != nil {
+		return nil, err
+	}
+	buckets, err := systemstate.ReadBucketPage(view, request)
+	return &pb.SystemResult{Buckets: buckets}, errors.Join(err, view.Iterator.Close())
 }
 
 func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb.StoreSurvey, error) {
@@ -168,8 +180,21 @@ func (s *Service) rebuildRange(ctx context.Context, request *pb.RebuildRequest) 
 		}
 		return cover.RestoreState(ctx, archive.ConvertPosition(source.Position), builder)
 	}
+	loadRange := func(builder *replica.RangeBuilder) error {
+		err := loadSource(builder)
+		if err == nil {
+			builder.SetLoss(makeCumulativeLoss(request.Plan, request.Epoch, builder.GetMachineState()))
+		}
+		return err
+	}
+	// The record precedes the rebuild too, because two replicas can serve although this call fails or its node stops.
+	auditLogger := s.AuditLogger.With("range", fmt.Sprintf("%016x", record.Range.RangeId),
+		"start_key", keys.RangeKey(request.Plan.StartKey).String(), "source", cmp.Or(request.Plan.Source.GetAddress(), "archive"),
+		"archived_at", time.UnixMicro(request.Plan.ArchivedAtUs).UTC(), "lost_entry_count", request.Plan.LostEntryCount,
+		"unproven_entry_count", request.Plan.UnprovenEntryCount, "defects", request.Plan.Defects)
+	auditLogger.Info("range rebuild started")
 	for attemptCount := 1; ; attemptCount++ {
-		response, err := s.Store.RebuildRange(ctx, record, request.Plan.Progress, loadSource)
+		response, err := s.Store.RebuildRange(ctx, record, request.Plan.Progress, loadRange)
 		switch isUnreadable := errors.Is(err, archivestore.ErrUnreadable); {
 		case isUnreadable && attemptCount < maxRestoreCount:
 		case isUnreadable || errors.Is(err, replica.ErrUnusableSource):
@@ -177,10 +202,7 @@ func (s *Service) rebuildRange(ctx context.Context, request *pb.RebuildRequest) 
 		case err != nil:
 			return nil, err
 		default:
-			s.AuditLogger.Info("range rebuilt", "range", fmt.Sprintf("%016x", record.Range.RangeId),
-				"start_key", keys.RangeKey(request.Plan.StartKey).String(), "record_count", response.RecordCount,
-				"source", cmp.Or(request.Plan.Source.GetAddress(), "archive"), "archived_at", time.UnixMicro(request.Plan.ArchivedAtUs).UTC(),
-				"lost_entry_count", request.Plan.LostEntryCount, "defects", request.Plan.Defects)
+			auditLogger.Info("range rebuilt", "record_count", response.RecordCount)
 			return response, nil
 		}
 	}
