@@ -2938,7 +2938,9 @@ type BeginBucketChange struct {
 	NewBucketId uint64       `protobuf:"fixed64,2,opt,name=new_bucket_id,json=newBucketId,proto3" json:"new_bucket_id,omitempty"`
 	Time        *CommandTime `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	// Present exactly from cluster version 3.
-	Requester     *BucketRequester `protobuf:"bytes,4,opt,name=requester,proto3" json:"requester,omitempty"`
+	Requester *BucketRequester `protobuf:"bytes,4,opt,name=requester,proto3" json:"requester,omitempty"`
+	// Only in the record of queue_bucket_change, which sets it.
+	QueuePosition uint64 `protobuf:"varint,5,opt,name=queue_position,json=queuePosition,proto3" json:"queue_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2999,6 +3001,13 @@ func (x *BeginBucketChange) GetRequester() *BucketRequester {
 		return x.Requester
 	}
 	return nil
+}
+
+func (x *BeginBucketChange) GetQueuePosition() uint64 {
+	if x != nil {
+		return x.QueuePosition
+	}
+	return 0
 }
 
 // AdvanceBucketChange reports the result of writing one generation to the ranges of a bucket.
@@ -3140,6 +3149,7 @@ type SystemCommand struct {
 	//	*SystemCommand_AdvanceRecovery
 	//	*SystemCommand_ReconcileBucket
 	//	*SystemCommand_DeleteFindings
+	//	*SystemCommand_QueueBucketChange
 	//	*SystemCommand_AcknowledgeLoss
 	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
 	// System range: every command but begin_term is refused unless this is the current controller.
@@ -3369,6 +3379,15 @@ func (x *SystemCommand) GetDeleteFindings() uint64 {
 	return 0
 }
 
+func (x *SystemCommand) GetQueueBucketChange() *BeginBucketChange {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_QueueBucketChange); ok {
+			return x.QueueBucketChange
+		}
+	}
+	return nil
+}
+
 func (x *SystemCommand) GetAcknowledgeLoss() uint64 {
 	if x != nil {
 		if x, ok := x.Operation.(*SystemCommand_AcknowledgeLoss); ok {
@@ -3496,6 +3515,11 @@ type SystemCommand_DeleteFindings struct {
 	DeleteFindings uint64 `protobuf:"varint,143,opt,name=delete_findings,json=deleteFindings,proto3,oneof"`
 }
 
+type SystemCommand_QueueBucketChange struct {
+	// From cluster version 4. Stores a change until begin_bucket_change decides it. Returns its outcome, if it has one.
+	QueueBucketChange *BeginBucketChange `protobuf:"bytes,12,opt,name=queue_bucket_change,json=queueBucketChange,proto3,oneof"`
+}
+
 type SystemCommand_AcknowledgeLoss struct {
 	// From cluster version 4, for the system range and volume ranges: ends the report of the loss in rebuilds up to this epoch.
 	// It needs no controller_id, and returns range_end_key.
@@ -3541,6 +3565,8 @@ func (*SystemCommand_AdvanceRecovery) isSystemCommand_Operation() {}
 func (*SystemCommand_ReconcileBucket) isSystemCommand_Operation() {}
 
 func (*SystemCommand_DeleteFindings) isSystemCommand_Operation() {}
+
+func (*SystemCommand_QueueBucketChange) isSystemCommand_Operation() {}
 
 func (*SystemCommand_AcknowledgeLoss) isSystemCommand_Operation() {}
 
@@ -3806,6 +3832,8 @@ type SystemResult struct {
 	IsDeposed bool `protobuf:"varint,9,opt,name=is_deposed,json=isDeposed,proto3" json:"is_deposed,omitempty"`
 	// Only in the record of a token ID: the request that has used the token.
 	TokenRequestId []byte `protobuf:"bytes,20,opt,name=token_request_id,json=tokenRequestId,proto3" json:"token_request_id,omitempty"`
+	// get_bucket with NoSuchBucket: the last deleted bucket of that name, or 0.
+	DeletedBucketId uint64 `protobuf:"fixed64,21,opt,name=deleted_bucket_id,json=deletedBucketId,proto3" json:"deleted_bucket_id,omitempty"`
 	// 0 unless the range or an ancestor was rebuilt.
 	RecoveryEpoch uint64 `protobuf:"varint,140,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3910,6 +3938,13 @@ func (x *SystemResult) GetTokenRequestId() []byte {
 		return x.TokenRequestId
 	}
 	return nil
+}
+
+func (x *SystemResult) GetDeletedBucketId() uint64 {
+	if x != nil {
+		return x.DeletedBucketId
+	}
+	return 0
 }
 
 func (x *SystemResult) GetRecoveryEpoch() uint64 {
@@ -4180,12 +4215,13 @@ const file_system_proto_rawDesc = "" +
 	"\x06target\x18\x02 \x01(\v2\x12.rangestore.BucketR\x06target\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.rangestore.ErrorR\x05error\x12%\n" +
 	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\x12*\n" +
-	"\x10nonempty_finding\x18\x8c\x01 \x01(\tR\x0fnonemptyFinding\"\xd1\x01\n" +
+	"\x10nonempty_finding\x18\x8c\x01 \x01(\tR\x0fnonemptyFinding\"\xf8\x01\n" +
 	"\x11BeginBucketChange\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x18.rangestore.BucketChangeR\x06change\x12\"\n" +
 	"\rnew_bucket_id\x18\x02 \x01(\x06R\vnewBucketId\x12+\n" +
 	"\x04time\x18\x03 \x01(\v2\x17.rangestore.CommandTimeR\x04time\x129\n" +
-	"\trequester\x18\x04 \x01(\v2\x1b.rangestore.BucketRequesterR\trequester\"\x88\x01\n" +
+	"\trequester\x18\x04 \x01(\v2\x1b.rangestore.BucketRequesterR\trequester\x12%\n" +
+	"\x0equeue_position\x18\x05 \x01(\x04R\rqueuePosition\"\x88\x01\n" +
 	"\x13AdvanceBucketChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\x06R\bbucketId\x12\x1e\n" +
@@ -4195,7 +4231,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\x97\v\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xe8\v\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4223,7 +4259,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0emark_recovered\x18\x8c\x01 \x01(\v2\x19.rangestore.MarkRecoveredH\x00R\rmarkRecovered\x12I\n" +
 	"\x10advance_recovery\x18\x8d\x01 \x01(\v2\x1b.rangestore.AdvanceRecoveryH\x00R\x0fadvanceRecovery\x12I\n" +
 	"\x10reconcile_bucket\x18\x8e\x01 \x01(\v2\x1b.rangestore.ReconcileBucketH\x00R\x0freconcileBucket\x12*\n" +
-	"\x0fdelete_findings\x18\x8f\x01 \x01(\x04H\x00R\x0edeleteFindings\x12,\n" +
+	"\x0fdelete_findings\x18\x8f\x01 \x01(\x04H\x00R\x0edeleteFindings\x12O\n" +
+	"\x13queue_bucket_change\x18\f \x01(\v2\x1d.rangestore.BeginBucketChangeH\x00R\x11queueBucketChange\x12,\n" +
 	"\x10acknowledge_loss\x18\x90\x01 \x01(\x04H\x00R\x0facknowledgeLoss\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
@@ -4247,7 +4284,7 @@ const file_system_proto_rawDesc = "" +
 	"after_name\x18\x01 \x01(\tR\tafterName\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05names\x18\x04 \x03(\tR\x05names\"\x81\x04\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\"\xad\x04\n" +
 	"\fSystemResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.rangestore.ErrorR\x05error\x12,\n" +
 	"\abuckets\x18\x02 \x03(\v2\x12.rangestore.BucketR\abuckets\x12,\n" +
@@ -4260,7 +4297,8 @@ const file_system_proto_rawDesc = "" +
 	"\x0epending_change\x18\b \x01(\v2\x1f.rangestore.PendingBucketChangeR\rpendingChange\x12\x1d\n" +
 	"\n" +
 	"is_deposed\x18\t \x01(\bR\tisDeposed\x12(\n" +
-	"\x10token_request_id\x18\x14 \x01(\fR\x0etokenRequestId\x12&\n" +
+	"\x10token_request_id\x18\x14 \x01(\fR\x0etokenRequestId\x12*\n" +
+	"\x11deleted_bucket_id\x18\x15 \x01(\x06R\x0fdeletedBucketId\x12&\n" +
 	"\x0erecovery_epoch\x18\x8c\x01 \x01(\x04R\rrecoveryEpoch*P\n" +
 	"\bNodeRole\x12\x15\n" +
 	"\x11NODE_ROLE_GATEWAY\x10\x00\x12\x16\n" +
@@ -4470,21 +4508,22 @@ var file_system_proto_depIdxs = []int32{
 	70,  // 101: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
 	71,  // 102: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
 	72,  // 103: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	32,  // 104: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	52,  // 105: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	52,  // 106: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	59,  // 107: rangestore.SystemResult.error:type_name -> rangestore.Error
-	61,  // 108: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	69,  // 109: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 110: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 111: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 112: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 113: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	27,  // 104: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	32,  // 105: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	52,  // 106: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	52,  // 107: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	59,  // 108: rangestore.SystemResult.error:type_name -> rangestore.Error
+	61,  // 109: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	69,  // 110: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 111: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 112: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 113: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 114: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4559,6 +4598,7 @@ func file_system_proto_init() {
 		(*SystemCommand_AdvanceRecovery)(nil),
 		(*SystemCommand_ReconcileBucket)(nil),
 		(*SystemCommand_DeleteFindings)(nil),
+		(*SystemCommand_QueueBucketChange)(nil),
 		(*SystemCommand_AcknowledgeLoss)(nil),
 	}
 	file_system_proto_msgTypes[28].OneofWrappers = []any{

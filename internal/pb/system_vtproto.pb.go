@@ -992,6 +992,7 @@ func (m *BeginBucketChange) CloneVT() *BeginBucketChange {
 	r.NewBucketId = m.NewBucketId
 	r.Time = m.Time.CloneVT()
 	r.Requester = m.Requester.CloneVT()
+	r.QueuePosition = m.QueuePosition
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1262,6 +1263,15 @@ func (m *SystemCommand_DeleteFindings) CloneVT() isSystemCommand_Operation {
 	return r
 }
 
+func (m *SystemCommand_QueueBucketChange) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_QueueBucketChange)(nil)
+	}
+	r := new(SystemCommand_QueueBucketChange)
+	r.QueueBucketChange = m.QueueBucketChange.CloneVT()
+	return r
+}
+
 func (m *SystemCommand_AcknowledgeLoss) CloneVT() isSystemCommand_Operation {
 	if m == nil {
 		return (*SystemCommand_AcknowledgeLoss)(nil)
@@ -1388,6 +1398,7 @@ func (m *SystemResult) CloneVT() *SystemResult {
 	r.Node = m.Node.CloneVT()
 	r.PendingChange = m.PendingChange.CloneVT()
 	r.IsDeposed = m.IsDeposed
+	r.DeletedBucketId = m.DeletedBucketId
 	r.RecoveryEpoch = m.RecoveryEpoch
 	if rhs := m.Buckets; rhs != nil {
 		tmpContainer := make([]*Bucket, len(rhs))
@@ -3247,6 +3258,9 @@ func (this *BeginBucketChange) EqualVT(that *BeginBucketChange) bool {
 	if !this.Requester.EqualVT(that.Requester) {
 		return false
 	}
+	if this.QueuePosition != that.QueuePosition {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3614,6 +3628,31 @@ func (this *SystemCommand_AdvanceBucketChange) EqualVT(thatIface isSystemCommand
 		}
 		if q == nil {
 			q = &AdvanceBucketChange{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *SystemCommand_QueueBucketChange) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_QueueBucketChange)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.QueueBucketChange, that.QueueBucketChange; p != q {
+		if p == nil {
+			p = &BeginBucketChange{}
+		}
+		if q == nil {
+			q = &BeginBucketChange{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -4091,6 +4130,9 @@ func (this *SystemResult) EqualVT(that *SystemResult) bool {
 		return false
 	}
 	if string(this.TokenRequestId) != string(that.TokenRequestId) {
+		return false
+	}
+	if this.DeletedBucketId != that.DeletedBucketId {
 		return false
 	}
 	if this.RecoveryEpoch != that.RecoveryEpoch {
@@ -6848,6 +6890,11 @@ func (m *BeginBucketChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueuePosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuePosition))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Requester != nil {
 		size, err := m.Requester.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7260,6 +7307,25 @@ func (m *SystemCommand_AdvanceBucketChange) MarshalToSizedBufferVT(dAtA []byte) 
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x5a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_QueueBucketChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_QueueBucketChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.QueueBucketChange != nil {
+		size, err := m.QueueBucketChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
 	}
 	return len(dAtA) - i, nil
 }
@@ -7718,6 +7784,14 @@ func (m *SystemResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.DeletedBucketId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletedBucketId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
 	}
 	if len(m.TokenRequestId) > 0 {
 		i -= len(m.TokenRequestId)
@@ -9031,6 +9105,9 @@ func (m *BeginBucketChange) SizeVT() (n int) {
 		l = m.Requester.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.QueuePosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuePosition))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9223,6 +9300,18 @@ func (m *SystemCommand_AdvanceBucketChange) SizeVT() (n int) {
 	_ = l
 	if m.AdvanceBucketChange != nil {
 		l = m.AdvanceBucketChange.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SystemCommand_QueueBucketChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.QueueBucketChange != nil {
+		l = m.QueueBucketChange.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -9496,6 +9585,9 @@ func (m *SystemResult) SizeVT() (n int) {
 	l = len(m.TokenRequestId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeletedBucketId != 0 {
+		n += 10
 	}
 	if m.RecoveryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
@@ -16483,6 +16575,25 @@ func (m *BeginBucketChange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuePosition", wireType)
+			}
+			m.QueuePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuePosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17191,6 +17302,47 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &SystemCommand_AdvanceBucketChange{AdvanceBucketChange: v}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueBucketChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_QueueBucketChange); ok {
+				if err := oneof.QueueBucketChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &BeginBucketChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_QueueBucketChange{QueueBucketChange: v}
 			}
 			iNdEx = postIndex
 		case 20:
@@ -18459,6 +18611,16 @@ func (m *SystemResult) UnmarshalVT(dAtA []byte) error {
 				m.TokenRequestId = []byte{}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedBucketId", wireType)
+			}
+			m.DeletedBucketId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletedBucketId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEpoch", wireType)
