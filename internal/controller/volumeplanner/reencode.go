@@ -89,11 +89,16 @@ func (p *Planner) planReencodings() {
 
 // startReencodingTask calls finish with nil after a failure.
 func (p *Planner) startReencodingTask(v *volume, targetID uint64, finish func(*pb.VolumeTaskResult)) {
-	executor, request := v.disks[v.id%uint64(len(v.disks))].node, &pb.ReencodeVolumeRequest{VolumeId: v.id, TargetVolumeId: targetID}
+	if v.getSlotsIn(conditionOnline) == 0 {
+		finish(nil)
+		return
+	}
+	executor, request := v.chooseExecutor().node, &pb.ReencodeVolumeRequest{VolumeId: v.id, TargetVolumeId: targetID}
 	p.startNodeTask(executor, copyTaskLoad, func(ctx context.Context) func() {
 		result, err := p.storage.ReencodeVolume(ctx, executor.address, request)
 		return func() {
 			if err != nil {
+				v.executorOffset++
 				p.logger.Warn("re-encoding failed", "volume_id", request.VolumeId, "error", err)
 				finish(nil)
 				return

@@ -4,7 +4,6 @@ import (
 	"container/heap"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/slotset"
@@ -17,6 +16,8 @@ const (
 	checkTaskLoad   = 1
 	// maxDispatchCount bounds the time for which one round holds the mutex.
 	maxDispatchCount = 512
+	// maxWideningCount bounds the concurrent changes of records after the cluster has grown.
+	maxWideningCount = 64
 	minRetryDelay    = 250 * time.Millisecond
 	maxRetryDelay    = 30 * time.Second
 )
@@ -29,6 +30,9 @@ type scheduler struct {
 	skippedChunks  map[*volume]skippedChunks
 	// sweepCancels interrupts running sweeps, which must not delay a seal or a repair.
 	sweepCancels map[*volume]context.CancelFunc
+	// waitingWidenings holds the volumes that found wideningCount at its limit.
+	waitingWidenings volumeQueue
+	wideningCount    int
 
 	degradedCount, unavailableCount, runningRepairCount int
 	repairedBytes                                       int64
@@ -48,6 +52,8 @@ const (
 	actionSweep
 	// actionRetire turns a lost archive volume into a tombstone.
 	actionRetire
+	// actionWiden adds vacant slots.
+	actionWiden
 )
 
 type action struct {
@@ -67,7 +73,7 @@ func (v *volume) getUsableSlots() slotset.Set {
 // evaluateVolume updates the health of v, and queues it if it needs a task.
 func (p *Planner) evaluateVolume(v *volume) {
 	usable := v.getUsableSlots()
-	setCountedFlag(&v.isDegraded, &p.degradedCount, usable.GetCount() < len(v.disks))
+	setCountedFlag(&v.isDegraded, &p.degradedCount, usable.GetCount() < p.getRequiredSlotCount(v))
 	p.risks.updateVolume(v, usable)
 	p.evaluatePlacement(v)
 	// A member that is damaged or not yet compared still serves reads.
@@ -168,6 +174,9 @@ func (p *Planner) listRepairs(v *volume) []action {
 			repairs = append(repairs, action{kind: actionReplace, priority: level, slot: slot})
 		}
 	}
+	if len(v.disks) < p.getRequiredSlotCount(v) {
+		repairs = append(repairs, action{kind: actionWiden, priority: priorityLowestRepair})
+	}
 	evacuated := v.selectSlots((*disk).isEvacuating)
 	for slot := range (evacuated &^ replaced).ListSlots() {
 		repairs = append(repairs, action{kind: actionReplace, priority: priorityMove, slot: slot})
@@ -226,9 +235,15 @@ func (p *Planner) dispatchVolume(v *volume) {
 	case actionRetire:
 		p.startRetirement(v)
 		return
+	case actionWiden:
+		if p.wideningCount < maxWideningCount {
+			p.startWidening(v)
+		} else {
+			p.waitingWidenings.pushVolume(v, next.priority)
+		}
+		return
 	case actionSweep:
-		online := slices.Collect(v.getSlotsIn(conditionOnline).ListSlots())
-		next.target = v.disks[online[v.id%uint64(len(online))]]
+		next.target = v.chooseExecutor()
 	case actionReplace:
 		if next.target == nil {
 			isMove := next.priority == priorityMove && v.disks[next.slot].condition == conditionOnline

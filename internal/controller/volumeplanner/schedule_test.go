@@ -128,6 +128,7 @@ func TestRepairWithoutATargetNamesTheCauseAndResumes(t *testing.T) {
 
 func TestFillEvensOutAfterGrowthAndThenNothingMoves(t *testing.T) {
 	runSimulation(t, 6, 1, func(s *simulator) {
+		s.settings.ErasureCode.ParityCount = baseCopyCount - 1 // Growth adds no copies.
 		s.addRandomVolumes(300, 1<<30)
 		s.startPlanner()
 		for range 3 {
@@ -178,6 +179,7 @@ func TestFastGrowthPostponesMovesUnlessADiskIsNew(t *testing.T) {
 // A disk that serves clients sends at a limited rate, so a round with one source would be slow.
 func TestRoundOfMovesUsesManySources(t *testing.T) {
 	runSimulation(t, maxMovesPerDisk, 1, func(s *simulator) {
+		s.settings.ErasureCode.ParityCount = baseCopyCount - 1 // The volumes need no further copy.
 		for index := range 40 * maxMovesPerDisk {
 			s.addSealedVolume(1<<30, index%maxMovesPerDisk, (index+1)%maxMovesPerDisk, (index+2)%maxMovesPerDisk)
 		}

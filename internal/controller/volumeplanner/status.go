@@ -208,8 +208,8 @@ func (p *Planner) CheckStop(address string) error {
 		}
 		for _, d := range n.disks {
 			for _, v := range d.volumes {
-				if count := (v.getUsableSlots() &^ v.getSlotsOn(d)).GetCount(); count < len(v.disks)-1 {
-					return object.NewError(object.Conflict, "volume %d would have %d of %d members without %s", v.id, count, len(v.disks), address)
+				if count, required := (v.getUsableSlots() &^ v.getSlotsOn(d)).GetCount(), p.getRequiredSlotCount(v); count < required-1 {
+					return object.NewError(object.Conflict, "volume %d would have %d of %d members without %s", v.id, count, required, address)
 				}
 			}
 		}

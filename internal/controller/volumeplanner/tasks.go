@@ -40,11 +40,7 @@ func (p *Planner) finishTask(v *volume, records ...*pb.Volume) {
 // sweeping seal or check every member that they list.
 func (p *Planner) startSeal(v *volume) {
 	v.isBusy = true
-	slotCount := len(v.disks)
-	if v.dataCount == 1 {
-		slotCount = max(slotCount, p.redundancy.copyCount) // The cluster may have grown since the volume opened.
-	}
-	record := makeRecord(v.id, v.generation+1, int(v.dataCount), slotCount, v.disks)
+	record := makeRecord(v.id, v.generation+1, int(v.dataCount), p.getRequiredSlotCount(v), v.disks)
 	record.IsSealed, record.ReencodingUptimeUs = true, v.reencodingUptime
 	record.HasLargeCopies = p.copiedVolumes[v] != nil && p.allowsReencoding
 	online := v.getSlotsIn(conditionOnline)
@@ -176,7 +172,7 @@ func (p *Planner) startSweep(v *volume, executor *node) {
 			p.finishTask(v, result.GetVolume())
 			if err != nil {
 				p.logger.Debug("volume sweep failed", "volume_id", v.id, "error", err)
-				v.sweepAt = p.now + failedSweepDelay
+				v.sweepAt, v.executorOffset = p.now+failedSweepDelay, v.executorOffset+1
 			} else {
 				v.sweepAt = p.now + time.Duration(result.NextSweepDelayUs)*time.Microsecond
 				v.memberSize, v.checkedDigest = result.MemberSize, result.CheckedDigest

@@ -195,7 +195,7 @@ func (p *Planner) observeCluster() {
 func (p *Planner) computePlacementInputs() {
 	p.computeWeights()
 	p.observeDomains()
-	p.redundancy = p.computeRedundancy()
+	p.setRedundancy(p.computeRedundancy())
 }
 
 func (p *Planner) observeNode(n *node, status *pb.NodeStatus) {

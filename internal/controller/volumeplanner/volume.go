@@ -24,6 +24,8 @@ type volume struct {
 	// isBusy is set while the volume's one task runs.
 	isBusy       bool
 	failureCount uint8
+	// executorOffset moves sweeping and re-encoding to the next member's node after each failure.
+	executorOffset uint8
 	// queuedPriority is the highest priority at which the volume is in the scheduler's queue.
 	queuedPriority priority
 
@@ -64,6 +66,12 @@ func (v *volume) getSlotsIn(expected condition) slotset.Set {
 
 func (v *volume) getOfflineSlots() slotset.Set {
 	return v.getSlotsIn(conditionOffline) | v.getSlotsIn(conditionOverdue)
+}
+
+// chooseExecutor returns the disk whose node sweeps or re-encodes v, which has an online member.
+func (v *volume) chooseExecutor() *disk {
+	online := slices.Collect(v.getSlotsIn(conditionOnline).ListSlots())
+	return v.disks[online[(v.id+uint64(v.executorOffset))%uint64(len(online))]]
 }
 
 // setUncompared keeps disk.uncomparedCount in step with v.uncompared.
