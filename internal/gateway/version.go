@@ -39,6 +39,7 @@ func (g *Gateway) DeleteObject(ctx context.Context, request *DeleteObjectRequest
 
 // DeleteObjects applies the items in no particular order and returns one result for each. If any
 // outcome is unknown, the whole call fails, so that the client retries it under the same token.
+// It then returns the results of the first items, which are all that were started, with the error.
 func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket string, items []DeleteItem) ([]DeleteResult, error) {
 	if _, err := g.resolveBucket(ctx, bucket); err != nil {
 		return nil, err
@@ -65,7 +66,7 @@ func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket strin
 		})
 	}
 	if err := workers.Wait(); err != nil {
-		return nil, err
+		return results[:min(int(startedCount.Load()), len(results))], err
 	}
 	// A 404 means that nothing has changed. If the bucket was deleted after some items, only the others report that.
 	index := slices.IndexFunc(results, func(result DeleteResult) bool { return errors.Is(result.Err, object.NoSuchBucket) })

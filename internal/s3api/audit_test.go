@@ -44,6 +44,11 @@ func listAuditRecords(t *testing.T, requestLine, body string, headers ...string)
 	return strings.Split(strings.TrimSpace(log.String()), "\n")
 }
 
+func TestEachItemOfAFailedBatchIsAudited(t *testing.T) {
+	records := listAuditRecords(t, "POST /images?delete", "<Delete><Object><Key>image</Key></Object></Delete>")
+	require.Regexp(t, `"key":"image".*"effect":"unknown"`, records[0])
+}
+
 func TestBucketSettingsAreAudited(t *testing.T) {
 	require.Contains(t, listAuditRecords(t, "PUT /images", "", "x-amz-bucket-object-lock-enabled: true")[0], `"object_lock":true`)
 	const ruleCount = 200
