@@ -3150,6 +3150,7 @@ type SystemCommand struct {
 	//	*SystemCommand_ReconcileBucket
 	//	*SystemCommand_DeleteFindings
 	//	*SystemCommand_QueueBucketChange
+	//	*SystemCommand_DequeueBucketChange
 	//	*SystemCommand_AcknowledgeLoss
 	Operation isSystemCommand_Operation `protobuf_oneof:"operation"`
 	// System range: every command but begin_term is refused unless this is the current controller.
@@ -3388,6 +3389,15 @@ func (x *SystemCommand) GetQueueBucketChange() *BeginBucketChange {
 	return nil
 }
 
+func (x *SystemCommand) GetDequeueBucketChange() *BucketChange {
+	if x != nil {
+		if x, ok := x.Operation.(*SystemCommand_DequeueBucketChange); ok {
+			return x.DequeueBucketChange
+		}
+	}
+	return nil
+}
+
 func (x *SystemCommand) GetAcknowledgeLoss() uint64 {
 	if x != nil {
 		if x, ok := x.Operation.(*SystemCommand_AcknowledgeLoss); ok {
@@ -3516,8 +3526,13 @@ type SystemCommand_DeleteFindings struct {
 }
 
 type SystemCommand_QueueBucketChange struct {
-	// From cluster version 4. Stores a change until begin_bucket_change decides it. Returns its outcome, if it has one.
+	// From cluster version 4. Stores a change that waits for an earlier one. Returns its outcome instead, if it has one.
 	QueueBucketChange *BeginBucketChange `protobuf:"bytes,12,opt,name=queue_bucket_change,json=queueBucketChange,proto3,oneof"`
+}
+
+type SystemCommand_DequeueBucketChange struct {
+	// From cluster version 4. Removes the stored change with this name and request_id.
+	DequeueBucketChange *BucketChange `protobuf:"bytes,13,opt,name=dequeue_bucket_change,json=dequeueBucketChange,proto3,oneof"`
 }
 
 type SystemCommand_AcknowledgeLoss struct {
@@ -3567,6 +3582,8 @@ func (*SystemCommand_ReconcileBucket) isSystemCommand_Operation() {}
 func (*SystemCommand_DeleteFindings) isSystemCommand_Operation() {}
 
 func (*SystemCommand_QueueBucketChange) isSystemCommand_Operation() {}
+
+func (*SystemCommand_DequeueBucketChange) isSystemCommand_Operation() {}
 
 func (*SystemCommand_AcknowledgeLoss) isSystemCommand_Operation() {}
 
@@ -4231,7 +4248,7 @@ const file_system_proto_rawDesc = "" +
 	"\fis_not_empty\x18\x04 \x01(\bR\n" +
 	"isNotEmpty\">\n" +
 	"\x11SealAccessSecrets\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xe8\v\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xb8\f\n" +
 	"\rSystemCommand\x123\n" +
 	"\n" +
 	"put_volume\x18\x01 \x01(\v2\x12.rangestore.VolumeH\x00R\tputVolume\x122\n" +
@@ -4260,7 +4277,8 @@ const file_system_proto_rawDesc = "" +
 	"\x10advance_recovery\x18\x8d\x01 \x01(\v2\x1b.rangestore.AdvanceRecoveryH\x00R\x0fadvanceRecovery\x12I\n" +
 	"\x10reconcile_bucket\x18\x8e\x01 \x01(\v2\x1b.rangestore.ReconcileBucketH\x00R\x0freconcileBucket\x12*\n" +
 	"\x0fdelete_findings\x18\x8f\x01 \x01(\x04H\x00R\x0edeleteFindings\x12O\n" +
-	"\x13queue_bucket_change\x18\f \x01(\v2\x1d.rangestore.BeginBucketChangeH\x00R\x11queueBucketChange\x12,\n" +
+	"\x13queue_bucket_change\x18\f \x01(\v2\x1d.rangestore.BeginBucketChangeH\x00R\x11queueBucketChange\x12N\n" +
+	"\x15dequeue_bucket_change\x18\r \x01(\v2\x18.rangestore.BucketChangeH\x00R\x13dequeueBucketChange\x12,\n" +
 	"\x10acknowledge_loss\x18\x90\x01 \x01(\x04H\x00R\x0facknowledgeLoss\x12#\n" +
 	"\rcontroller_id\x18\x14 \x01(\x06R\fcontrollerId\x12\x1d\n" +
 	"\n" +
@@ -4509,21 +4527,22 @@ var file_system_proto_depIdxs = []int32{
 	71,  // 102: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
 	72,  // 103: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
 	27,  // 104: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	32,  // 105: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	52,  // 106: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	52,  // 107: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	59,  // 108: rangestore.SystemResult.error:type_name -> rangestore.Error
-	61,  // 109: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	69,  // 110: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 111: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 112: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 113: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 114: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	115, // [115:115] is the sub-list for method output_type
-	115, // [115:115] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	50,  // 105: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	32,  // 106: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	52,  // 107: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	52,  // 108: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	59,  // 109: rangestore.SystemResult.error:type_name -> rangestore.Error
+	61,  // 110: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	69,  // 111: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 112: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 113: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 114: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 115: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }
@@ -4599,6 +4618,7 @@ func file_system_proto_init() {
 		(*SystemCommand_ReconcileBucket)(nil),
 		(*SystemCommand_DeleteFindings)(nil),
 		(*SystemCommand_QueueBucketChange)(nil),
+		(*SystemCommand_DequeueBucketChange)(nil),
 		(*SystemCommand_AcknowledgeLoss)(nil),
 	}
 	file_system_proto_msgTypes[28].OneofWrappers = []any{

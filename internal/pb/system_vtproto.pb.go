@@ -1272,6 +1272,15 @@ func (m *SystemCommand_QueueBucketChange) CloneVT() isSystemCommand_Operation {
 	return r
 }
 
+func (m *SystemCommand_DequeueBucketChange) CloneVT() isSystemCommand_Operation {
+	if m == nil {
+		return (*SystemCommand_DequeueBucketChange)(nil)
+	}
+	r := new(SystemCommand_DequeueBucketChange)
+	r.DequeueBucketChange = m.DequeueBucketChange.CloneVT()
+	return r
+}
+
 func (m *SystemCommand_AcknowledgeLoss) CloneVT() isSystemCommand_Operation {
 	if m == nil {
 		return (*SystemCommand_AcknowledgeLoss)(nil)
@@ -3653,6 +3662,31 @@ func (this *SystemCommand_QueueBucketChange) EqualVT(thatIface isSystemCommand_O
 		}
 		if q == nil {
 			q = &BeginBucketChange{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *SystemCommand_DequeueBucketChange) EqualVT(thatIface isSystemCommand_Operation) bool {
+	that, ok := thatIface.(*SystemCommand_DequeueBucketChange)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.DequeueBucketChange, that.DequeueBucketChange; p != q {
+		if p == nil {
+			p = &BucketChange{}
+		}
+		if q == nil {
+			q = &BucketChange{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -7329,6 +7363,25 @@ func (m *SystemCommand_QueueBucketChange) MarshalToSizedBufferVT(dAtA []byte) (i
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_DequeueBucketChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_DequeueBucketChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.DequeueBucketChange != nil {
+		size, err := m.DequeueBucketChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SystemCommand_RaiseClusterVersion) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -9312,6 +9365,18 @@ func (m *SystemCommand_QueueBucketChange) SizeVT() (n int) {
 	_ = l
 	if m.QueueBucketChange != nil {
 		l = m.QueueBucketChange.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SystemCommand_DequeueBucketChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DequeueBucketChange != nil {
+		l = m.DequeueBucketChange.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -17343,6 +17408,47 @@ func (m *SystemCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &SystemCommand_QueueBucketChange{QueueBucketChange: v}
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DequeueBucketChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*SystemCommand_DequeueBucketChange); ok {
+				if err := oneof.DequeueBucketChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &BucketChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &SystemCommand_DequeueBucketChange{DequeueBucketChange: v}
 			}
 			iNdEx = postIndex
 		case 20:
