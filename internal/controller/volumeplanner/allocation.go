@@ -40,7 +40,7 @@ type poolKind uint8
 const (
 	poolReplicated poolKind = iota
 	poolCoded
-	// poolReduced holds replicated volumes that have vacant slots or a worse placement, opened only on demand.
+	// poolReduced holds replicated volumes that have vacant slots, a draining disk or a worse placement, opened only on demand.
 	poolReduced
 	// poolReencoding holds coded volumes that one re-encoding task writes to, and that no gateway gets.
 	poolReencoding
@@ -174,10 +174,11 @@ func (p *Planner) checkOpenVolumes() {
 			candidates = archiveNodes
 		}
 		// A report that is merely late is no evidence that a member has closed.
-		isBroken, isConfirmed := false, true
+		isBroken, isConfirmed, drainingCount := false, true, 0
 		for _, d := range open.disks {
+			drainingCount += convertBool(d.isDraining)
 			if d.condition != conditionUnknown {
-				isBroken = isBroken || !d.isReachable() || p.isDiskFull(open.kind, d) || d.isDraining || layout == poolCoded && !d.isActive()
+				isBroken = isBroken || !d.isReachable() || p.isDiskFull(open.kind, d) || layout == poolCoded && !d.isActive()
 				if open.record != nil && !slices.Contains(d.report.GetOpenVolumeIds(), id) {
 					isBroken, isConfirmed = isBroken || d.node.reportedAt-open.confirmedAt > openReportTimeout, false
 				}
@@ -187,14 +188,14 @@ func (p *Planner) checkOpenVolumes() {
 			open.confirmedAt = p.now
 		}
 		switch {
-		case isBroken:
+		case isBroken, drainingCount > 0 && layout != poolReduced:
 			p.closeVolume(id, 0)
 		case open.record == nil || open.isClosing || open.afterOpening != nil:
 		case open.kind == poolReencoding:
 			p.closeVolume(id, 0)
 		case layout != poolCoded && len(open.record.Members) < p.redundancy.copyCount:
 			p.closeVolume(id, 0) // Sealing adds the missing slots.
-		case layout == poolReduced && len(candidates) > len(open.disks) && p.now > open.neededUntil:
+		case layout == poolReduced && len(candidates) > len(open.disks)-drainingCount && p.now > open.neededUntil:
 			p.closeVolume(id, retirementDelay)
 		case layout == poolCoded && !p.redundancy.matchesCode(open.record.Code):
 			p.closeVolume(id, retirementDelay)

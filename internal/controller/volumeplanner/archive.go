@@ -30,9 +30,9 @@ func (p *Planner) isDiskFull(kind poolKind, d *disk) bool {
 	return p.now < d.archiveRefusedUntil || !object.HasArchiveSpace(d.report.GetCapacityBytes(), d.report.GetAvailableBytes())
 }
 
-// canOpenMember is disk.canTakeMember for a new volume of a pool.
+// canOpenMember is disk.canTakeMember for a new volume of a pool. A reduced volume may use a draining disk.
 func (p *Planner) canOpenMember(kind poolKind, d *disk) bool {
-	return d.acceptsWrites() && !p.isDiskFull(kind, d) && p.now >= d.suspendedUntil
+	return d.isReachable() && (!d.isDraining || kind.getLayout() == poolReduced) && !p.isDiskFull(kind, d) && p.now >= d.suspendedUntil
 }
 
 func (p *Planner) allocateVolumeID(kind poolKind, dataCount, slotCount int) uint64 {
@@ -69,7 +69,7 @@ func (p *Planner) assignArchiveVolumes(request *pb.GetOpenVolumes) *pb.OpenVolum
 	case len(volumes.Replicated) > 0:
 		delete(p.lacksVolumeSince, request.NodeName)
 		return volumes
-	case len(p.listPoolNodes(replicated, nil)) < minCopyCount && p.isOutOfSpace(nil):
+	case len(p.listPoolNodes(replicated+poolReduced, nil)) < minCopyCount && p.isOutOfSpace(nil):
 		return &pb.OpenVolumes{IsFull: true}
 	}
 	return p.addReducedVolumes(volumes, replicated, request, avoided)

@@ -97,7 +97,7 @@ func (p *Planner) selectAvoidedNodes(kind poolKind, request *pb.GetOpenVolumes) 
 			delete(avoided, p.nodes[address]) // Only unreachable nodes lower the redundancy of a write.
 		}
 	}
-	if len(avoided) > 0 && (len(p.listPoolNodes(kind, avoided)) < minCopyCount || !kind.isArchive() && p.isOutOfSpace(avoided)) {
+	if len(avoided) > 0 && (len(p.listPoolNodes(kind+poolReduced, avoided)) < minCopyCount || !kind.isArchive() && p.isOutOfSpace(avoided)) {
 		clear(avoided) // No volume can exclude them all, so the gateway has to try them again.
 	}
 	return avoided
@@ -119,13 +119,13 @@ func (p *Planner) addReducedVolumes(
 	return nil
 }
 
-// isOutOfSpace reports whether full disks, and not draining disks or unreachable or avoided nodes, leave a new volume short of members.
+// isOutOfSpace reports whether full disks, and not unreachable or avoided nodes, leave a new volume short of members.
 func (p *Planner) isOutOfSpace(avoided map[*node]bool) bool {
 	reachableCount, spaciousCount := 0, 0
 	for _, n := range p.nodeList {
-		if !avoided[n] && slices.ContainsFunc(n.disks, (*disk).acceptsWrites) {
+		if !avoided[n] && slices.ContainsFunc(n.disks, (*disk).isReachable) {
 			reachableCount++
-			spaciousCount += convertBool(n.hasSpace())
+			spaciousCount += convertBool(slices.ContainsFunc(n.disks, func(d *disk) bool { return d.isReachable() && !d.isFull() }))
 		}
 	}
 	return spaciousCount < min(reachableCount, p.redundancy.copyCount)

@@ -28,7 +28,8 @@
 //   - Members go first to the failure domain with the fewest members of the volume, then by free space. A node gets at most
 //     twice the mean weight, so a new node is not flooded.
 //   - A draining node gets a member only if the volume would otherwise lack a copy or depend on one failure domain.
-//   - Disks that are draining or 95% full get no members, the latter until they are under 94%. If full disks leave too few for
+//   - A draining disk gets a member only if a new volume would otherwise lack a copy.
+//   - Disks that are 95% full get no members until they are under 94%. If full disks leave too few for
 //     all copies, writes fail with InsufficientStorage. So do large chunks if they leave too few for a code, unless their
 //     copies fit on disks under 85% and no disk has filled for 10 s.
 //   - A gateway writes to at most 8 volumes of each kind that have a member on its own node. It also holds, for every node, a

@@ -87,7 +87,7 @@ func TestDiskWithANewBootIsCompared(t *testing.T) {
 	})
 }
 
-func TestWritesContinueBesideADrainedDiskAndADeadNode(t *testing.T) {
+func TestWritesKeepTheirCopiesBesideADrainedDiskAndADeadNode(t *testing.T) {
 	runSimulation(t, 4, 1, func(s *simulator) {
 		s.startPlanner()
 		s.setDrainingDisks(firstDiskID)
@@ -96,6 +96,14 @@ func TestWritesContinueBesideADrainedDiskAndADeadNode(t *testing.T) {
 		advanceTime(time.Second)
 		volumes := s.getVolumes(1)
 		require.False(t, volumes.IsFull)
-		require.Equal(t, map[string]bool{"storage-1": true, "storage-2": true}, getAddresses(volumes.Replicated[0]))
+		require.Equal(t, map[string]bool{"storage-0": true, "storage-1": true, "storage-2": true}, getAddresses(volumes.Replicated[0]))
+		advanceTime(time.Minute)
+		require.Equal(t, volumes.Replicated[0].Id, s.getVolumes(1).Replicated[0].Id, "the volume stays open")
+		require.False(t, s.getDrain().IsDrained)
+
+		s.restartNode(3)
+		advanceTime(time.Minute)
+		require.True(t, s.getDrain().IsDrained)
+		s.requireFullRedundancy()
 	})
 }

@@ -52,16 +52,22 @@ func (p *Planner) listWritableNodes(excluded map[*node]bool) []*node {
 	return p.listPoolNodes(poolReplicated, excluded)
 }
 
-// listPoolNodes is listWritableNodes for a new volume of a pool.
+// listPoolNodes is listWritableNodes for a new volume of a pool. It adds nodes with only draining disks as far as a
+// reduced volume would otherwise lack a copy.
 func (p *Planner) listPoolNodes(kind poolKind, excluded map[*node]bool) []*node {
-	var nodes []*node
+	var nodes, draining []*node
 	for _, n := range p.nodeList {
-		if !excluded[n] && slices.ContainsFunc(n.disks, func(d *disk) bool { return p.canOpenMember(kind, d) }) &&
-			(n.weight > 0 || kind.isArchive()) {
-			nodes = append(nodes, n)
+		switch {
+		case excluded[n]:
+		case slices.ContainsFunc(n.disks, func(d *disk) bool { return !d.isDraining && p.canOpenMember(kind, d) }):
+			if n.weight > 0 || kind.isArchive() {
+				nodes = append(nodes, n)
+			}
+		case slices.ContainsFunc(n.disks, func(d *disk) bool { return p.canOpenMember(kind, d) }):
+			draining = append(draining, n)
 		}
 	}
-	return nodes
+	return append(nodes, draining[:min(len(draining), max(0, p.redundancy.copyCount-len(nodes)))]...)
 }
 
 func filterNodes(nodes []*node, isSelected func(*node) bool) []*node {
@@ -131,7 +137,7 @@ func (p *Planner) chooseDisk(kind poolKind, n *node, getLoad func(*disk) int) *d
 			continue
 		}
 		load := (float64(getLoad(d)) + p.random.Float64()) / float64(d.report.AvailableBytes)
-		if cost := load + float64(convertBool(d.isSlow()))*slowDiskCost; cost < bestCost {
+		if cost := load + float64(convertBool(d.isSlow())+2*convertBool(d.isDraining))*slowDiskCost; cost < bestCost {
 			best, bestCost = d, cost
 		}
 	}

@@ -62,7 +62,7 @@ func (p *Planner) describeWriteFailure() string {
 	if !p.isLoaded || p.countNodes(conditionUnknown) > 0 {
 		return ""
 	}
-	usable := filterNodes(p.nodeList, func(n *node) bool { return slices.ContainsFunc(n.disks, (*disk).acceptsWrites) })
+	usable := filterNodes(p.nodeList, func(n *node) bool { return slices.ContainsFunc(n.disks, (*disk).isReachable) })
 	isOpen := func(open *openVolume) bool { return open.record != nil }
 	switch liveCount := p.countNodes(conditionOnline); {
 	case liveCount < minCopyCount:

@@ -84,7 +84,7 @@ type disk struct {
 	// volumes are those whose record names the disk.
 	volumes         []*volume
 	poolMemberCount [poolCount]int
-	// isDraining means that the disk gets no members, not even as a last resort, and that its own move away.
+	// isDraining means that the disk gets members only where a write would lack a copy, and that its own move away.
 	isDraining bool
 	// repairCount counts the running tasks that may put the disk into a record.
 	repairCount int
