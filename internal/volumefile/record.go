@@ -215,3 +215,9 @@ func (h recordHeader) decodeShardHeader() (*pb.ShardHeader, ChunkID, error) {
 	id, err := getChunkID(header)
 	return header, id, err
 }
+
+// isShardOf detects a record from another version of the file, whose checksums are valid at the same offset.
+func (h recordHeader) isShardOf(expected ChunkID) bool {
+	_, id, err := h.decodeShardHeader()
+	return h.kind == kindShard && err == nil && id == expected
+}

@@ -1,6 +1,7 @@
 package volumefile
 
 import (
+	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -69,4 +71,27 @@ func TestReplacedFileIsNoticedInsteadOfBeingUnloaded(t *testing.T) {
 	overwriteFile(t, fileSystem, member.path, older)
 	member.tryUnload()
 	require.True(t, getInfo(t, member).IsDamaged)
+}
+
+// A rewrite can move a chunk to the former offset of another chunk of the same write.
+func TestOlderCopyWrittenInPlaceNeverSuppliesAnotherChunk(t *testing.T) {
+	options := newTestOptions(OSFS{})
+	options.Directory = t.TempDir()
+	member, shard := createMember(t, options), testShard{1, 100_000}
+	var ids [2]ChunkID
+	for index := range ids {
+		header, result := shard.getHeader(), make(chan error, 1)
+		header.Chunk.ChunkIndex = uint32(index + 1)
+		member.WriteShard(header, testShard{index, shard.size}.getContent().GetSlice(), false, func(err error) { result <- err })
+		require.NoError(t, <-result)
+		ids[index], _ = getChunkID(header)
+	}
+	older := readFile(t, options.FS, member.path)
+	require.NoError(t, member.DeleteShards(ids[:1]))
+	require.NoError(t, member.rewriteFile(t.Context(), skipThrottle))
+	require.NoError(t, os.WriteFile(member.path, older, 0o600))
+
+	_, err := member.ReadShard(ids[1], 0, 0)
+	require.ErrorIs(t, err, object.ShardDamaged)
+	requireReported(t, member)
 }
