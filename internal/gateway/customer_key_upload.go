@@ -53,7 +53,7 @@ func (g *Gateway) maskCompletion(ctx context.Context, request *CompleteUploadReq
 	key, salt := request.CustomerKey, newRandomToken()
 	complete.ExpectedChecksum = key.applyMask(complete.ExpectedChecksum, salt)
 	page, err := g.ListParts(ctx, request.UploadName, key, object.MaxPartCount, 0)
-	if errors.Is(err, object.NoSuchUpload) {
+	if errors.Is(err, object.NoSuchUpload) || errors.Is(err, object.NoSuchBucket) {
 		return nil // The range may have the outcome of an earlier attempt.
 	}
 	checksumType := cmp.Or(page.Upload.GetChecksum(), request.ExpectedChecksum)

@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -12,7 +15,39 @@ func (g *Gateway) findOutcome(ctx context.Context, name ObjectName, token *pb.Re
 	if token.IsGenerated {
 		return nil, nil
 	}
-	return decodeFoundOutcome(g.queryObject(ctx, name, makeOutcomeQuery(token)))
+	outcome, err := decodeFoundOutcome(g.queryObject(ctx, name, makeOutcomeQuery(token)))
+	return g.replayWithoutBucket(ctx, name, token, outcome, err)
+}
+
+// replayWithoutBucket returns outcome and err, the result of a request. If that has found no bucket, it returns instead the
+// outcome that token has in the last bucket of that name, if it has one.
+func (g *Gateway) replayWithoutBucket(
+	ctx context.Context, name ObjectName, token *pb.RequestToken, outcome *pb.Outcome, err error,
+) (*pb.Outcome, error) {
+	if !errors.Is(err, object.NoSuchBucket) || token.IsGenerated {
+		return outcome, err
+	}
+	bucketID, lookupErr := g.findLastBucketID(ctx, name.Bucket)
+	if bucketID == 0 {
+		return nil, cmp.Or(lookupErr, err)
+	}
+	result, queryErr := g.metadata.Query(ctx, keys.MakeObjectKey(bucketID, name.Key), makeOutcomeQuery(token))
+	if outcome, queryErr = decodeFoundOutcome(result, convertMetadataError(queryErr)); outcome == nil {
+		return nil, cmp.Or(queryErr, err)
+	}
+	return outcome, queryErr
+}
+
+// findLastBucketID returns the ID of the bucket that has or last had a name, or 0. It checks no grant: the ID serves only to find
+// the outcomes of the caller's own tokens.
+func (g *Gateway) findLastBucketID(ctx context.Context, name string) (uint64, error) {
+	result, err := g.metadata.QuerySystem(ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: name}})
+	if errors.Is(err, object.NoSuchBucket) {
+		return result.GetDeletedBucketId(), nil
+	} else if err != nil {
+		return 0, convertMetadataError(err)
+	}
+	return result.Buckets[0].Id, nil
 }
 
 func makeOutcomeQuery(token *pb.RequestToken) *pb.Query {

@@ -14,7 +14,7 @@ func (g *Gateway) PutObject(ctx context.Context, request *PutObjectRequest) (Ver
 		return VersionResult{}, err
 	}
 	outcome, err := g.putObject(ctx, request, token, "", nil)
-	if err != nil {
+	if outcome, err = g.replayWithoutBucket(ctx, request.ObjectName, token, outcome, err); err != nil {
 		return VersionResult{}, err
 	}
 	return request.CustomerKey.unmaskVersion(describeNewVersion(outcome)), nil

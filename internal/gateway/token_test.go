@@ -222,3 +222,22 @@ func TestTokenOfARejectedWriteRefusesAnotherBody(t *testing.T) {
 	require.ErrorIs(t, putDeclaredBody("a", "hash of a"), object.PreconditionFailed)
 	require.ErrorIs(t, putDeclaredBody("a", ""), object.PreconditionFailed, "a retry may declare its body in another way")
 }
+
+func TestRetryGetsItsOutcomeWhileNoBucketHasTheName(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_NEVER_ENABLED })
+	copyName := ObjectName{Bucket: testBucket, Key: "copy"}
+	sendRequests := func(g *Gateway, caller Caller) []error {
+		_, putErr := g.PutObject(t.Context(), &PutObjectRequest{Caller: caller, ObjectName: testName, Body: makeBody([]byte("a"))})
+		_, copyErr := g.CopyObject(t.Context(), &CopyObjectRequest{Caller: caller, ObjectName: copyName, Source: CopySource{VersionName: currentTestVersion}})
+		_, deleteErr := g.DeleteObject(t.Context(), &DeleteObjectRequest{Caller: caller, VersionName: currentTestVersion})
+		_, batchErr := g.DeleteObjects(t.Context(), caller, testBucket, []DeleteItem{{Key: copyName.Key}})
+		return []error{putErr, copyErr, deleteErr, batchErr}
+	}
+	require.NoError(t, errors.Join(sendRequests(g, testCaller)...))
+	cluster.deleteBucket()
+	require.NoError(t, errors.Join(sendRequests(cluster.newGateway(0), testCaller)...))
+	for _, err := range sendRequests(cluster.newGateway(0), Caller{AccessKeyID: "other", InvocationID: testCaller.InvocationID}) {
+		require.ErrorIs(t, err, object.NoSuchBucket)
+	}
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -41,8 +42,14 @@ func (g *Gateway) DeleteObject(ctx context.Context, request *DeleteObjectRequest
 // outcome is unknown, the whole call fails, so that the client retries it under the same token.
 // It then returns the results of the first items, which are all that were started, with the error.
 func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket string, items []DeleteItem) ([]DeleteResult, error) {
-	if _, err := g.resolveBucket(ctx, bucket); err != nil {
-		return nil, err
+	_, bucketErr := g.resolveBucket(ctx, bucket)
+	if token, _ := caller.getToken(); token != "" && errors.Is(bucketErr, object.NoSuchBucket) {
+		// The items may have outcomes in a deleted bucket.
+		if lastID, err := g.findLastBucketID(ctx, bucket); lastID == 0 {
+			return nil, cmp.Or(err, bucketErr)
+		}
+	} else if bucketErr != nil {
+		return nil, bucketErr
 	}
 	results, scopes := make([]DeleteResult, len(items)), listDeleteScopes(items)
 	var startedCount atomic.Int64

@@ -168,6 +168,16 @@ func readBucket(view statemachine.View, query *pb.SystemQuery) (*pb.Bucket, erro
 	return bucket, nil
 }
 
+// readDeletedBucketID returns the ID of the last deleted bucket of a name that has no published bucket, or 0.
+func readDeletedBucketID(view statemachine.View, name string) (uint64, error) {
+	tombstone, err := readRecord[pb.Bucket](view, makeRecordKey(kindDeletedBucket, name))
+	if tombstone != nil || err != nil {
+		return tombstone.GetId(), err
+	}
+	creation, err := readRecord[pb.PendingBucketChange](view, makeRecordKey(kindPendingChange, name))
+	return creation.GetPredecessorId(), err
+}
+
 // readPendingConfig returns nil, or the pending change of the queried bucket with only the configuration of its target.
 func readPendingConfig(view statemachine.View, query *pb.SystemQuery) (*pb.PendingBucketChange, error) {
 	pending, err := readRecord[pb.PendingBucketChange](view, makeRecordKey(kindPendingChange, query.GetGetBucket()))

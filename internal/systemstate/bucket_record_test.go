@@ -184,3 +184,18 @@ func TestBucketQueryReportsThePendingConfiguration(t *testing.T) {
 	r.advanceChange(begun.PendingChange, false)
 	require.Nil(t, r.querySystem(query).PendingChange)
 }
+
+func TestMissingBucketNamesItsPredecessor(t *testing.T) {
+	r := newTestRange(t)
+	deleted, err := r.runChange(makeCreate("b"))
+	require.NoError(t, err)
+	r.runChanges(makeDelete())
+	// The second query follows the beginning of a creation.
+	for range 2 {
+		result, err := r.runQuery(keys.SpaceSystem.GetSpan(), keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_GetBucket{GetBucket: "b"}})
+		require.ErrorIs(t, err, object.NoSuchBucket)
+		require.Equal(t, deleted.Id, result.DeletedBucketId)
+		_, err = r.beginChange(makeCreate("b"))
+		require.NoError(t, err)
+	}
+}

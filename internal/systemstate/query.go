@@ -44,6 +44,9 @@ func RunQuery(view statemachine.View, key keys.RangeKey, encoded []byte) ([]byte
 	default:
 		var bucket *pb.Bucket
 		if bucket, err = readBucket(view, query); bucket == nil {
+			if err == nil {
+				result.DeletedBucketId, err = readDeletedBucketID(view, query.GetGetBucket())
+			}
 			rejection = object.NewError(object.NoSuchBucket, "no bucket is named %.64q", query.GetGetBucket())
 		} else {
 			result.Buckets = []*pb.Bucket{bucket}
