@@ -32,10 +32,6 @@ func (g *Gateway) putObject(
 		if err := g.checkPrecondition(ctx, request, token); err != nil {
 			return nil, err
 		}
-	} else if request.Body.IsDeferred {
-		if _, err := g.confirmBucket(ctx, request.ObjectName); err != nil {
-			return nil, err
-		}
 	}
 	write := g.takePartWrite(&request.Caller, request.ObjectName, &request.Body)
 	write.part.Number = 1
