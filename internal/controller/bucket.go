@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,103 +18,32 @@ import (
 )
 
 const (
-	maxQueuedBucketChanges = 8192
 	// maxParallelRanges is the number of ranges of one bucket that are configured at once.
 	maxParallelRanges = 64
 	bucketRetryDelay  = 200 * time.Millisecond
 	archiveTimeout    = 5 * time.Second
 )
 
-// bucketQueues runs the changes to one bucket in arrival order. Safety does not depend on it: the
-// system range allows one pending change per bucket.
-type bucketQueues struct {
-	mutex sync.Mutex
-	// A bucket has an entry exactly while a task runs its changes.
-	byName      map[string][]func()
-	changeCount int
-}
-
-func (t *term) enqueueBucketChange(name string, change func()) {
-	queues := &t.buckets
-	queues.mutex.Lock()
-	defer queues.mutex.Unlock()
-	if queues.byName == nil {
-		queues.byName = make(map[string][]func())
-	}
-	queue, isRunning := queues.byName[name]
-	queues.byName[name] = append(queue, change)
-	queues.changeCount++
-	if !isRunning {
-		t.startTask(func() {
-			for next := queues.takeChange(name); next != nil; next = queues.takeChange(name) {
-				next()
-			}
-		})
-	}
-}
-
-func (q *bucketQueues) takeChange(name string) func() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	queue := q.byName[name]
-	if len(queue) == 0 {
-		delete(q.byName, name)
-		return nil
-	}
-	q.byName[name] = queue[1:]
-	q.changeCount--
-	return queue[0]
-}
-
-// getDepth returns the number of waiting changes plus the number of running ones.
-func (q *bucketQueues) getDepth() int {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.changeCount + len(q.byName)
-}
-
-func (t *term) resumeBucketChanges(pendingChanges []*pb.PendingBucketChange) {
-	for _, pending := range pendingChanges {
-		t.enqueueBucketChange(pending.Target.Name, func() { t.finishPendingChange(pending) })
-	}
-}
-
-// changeBucket returns once the change is published. A change that has begun is finished even if
-// ctx ends; one that is still queued is dropped.
-func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange, requester *pb.BucketRequester) (*pb.Bucket, error) {
-	if t.buckets.getDepth() >= maxQueuedBucketChanges {
-		return nil, object.NewError(object.SlowDown, "%d bucket changes are queued", maxQueuedBucketChanges)
-	}
-	var result *pb.SystemResult
-	var rejection error
-	done := make(chan struct{})
-	t.enqueueBucketChange(change.GetName(), func() {
-		defer close(done)
-		// A change is audited as soon as it has begun, because it then takes effect even if ctx or the term ends.
-		hasBegun := false
-		for rejection = ctx.Err(); rejection == nil; rejection = ctx.Err() {
-			if result, rejection = t.beginBucketChange(change, requester); rejection != nil {
-				return
-			}
-			if result.PendingChange == nil {
-				if !hasBegun {
-					t.auditBucketChange(change, result.Buckets[0])
-				}
-				return
-			}
-			if hasBegun = bytes.Equal(result.PendingChange.RequestId, change.RequestId); hasBegun {
-				t.auditBucketChange(change, result.PendingChange.Target)
-			}
-			t.finishPendingChange(result.PendingChange)
+// runBucketChange runs in the queue of the bucket, and returns the outcome of change. It stops before the change has begun if ctx ends.
+func (t *term) runBucketChange(ctx context.Context, change *pb.BucketChange, requester *pb.BucketRequester) (*pb.Bucket, error) {
+	// A change is audited as soon as it has begun, because it then takes effect even if ctx or the term ends.
+	for hasBegun := false; ctx.Err() == nil; {
+		result, rejection := t.beginBucketChange(change, requester)
+		if rejection != nil {
+			return nil, rejection
 		}
-	})
-	if err := t.waitForEvent(ctx, done); err != nil {
-		return nil, err
+		if result.PendingChange == nil {
+			if !hasBegun {
+				t.auditBucketChange(change, result.Buckets[0])
+			}
+			return result.Buckets[0], nil
+		}
+		if hasBegun = bytes.Equal(result.PendingChange.RequestId, change.RequestId); hasBegun {
+			t.auditBucketChange(change, result.PendingChange.Target)
+		}
+		t.finishPendingChange(result.PendingChange)
 	}
-	if rejection != nil {
-		return nil, rejection
-	}
-	return result.Buckets[0], nil
+	return nil, ctx.Err()
 }
 
 // auditBucketChange logs an operator's change, whose result is bucket. Gateways audit the changes that come from S3 requests.

@@ -96,14 +96,16 @@ func (t *term) loadState() error {
 
 	var quotaBuckets []*pb.Bucket
 	var pendingChanges []*pb.PendingBucketChange
+	var queuedChanges []*pb.BeginBucketChange
 	err = t.readView(func(view statemachine.View) error {
 		records, nodesErr := systemstate.ReadNodes(view)
 		t.nodes = newRegistry(t.clock, t.meter, records)
-		var changesErr error
+		var changesErr, queueErr error
+		queuedChanges, queueErr = systemstate.ReadQueuedChanges(view)
 		pendingChanges, changesErr = systemstate.ReadPendingChanges(view)
 		var quotasErr error
 		quotaBuckets, quotasErr = readQuotaBuckets(view)
-		return errors.Join(nodesErr, changesErr, quotasErr, t.loadConfirmedState(view))
+		return errors.Join(nodesErr, changesErr, queueErr, quotasErr, t.loadConfirmedState(view))
 	})
 	if err != nil {
 		return err
@@ -111,6 +113,9 @@ func (t *term) loadState() error {
 	t.volumes = t.newVolumePlanner(t, result.State.Recovery)
 	if !result.State.Recovery.GetAreBucketsUnreconciled() {
 		t.resumeBucketChanges(pendingChanges)
+	}
+	for _, queued := range queuedChanges {
+		t.resumeStoredChanges(queued.Change.Name)
 	}
 	t.publishContacts()
 	close(t.loaded)

@@ -44,6 +44,7 @@ const (
 	NoSuchUpload                Code = "NoSuchUpload"
 	NoSuchVersion               Code = "NoSuchVersion"
 	NotImplemented              Code = "NotImplemented"
+	OperationAborted            Code = "OperationAborted"
 	PreconditionFailed          Code = "PreconditionFailed"
 	QuotaExceeded               Code = "QuotaExceeded"
 	// ServiceUnavailable means that the outcome of a write is unknown.

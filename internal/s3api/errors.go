@@ -50,7 +50,7 @@ func getStatus(code object.Code) int {
 		return http.StatusNotFound
 	case object.MethodNotAllowed:
 		return http.StatusMethodNotAllowed
-	case object.BucketAlreadyExists, object.BucketAlreadyOwnedByYou, object.BucketNotEmpty, object.InvalidBucketState:
+	case object.BucketAlreadyExists, object.BucketAlreadyOwnedByYou, object.BucketNotEmpty, object.InvalidBucketState, object.OperationAborted:
 		return http.StatusConflict
 	case auth.MissingContentLength:
 		return http.StatusLengthRequired

@@ -18,8 +18,8 @@ var tenantPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{0,128}$`)
 // which may belong to another request. The controller finishes that one and proposes again.
 func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.SystemResult, error) {
 	change := request.GetChange()
-	if change.GetName() == "" || len(change.RequestId) == 0 {
-		return nil, object.NewError(object.InvalidArgument, "a bucket change needs a name and a request_id")
+	if err := checkChangeIdentity(change); err != nil {
+		return nil, err
 	}
 	if outcome := t.getOutcome(change.RequestId); outcome != nil {
 		return outcome, nil
@@ -64,6 +64,17 @@ func (t *transaction) beginBucketChange(request *pb.BeginBucketChange) (*pb.Syst
 		return t.publishChange(pending, false), nil
 	}
 	return t.putPendingStep(pending), nil
+}
+
+func checkChangeIdentity(change *pb.BucketChange) error {
+	if change.GetName() == "" || len(change.RequestId) == 0 {
+		return object.NewError(object.InvalidArgument, "a bucket change needs a name and a request_id")
+	}
+	return nil
+}
+
+func newBucketExistsError(name string) error {
+	return object.NewError(object.BucketAlreadyOwnedByYou, "bucket %q exists already", name)
 }
 
 // claimToken binds the client's token to the first request that uses it.
@@ -132,7 +143,7 @@ func (t *transaction) makeTarget(published *pb.Bucket, request *pb.BeginBucketCh
 	}
 	if create := request.Change.GetCreate(); create != nil {
 		if published != nil {
-			return nil, object.NewError(object.BucketAlreadyOwnedByYou, "bucket %q exists already", name)
+			return nil, newBucketExistsError(name)
 		}
 		config := &pb.BucketConfig{IsLockEnabled: create.IsLockEnabled}
 		if create.IsLockEnabled {

@@ -165,6 +165,11 @@ func (t *transaction) applyOperation(command *pb.SystemCommand) (*pb.SystemResul
 		return t.setNodeState(operation.SetNodeState)
 	case *pb.SystemCommand_BeginBucketChange:
 		return t.beginBucketChange(operation.BeginBucketChange)
+	case *pb.SystemCommand_QueueBucketChange:
+		return t.queueBucketChange(operation.QueueBucketChange)
+	case *pb.SystemCommand_DequeueBucketChange:
+		t.dequeueChange(operation.DequeueBucketChange)
+		return nil, nil
 	case *pb.SystemCommand_AdvanceBucketChange:
 		return t.advanceBucketChange(operation.AdvanceBucketChange), nil
 	case *pb.SystemCommand_AdvanceRecovery:

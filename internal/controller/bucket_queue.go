@@ -1,0 +1,198 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+	"github.com/rangestore/rangestore/internal/systemstate"
+)
+
+const (
+	maxQueuedBucketChanges = 8192
+	// bucketChangeTimeout is as long as a gateway waits.
+	bucketChangeTimeout = 30 * time.Second
+	// A change that has waited for bucketStoreDelay is stored in the system range. If the bucket has too many of those, it is
+	// refused after a further bucketOverflowTimeout.
+	bucketStoreDelay      = time.Second
+	bucketOverflowTimeout = 5 * time.Second
+	// maxStoredChangeAttempts keeps a stored change that cannot begin from blocking its bucket for good.
+	maxStoredChangeAttempts = 60
+)
+
+// bucketQueues runs the changes to one bucket in arrival order. Safety does not depend on it: the
+// system range allows one pending change per bucket.
+type bucketQueues struct {
+	mutex sync.Mutex
+	// A bucket has an entry exactly while a task runs its changes.
+	byName      map[string][]*func()
+	changeCount int
+	// resumedNames has the buckets for which resumeStoredChanges has an entry in the queue.
+	resumedNames sync.Map
+}
+
+// enqueueBucketChange returns a function that removes change from the queue, if it is still there.
+func (t *term) enqueueBucketChange(name string, change func()) (remove func()) {
+	queues := &t.buckets
+	queues.mutex.Lock()
+	defer queues.mutex.Unlock()
+	if queues.byName == nil {
+		queues.byName = make(map[string][]*func())
+	}
+	queue, isRunning := queues.byName[name]
+	queues.byName[name] = append(queue, &change)
+	queues.changeCount++
+	if !isRunning {
+		t.startTask(func() {
+			for next := queues.takeChange(name); next != nil; next = queues.takeChange(name) {
+				next()
+			}
+		})
+	}
+	return func() { queues.removeChange(name, &change) }
+}
+
+func (q *bucketQueues) takeChange(name string) func() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queue := q.byName[name]
+	if len(queue) == 0 {
+		delete(q.byName, name)
+		return nil
+	}
+	q.byName[name] = queue[1:]
+	q.changeCount--
+	return *queue[0]
+}
+
+func (q *bucketQueues) removeChange(name string, change *func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if index := slices.Index(q.byName[name], change); index >= 0 {
+		q.byName[name] = slices.Delete(q.byName[name], index, index+1)
+		q.changeCount--
+	}
+}
+
+// getDepth returns the number of waiting changes plus the number of running ones.
+func (q *bucketQueues) getDepth() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.changeCount + len(q.byName)
+}
+
+func (t *term) resumeBucketChanges(pendingChanges []*pb.PendingBucketChange) {
+	for _, pending := range pendingChanges {
+		t.enqueueBucketChange(pending.Target.Name, func() { t.finishPendingChange(pending) })
+	}
+}
+
+// changeBucket returns once the change is published. A change that has begun or has been stored is finished even if
+// ctx or the term ends; any other is dropped.
+func (t *term) changeBucket(ctx context.Context, change *pb.BucketChange, requester *pb.BucketRequester) (*pb.Bucket, error) {
+	if t.buckets.getDepth() >= maxQueuedBucketChanges {
+		return nil, object.NewError(object.SlowDown, "%d bucket changes are queued", maxQueuedBucketChanges)
+	}
+	// ctx may be that of a connection, which outlives the request.
+	ctx, cancel := context.WithTimeout(ctx, bucketChangeTimeout)
+	defer cancel()
+	var bucket *pb.Bucket
+	var rejection error
+	// isClaimed is set by the queue before it runs the change, or by the request to keep it from doing so.
+	var isClaimed atomic.Bool
+	done := make(chan struct{})
+	defer t.enqueueBucketChange(change.GetName(), func() {
+		defer close(done)
+		if rejection = t.runStoredChanges(change.GetName()); rejection == nil && !isClaimed.Swap(true) {
+			bucket, rejection = t.runBucketChange(ctx, change, requester)
+		}
+	})()
+	// The quota monitor repeats its own changes.
+	mayStore := t.GetClusterVersion() >= clusterversion.Fourth && change.GetSetQuotaState() == nil
+	if mayStore && !t.isDoneWithin(done, bucketStoreDelay) && !isClaimed.Load() {
+		switch err := t.storeBucketChange(change, requester); {
+		case err == nil:
+		case errors.Is(err, object.OperationAborted) && t.isDoneWithin(done, bucketOverflowTimeout):
+		case !isClaimed.Swap(true):
+			return nil, err
+		}
+	}
+	if err := t.waitForEvent(ctx, done); err != nil {
+		return nil, object.NewError(object.ServiceUnavailable, "the change of bucket %q has not reached every range yet", change.GetName())
+	}
+	return bucket, rejection
+}
+
+func (t *term) isDoneWithin(done <-chan struct{}, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	defer cancel()
+	return t.waitForEvent(ctx, done) == nil
+}
+
+// storeBucketChange returns the rejection of a change that has one already, or that the system range does not store.
+func (t *term) storeBucketChange(change *pb.BucketChange, requester *pb.BucketRequester) error {
+	queued := &pb.BeginBucketChange{Change: change, Requester: cmp.Or(requester, &pb.BucketRequester{})}
+	_, err := t.proposeCommand(&pb.SystemCommand{
+		RequiredVersion: clusterversion.Fourth, Operation: &pb.SystemCommand_QueueBucketChange{QueueBucketChange: queued},
+	})
+	if err == nil {
+		t.resumeStoredChanges(change.Name)
+	}
+	return err
+}
+
+// resumeStoredChanges runs the stored changes of a bucket even if no request is left to wait for them.
+func (t *term) resumeStoredChanges(name string) {
+	if _, isResumed := t.buckets.resumedNames.LoadOrStore(name, true); isResumed {
+		return
+	}
+	t.enqueueBucketChange(name, func() {
+		if t.buckets.resumedNames.Delete(name); t.runStoredChanges(name) != nil {
+			// The reconciliation after a recovery needs the queue first.
+			t.startTask(func() {
+				if t.sleepFor(bucketStoreDelay) {
+					t.resumeStoredChanges(name)
+				}
+			})
+		}
+	})
+}
+
+// runStoredChanges runs in the queue of the bucket, before any newer change. It fails with SlowDown, or because the term has ended.
+func (t *term) runStoredChanges(name string) error {
+	for t.GetClusterVersion() >= clusterversion.Fourth {
+		var queued *pb.BeginBucketChange
+		if err := t.readView(func(view statemachine.View) (err error) {
+			queued, err = systemstate.ReadFirstQueuedChange(view, name)
+			return err
+		}); err != nil || queued == nil {
+			return err
+		}
+		_, err := t.runBucketChange(t.ctx, queued.Change, queued.Requester)
+		for attemptCount := 1; errors.Is(err, object.ServiceUnavailable); attemptCount++ {
+			if attemptCount == maxStoredChangeAttempts || !t.sleepFor(bucketRetryDelay) {
+				t.logger.Warn("queued bucket change did not begin", "bucket", name, "error", err)
+				break
+			}
+			_, err = t.runBucketChange(t.ctx, queued.Change, queued.Requester)
+		}
+		if t.ctx.Err() != nil || errors.Is(err, object.SlowDown) {
+			return cmp.Or(t.ctx.Err(), err)
+		}
+		identity := &pb.BucketChange{Name: name, RequestId: queued.Change.RequestId}
+		if _, err := t.proposeCommand(&pb.SystemCommand{
+			RequiredVersion: clusterversion.Fourth, Operation: &pb.SystemCommand_DequeueBucketChange{DequeueBucketChange: identity},
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,11 @@
+# Queued bucket changes were dropped, or accumulated
+
+**Found.** An independent check of the object state machine, with one range of a bucket unavailable. A lifecycle rule and its deletion both got 503; after a restart of the gateway only the rule was applied. And 9,000 abandoned CreateBucket requests to that bucket made changes and `If-Match` writes of other buckets fail.
+
+**Cause.** A change behind a pending one lived only in the controller's memory, for as long as its connection. So it was lost with the connection or the term, and otherwise held a handler and a place in the queue that all buckets share.
+
+**Fix.** A request ends after 30 s and leaves the queue. From cluster version 4, a change that has waited for 1 s is stored in the system range, and stored changes run in order before any newer one, also under a new controller. A bucket stores at most 64; further ones get `409 OperationAborted`. CreateBucket on an existing bucket gets its outcome instead of being stored. Merging a change into the pending one would have needed no queue, but object lock may begin only after every range has versioning.
+
+**Test.** `TestQueuedChangesOutliveTheirRequestsAndTheController` and `TestChangesOfAnUnavailableBucketDoNotAccumulate` in `internal/controller`.
+
+**Cost.** One read of the system range per change. Before `upgrade finalize`, a queued change is dropped with its request.
