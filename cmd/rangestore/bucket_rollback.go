@@ -24,6 +24,7 @@ type bucketRollbackCommand struct {
 	DryRun                  bool   `help:"Report what would change."`
 	Yes                     bool   `help:"Do not ask for confirmation."`
 	AcceptIncompleteHistory bool   `help:"Allow a time at which deleted versions have left no trace, so that older ones may be chosen."`
+	AcceptUncertainTime     bool   `help:"Give a key that changed at that time the last state that had certainly been committed."`
 }
 
 func parseRollbackTime(text string) (time.Time, error) {
@@ -35,8 +36,12 @@ func parseRollbackTime(text string) (time.Time, error) {
 }
 
 func describeRollback(result admin.Rollback) string {
-	return fmt.Sprintf("%d keys scanned, %d restored, %d given a delete marker, %d lost",
+	description := fmt.Sprintf("%d keys scanned, %d restored, %d given a delete marker, %d lost",
 		result.ScannedKeyCount, result.RestoredCount, result.DeletedCount, result.LostCount)
+	if result.UncertainCount > 0 {
+		description += fmt.Sprintf(", %d uncertain", result.UncertainCount)
+	}
+	return description
 }
 
 func (c *bucketRollbackCommand) Run(ctx context.Context) error {
@@ -55,7 +60,9 @@ func (c *bucketRollbackCommand) Run(ctx context.Context) error {
 	printedAt := time.Now()
 	options := admin.RollbackOptions{
 		Bucket: c.Bucket, Prefix: c.Prefix, Time: rollbackTime, IsDryRun: c.DryRun, AcceptsIncompleteHistory: c.AcceptIncompleteHistory,
-		OnLostKey: func(key string) { fmt.Fprintf(os.Stderr, "lost: %q\n", key) },
+		AcceptsUncertainTime: c.AcceptUncertainTime,
+		OnUncertainKey:       func(key string) { fmt.Fprintf(os.Stderr, "uncertain: %q\n", key) },
+		OnLostKey:            func(key string) { fmt.Fprintf(os.Stderr, "lost: %q\n", key) },
 		OnProgress: func(progress admin.Rollback) {
 			if time.Since(printedAt) >= rollbackProgressInterval {
 				printedAt = time.Now()
@@ -81,7 +88,11 @@ func (c *bucketRollbackCommand) Run(ctx context.Context) error {
 		fmt.Println(describeRollback(result))
 	})
 	if result.LostCount > 0 {
-		return errors.Join(err, fmt.Errorf("%d keys stay as they are, because their version of that time has been deleted", result.LostCount))
+		err = errors.Join(err, fmt.Errorf("%d keys stay as they are, because their version of that time has been deleted", result.LostCount))
+	}
+	if result.UncertainCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d keys stay as they are, because they changed too close to that time, or while the cluster time was wrong: "+
+			"choose another time, or pass --accept-uncertain-time", result.UncertainCount))
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -32,9 +34,11 @@ type RollbackOptions struct {
 	IsDryRun       bool
 	// AcceptsIncompleteHistory allows a Time at which deleted versions have left no trace.
 	AcceptsIncompleteHistory bool
-	// OnProgress and OnLostKey are never called concurrently.
-	OnProgress func(Rollback)
-	OnLostKey  func(key string)
+	// AcceptsUncertainTime gives a key that changed at Time the last state that had certainly been committed.
+	AcceptsUncertainTime bool
+	// The callbacks are never called concurrently.
+	OnProgress                func(Rollback)
+	OnLostKey, OnUncertainKey func(key string)
 }
 
 // Rollback is the progress and the result of RollBackBucket.
@@ -47,12 +51,17 @@ type Rollback struct {
 	LostCount uint64 `json:"lost_count"`
 	// LostKeys holds at most 1,000 of them.
 	LostKeys []string `json:"lost_keys"`
+	// UncertainCount counts the keys that stay as they are because a change cannot be placed before or after that time.
+	UncertainCount uint64 `json:"uncertain_count"`
+	// UncertainKeys holds at most 1,000 of them.
+	UncertainKeys []string `json:"uncertain_keys"`
 }
 
 type rollbackRun struct {
 	*Client
 	options  RollbackOptions
 	bucketID uint64
+	sample   *pb.TimeSample
 
 	mutex  sync.Mutex
 	result Rollback
@@ -60,12 +69,13 @@ type rollbackRun struct {
 
 // RollBackBucket gives each key the state that it had at a time. It skips the keys that have that state, so calling it again resumes.
 func (c *Client) RollBackBucket(ctx context.Context, options RollbackOptions) (Rollback, error) {
-	r := &rollbackRun{Client: c, options: options, result: Rollback{LostKeys: []string{}}}
+	r := &rollbackRun{Client: c, options: options, result: Rollback{LostKeys: []string{}, UncertainKeys: []string{}}}
 	spans, err := r.prepareSpans(ctx)
 	if err == nil {
 		err = visitSpans(ctx, spans, r.rollBackSpan)
 	}
 	slices.Sort(r.result.LostKeys)
+	slices.Sort(r.result.UncertainKeys)
 	return r.result, err
 }
 
@@ -95,7 +105,11 @@ func (r *rollbackRun) prepareSpans(ctx context.Context) ([]keys.Span, error) {
 	if err != nil {
 		return nil, err
 	}
-	if createdAt := time.UnixMicro(bucket.CreatedAtUs); r.options.Time.Before(createdAt) {
+	r.sample = status.Cluster.Time
+	// A date that the cluster has issued twice may be the earlier of the two.
+	mayBeEarlier := r.options.AcceptsIncompleteHistory && clock.WasIssuedBefore(r.sample, bucket.CreatedAtUs, math.MaxInt64) &&
+		r.options.Time.UnixMicro() >= r.sample.GetPeriodStartWallUs()
+	if createdAt := time.UnixMicro(clock.CorrectFutureDate(r.sample, bucket.CreatedAtUs, 0)); r.options.Time.Before(createdAt) && !mayBeEarlier {
 		return nil, fmt.Errorf("the time %s is before the creation of the bucket at %s", formatTime(r.options.Time), formatTime(createdAt))
 	}
 	if err := r.checkHistory(status.ClusterTime.Add(-object.RollbackWindow)); err != nil {
@@ -124,13 +138,14 @@ func (r *rollbackRun) checkHistory(start time.Time) error {
 }
 
 func (r *rollbackRun) planPage(ctx context.Context, span keys.Span) (*pb.RollbackPlan, error) {
-	request := &pb.PlanRollback{EndKey: span.End, TimeUs: r.options.Time.UnixMicro()}
+	request := &pb.PlanRollback{EndKey: span.End, TimeUs: r.options.Time.UnixMicro(), AcceptsUncertainTime: r.options.AcceptsUncertainTime}
+	request.FirstPosition, request.LastPosition = clock.LocateTime(r.sample, request.TimeUs)
 	query := &pb.Query{Operation: &pb.Query_PlanRollback{PlanRollback: request}}
 	result, err := r.Metadata.Query(admission.WithRollback(ctx), span.Start, query)
 	if err != nil {
 		return nil, err
 	}
-	return result.RollbackPlan, r.checkHistory(time.UnixMicro(result.RollbackPlan.HistoryStartUs))
+	return result.RollbackPlan, r.checkHistory(time.UnixMicro(clock.CorrectFutureDate(r.sample, result.RollbackPlan.HistoryStartUs, time.Minute)))
 }
 
 func (r *rollbackRun) rollBackSpan(ctx context.Context, span keys.Span) error {
@@ -181,12 +196,20 @@ func (r *rollbackRun) executePlan(ctx context.Context, plan *pb.RollbackPlan) er
 		return object.NewError(object.Conflict, "%d keys have changed during the rollback: stop the clients that write them", skippedCount)
 	}
 	r.result.ScannedKeyCount += uint64(plan.ScannedKeyCount)
-	for _, key := range plan.LostKeys {
-		if r.result.LostCount++; len(r.result.LostKeys) < maxListedFailures {
-			r.result.LostKeys = append(r.result.LostKeys, string(key))
-		}
-		r.options.OnLostKey(string(key))
-	}
+	r.result.LostCount += uint64(len(plan.LostKeys))
+	r.result.LostKeys = reportKeys(r.result.LostKeys, plan.LostKeys, r.options.OnLostKey)
+	r.result.UncertainCount += uint64(len(plan.UncertainKeys))
+	r.result.UncertainKeys = reportKeys(r.result.UncertainKeys, plan.UncertainKeys, r.options.OnUncertainKey)
 	r.options.OnProgress(r.result)
 	return nil
+}
+
+// reportKeys passes each of objectKeys to report, and appends them to listed up to maxListedFailures.
+func reportKeys(listed []string, objectKeys [][]byte, report func(key string)) []string {
+	for _, key := range objectKeys {
+		if report(string(key)); len(listed) < maxListedFailures {
+			listed = append(listed, string(key))
+		}
+	}
+	return listed
 }

@@ -8,8 +8,12 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// suspensionThreshold exceeds the error of GetSuspendedDuration.
-const suspensionThreshold = time.Second
+const (
+	// suspensionThreshold exceeds the error of GetSuspendedDuration.
+	suspensionThreshold = time.Second
+	// DriftDivisor allows 1,000 ppm for the slewing of the cluster time and of the local monotonic clock together.
+	DriftDivisor = 1000
+)
 
 // Reading is the state of the local monotonic clocks at one moment.
 type Reading struct{ Monotonic, Raw, Suspended time.Duration }
@@ -61,6 +65,18 @@ type receivedSample struct {
 	age         time.Duration
 	requestedAt Reading
 	receivedAt  time.Duration
+	bounds      wallBounds
+}
+
+// wallBounds enclose the cluster's wall time, in microseconds, at a local monotonic time.
+type wallBounds struct {
+	earliest, latest int64
+	monotonic        time.Duration
+}
+
+func (b wallBounds) extrapolateTo(monotonic time.Duration) wallBounds {
+	elapsed := (monotonic - b.monotonic).Microseconds()
+	return wallBounds{b.earliest + elapsed - elapsed/DriftDivisor, b.latest + elapsed + elapsed/DriftDivisor, monotonic}
 }
 
 // NewCluster returns a Cluster without a sample.
@@ -68,7 +84,30 @@ func NewCluster(local Clock) *Cluster { return &Cluster{local: local} }
 
 // SetSample records a read-only sample that was age old at some moment between requestedAt and now.
 func (c *Cluster) SetSample(sample *pb.TimeSample, age time.Duration, requestedAt Reading) {
-	c.latest.Store(&receivedSample{sample: sample, age: age, requestedAt: requestedAt, receivedAt: c.local.GetRawMonotonic()})
+	next := &receivedSample{sample: sample, age: age, requestedAt: requestedAt, receivedAt: c.local.GetRawMonotonic()}
+	now, wall := c.local.GetMonotonic(), sample.GetWallUs()+age.Microseconds()
+	next.bounds = wallBounds{wall, wall + (now - requestedAt.Monotonic).Microseconds(), now}
+	// A slow heartbeat has wide bounds, so the earlier ones stay in force unless the time has stepped.
+	if previous := c.latest.Load(); previous != nil && previous.sample.GetEpoch() == sample.GetEpoch() && !previous.requestedAt.WasSuspended(c.local) {
+		kept := previous.bounds.extrapolateTo(now)
+		if both := (wallBounds{max(kept.earliest, next.bounds.earliest), min(kept.latest, next.bounds.latest), now}); both.earliest <= both.latest {
+			next.bounds = both
+		}
+	}
+	c.latest.Store(next)
+}
+
+// GetCommitTime returns the narrowest known bounds of the present, or nil before the first sample.
+func (c *Cluster) GetCommitTime() *pb.CommitTime {
+	latest := c.latest.Load()
+	if latest == nil {
+		return nil
+	}
+	sample, bounds := latest.sample, latest.bounds.extrapolateTo(c.local.GetMonotonic())
+	return &pb.CommitTime{
+		SampleUptimeUs: sample.GetUptimeUs(), EarliestWallUs: bounds.earliest, LatestWallUs: bounds.latest,
+		LatestUptimeUs: sample.GetUptimeUs() + max(0, bounds.latest-sample.GetWallUs()),
+	}
 }
 
 // GetTime returns the time for a new command, or nil before the first sample.
@@ -84,13 +123,13 @@ func (c *Cluster) getElapsed(latest *receivedSample) (microseconds int64) {
 	return (c.local.GetMonotonic() - latest.requestedAt.Monotonic + latest.age).Microseconds()
 }
 
-// GetWall returns the sum of the wall time and the elapsed time of GetTime, without an allocation.
+// GetWall returns a lower bound of the wall time, so that no later write precedes a date that a client has been told.
 func (c *Cluster) GetWall() (microseconds int64, isKnown bool) {
 	latest := c.latest.Load()
 	if latest == nil {
 		return 0, false
 	}
-	return latest.sample.GetWallUs() + c.getElapsed(latest), true
+	return latest.bounds.extrapolateTo(c.local.GetMonotonic()).earliest, true
 }
 
 // GetSample returns the latest sample, which is read-only, or nil before the first.

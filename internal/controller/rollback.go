@@ -24,7 +24,7 @@ func (t *term) rollBackKeys(ctx context.Context, request *pb.RollbackRequest, ve
 	t.logAudit("rollback requested", "bucket", request.BucketName, "to", time.UnixMicro(request.TimeUs).UTC(), "key_count", len(actions),
 		"first_key", string(actions[0].ObjectKey), "last_key", string(actions[len(actions)-1].ObjectKey))
 	command := &pb.Command{
-		Time: t.getTime(t.confirmed.Load().sample), RequiredVersion: clusterversion.Third,
+		Time: t.getTime(t.confirmed.Load().sample), RequiredVersion: min(version, clusterversion.Latest),
 		Operation: &pb.Command_RollBackKeys{RollBackKeys: request.Keys},
 	}
 	outcome, err := t.proposeObject(worklabel.WithRollback(ctx), keys.MakeObjectKey(request.BucketId, actions[0].ObjectKey), command)

@@ -106,7 +106,9 @@ func (t *term) runSampler() {
 // commitSample requires the timeline's mutex. The system range ignores a sample that adds no uptime.
 func (t *term) commitSample(sample *pb.TimeSample) error {
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}}
-	if len(sample.PastPeriods) > 0 {
+	if slices.ContainsFunc(sample.PastPeriods, (*pb.DatePeriod).GetWasCorrected) {
+		command.RequiredVersion = clusterversion.Fourth
+	} else if len(sample.PastPeriods) > 0 {
 		command.RequiredVersion = clusterversion.Third
 	}
 	result, err := t.proposeCommand(command)
@@ -276,7 +278,9 @@ func (t *term) commitConfirmedSample(statedWall int64) (*pb.ClockConfirmation, e
 	}
 	sample := previous.CloneVT()
 	confirmSample(sample, clockWall)
-	recordStep(sample, previous.WallUs, t.confirmed.Load().config.GetClusterVersion())
+	version := t.confirmed.Load().config.GetClusterVersion()
+	recordStep(sample, previous.WallUs, version)
+	markCorrection(sample, version)
 	if err := t.commitSample(sample); err != nil {
 		return nil, err
 	}

@@ -120,8 +120,7 @@ func confirmSample(sample *pb.TimeSample, clockWall int64) {
 // ignores a short step forward, and a step back that is below the resolution of HTTP dates.
 func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversion.Version) {
 	step := clock.ConvertMicroseconds(sample.WallUs - previousWall)
-	// A node's time exceeds its sample by the sample's age.
-	lastWall := previousWall + maxClockSkew.Microseconds()
+	lastWall := previousWall + clock.PeriodMargin.Microseconds()
 	switch {
 	case step > -time.Second && step <= maxUncheckedGap:
 	case version >= clusterversion.Third:
@@ -130,6 +129,13 @@ func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversio
 		sample.PeriodStartWallUs, sample.PastPeriods = sample.WallUs, limitPeriods(append(sample.PastPeriods, period))
 	case step < 0:
 		sample.RetractedWallUs = max(sample.RetractedWallUs, lastWall)
+	}
+}
+
+// markCorrection notes that a confirmation has made the step at sample, if that was recorded.
+func markCorrection(sample *pb.TimeSample, version clusterversion.Version) {
+	if count := len(sample.PastPeriods); count > 0 && version >= clusterversion.Fourth && sample.PastPeriods[count-1].EndUptimeUs == sample.UptimeUs {
+		sample.PastPeriods[count-1].WasCorrected = true
 	}
 }
 

@@ -15,8 +15,6 @@ import (
 const (
 	// initialPartCount bounds the part records that arrive with the version.
 	initialPartCount = 64
-	// maxSampleAge exceeds the age of the time sample of a node that serves requests.
-	maxSampleAge = 10 * time.Second
 )
 
 // HeadObject describes a version and the selected bytes. It also serves the calls that read tags,
@@ -123,7 +121,7 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 		}
 	}
 	// HTTP evaluates conditions before the range.
-	if result.IsNotModified, err = conditions.evaluateVersion(version, layout.CreatedUptimeUs, sample); err != nil || result.IsNotModified {
+	if result.IsNotModified, err = conditions.evaluateVersion(layout, sample); err != nil || result.IsNotModified {
 		return result, nil, err
 	}
 	result.Offset, result.Length = layout.Offset, layout.Length
@@ -138,27 +136,33 @@ func (g *Gateway) lookUpVersion(ctx context.Context, request *GetObjectRequest, 
 }
 
 // evaluateVersion follows RFC 9110: an ETag condition overrides the date condition of the same sense.
-// A date that the cluster has issued both before and after the version's commit counts as modified.
-func (c *ReadConditions) evaluateVersion(version *pb.Version, createdUptime int64, sample *pb.TimeSample) (isNotModified bool, err error) {
-	// HTTP dates have whole seconds.
-	lastModified := time.UnixMicro(version.LastModifiedUs).Truncate(time.Second).UnixMicro()
-	// A step back before cluster version 3 has left only the highest date. Any lower one may have been issued before it.
-	mayBeRetracted := func(date int64) bool { return date != lastModified && date <= sample.GetRetractedWallUs() }
-	isModifiedSince := func(date int64) bool {
-		return lastModified > date || clock.WasIssuedBefore(sample, date, createdUptime) ||
-			mayBeRetracted(date) && date > sample.GetWallUs()+maxSampleAge.Microseconds()
-	}
+func (c *ReadConditions) evaluateVersion(layout *pb.QueryResult, sample *pb.TimeSample) (isNotModified bool, err error) {
+	version := layout.Version
 	if len(c.IfMatch) > 0 {
 		if !matchesETag(c.IfMatch, version.Etag) {
 			return false, object.NewError(object.PreconditionFailed, "If-Match does not list the ETag of the version")
 		}
-	} else if c.IfUnmodifiedSince != 0 && isModifiedSince(c.IfUnmodifiedSince) {
+	} else if c.IfUnmodifiedSince != 0 && mayBeModifiedSince(c.IfUnmodifiedSince, layout, sample) {
 		return false, object.NewError(object.PreconditionFailed, "the version was modified after If-Unmodified-Since")
 	}
 	if len(c.IfNoneMatch) > 0 {
 		return matchesETag(c.IfNoneMatch, version.Etag), nil
 	}
-	return c.IfModifiedSince != 0 && !isModifiedSince(c.IfModifiedSince) && !mayBeRetracted(c.IfModifiedSince), nil
+	return c.IfModifiedSince != 0 && !mayBeModifiedSince(c.IfModifiedSince, layout, sample), nil
+}
+
+// mayBeModifiedSince reports whether a client can have received date with other content than that of layout.
+func mayBeModifiedSince(date int64, layout *pb.QueryResult, sample *pb.TimeSample) bool {
+	// HTTP dates have whole seconds.
+	lastModified := time.UnixMicro(layout.Version.LastModifiedUs).Truncate(time.Second).UnixMicro()
+	switch {
+	// A step back before cluster version 3 has left only the highest date. Any lower one may have been issued before it.
+	case date != lastModified && date <= max(lastModified, layout.ChangedAtUs, sample.GetRetractedWallUs()):
+		return true
+	case date == lastModified && layout.DateUniqueness != pb.DateUniqueness_DATE_UNIQUENESS_UNKNOWN:
+		return layout.DateUniqueness == pb.DateUniqueness_DATE_UNIQUENESS_SHARED
+	}
+	return clock.WasIssuedBefore(sample, date, layout.CreatedUptimeUs)
 }
 
 func matchesETag(candidates []string, etag *pb.ETag) bool {

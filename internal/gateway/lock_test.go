@@ -67,16 +67,30 @@ func TestDateConditionsAfterAStepBack(t *testing.T) {
 		"date before the period":            {stepped, 110, 110, 110, true, false},
 		"date after the period":             {stepped, 110, 110, 701, true, false},
 		"cluster version 2, future date":    {retracted, 110, 110, 650, false, true},
-		"cluster version 2, past date":      {retracted, 110, 110, 150, false, false},
+		"cluster version 2, past date":      {retracted, 110, 110, 150, false, true},
 		"cluster version 2, version's date": {retracted, 650, 50, 650, true, false},
 	} {
-		version, date := &pb.Version{LastModifiedUs: test.lastModified * second}, test.date*second
-		isNotModified, err := (&ReadConditions{IfModifiedSince: date}).evaluateVersion(version, test.createdUptime*second, test.sample)
+		layout := &pb.QueryResult{Version: &pb.Version{LastModifiedUs: test.lastModified * second}, CreatedUptimeUs: test.createdUptime * second}
+		date := test.date * second
+		isNotModified, err := (&ReadConditions{IfModifiedSince: date}).evaluateVersion(layout, test.sample)
 		require.NoError(t, err)
 		require.Equal(t, test.expectsNotModified, isNotModified, name)
-		_, err = (&ReadConditions{IfUnmodifiedSince: date}).evaluateVersion(version, test.createdUptime*second, test.sample)
+		_, err = (&ReadConditions{IfUnmodifiedSince: date}).evaluateVersion(layout, test.sample)
 		require.Equal(t, test.expectsFailure, err != nil, name)
 	}
+}
+
+func TestDateConditionsFollowTheLastChange(t *testing.T) {
+	const second = int64(time.Second / time.Microsecond)
+	// The date 100 s was also issued before a step back.
+	sample := &pb.TimeSample{PastPeriods: []*pb.DatePeriod{{FirstWallUs: 100 * second, LastWallUs: 100 * second}}}
+	layout := &pb.QueryResult{Version: &pb.Version{LastModifiedUs: 100*second + 7}, ChangedAtUs: 200*second + 7,
+		DateUniqueness: pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE}
+	for date, expected := range map[int64]bool{99: true, 100: false, 101: true, 200: true, 201: false} {
+		require.Equal(t, expected, mayBeModifiedSince(date*second, layout, sample), "date %d", date)
+	}
+	layout.DateUniqueness = pb.DateUniqueness_DATE_UNIQUENESS_SHARED
+	require.True(t, mayBeModifiedSince(100*second, layout, nil))
 }
 
 func TestRetryOfARetentionChangeKeepsItsOutcomeDuringAnUpgrade(t *testing.T) {

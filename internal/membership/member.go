@@ -294,6 +294,9 @@ func (m *Member) GetTime() *pb.CommandTime { return m.clusterTime.GetTime() }
 // GetWall returns the cluster's wall time, which is known whenever GetTime is.
 func (m *Member) GetWall() (microseconds int64, isKnown bool) { return m.clusterTime.GetWall() }
 
+// GetCommitTime returns the bounds with which a leader stamps a command, or nil until the Member is ready.
+func (m *Member) GetCommitTime() *pb.CommitTime { return m.clusterTime.GetCommitTime() }
+
 // GetTimeSample returns the read-only sample behind GetTime.
 func (m *Member) GetTimeSample() *pb.TimeSample { return m.clusterTime.GetSample() }
 

@@ -21,7 +21,8 @@ import (
 // startService opens an empty store in memory, and serves it on endpoint.
 func startService(t *testing.T, endpoint *rpctest.Endpoint) *replica.Store {
 	store, err := replica.Open(replica.Options{Directory: "store", FS: vfs.NewMem(), Address: endpoint.Address,
-		Server: endpoint.Server, Client: endpoint.Client, Clock: new(clock.Local), NewMachine: NewMachine})
+		Server: endpoint.Server, Client: endpoint.Client, Clock: new(clock.Local), NewMachine: NewMachine,
+		Stamper: &CommitStamper{GetTime: makeCommitTime}})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		endpoint.Close()

@@ -56,6 +56,7 @@ type metadataComponents struct {
 	archiver        *archive.Writer
 	maintainer      *maintenance.Worker
 	witnessed       *continuity.Worker
+	stamper         metadata.CommitStamper
 	historyChanges  wakeup.Signal
 	archiveRequests chan struct{}
 	// control is nil at first, because the store reports leadership changes from the moment that it opens.
@@ -82,6 +83,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	}
 	store, logger := m.store, n.options.Logger
 	n.joinAsMetadataNode(m)
+	m.stamper.GetTime = n.member.GetCommitTime
 	n.startBlobClient()
 	m.archiver = archive.NewWriter(archive.Options{Store: store, Blobs: n.blobs, Cluster: n.member,
 		Requests: m.archiveRequests, Logger: logger,
@@ -122,7 +124,7 @@ func (n *Node) openMetadataStore(m *metadataComponents, options MetadataOptions)
 		Directory: options.Directory, FS: options.FS, Address: n.address, Server: n.server, Client: n.client, Clock: n.options.Clock,
 		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: n.options.Logger, OnFatal: n.reportFailure,
 		OnHistoryChange: m.historyChanges.NotifyWaiter, Meter: n.meter, BeforeMigration: n.waitForUpgrade,
-		OpenMarkPage: options.openMarkPage, CheckpointRequests: m.archiveRequests,
+		OpenMarkPage: options.openMarkPage, CheckpointRequests: m.archiveRequests, Stamper: &m.stamper,
 		OnLeadershipChange: func(span keys.Span, _ bool) {
 			if control := m.control.Load(); control != nil && span.Start.GetSpace() == keys.SpaceSystem {
 				control.NotifyLeadershipChange()

@@ -28,7 +28,7 @@
 //  13. A recovered range reuses no sequence, and reports no chunk as reclaimable that a lost command may have committed. It
 //     accepts no client write until it is reconciled, and holds deletions until an operator resumes them; see recovery.go.
 //
-// The rest describes format version 3. The protobuf values are in proto/object_record.proto, and docs/metadata-format.md has
+// The rest describes format version 4. The protobuf values are in proto/object_record.proto, and docs/metadata-format.md has
 // the lifetimes and sizes of the records.
 //
 // # Record keys
@@ -59,7 +59,8 @@
 //   - 1c usage log. Suffix: index (2 bytes); the range key is the range's first. Value: UsageSegment: changes that the terms do
 //     not include yet.
 //   - 1d share. Suffix: content ID. Value: Varint: the versions with this content, less one; absent for 0.
-//   - 1e trace. Suffix: as for a version. Value: VersionTrace of a version that was removed from a bucket with versioning.
+//   - 1e trace. Suffix: as for a version. Value: VersionTrace of a version that was removed from a bucket with versioning, or
+//     whose date the next version of its key could get.
 //
 // The content ID is the write ID of a PutObject, or the upload ID of a multipart upload. A write ID is its start uptime in
 // milliseconds (6 bytes) and 10 random bytes.
@@ -73,7 +74,9 @@
 //   - Head: Summary of the current version; with flag 16 the date of a removed version; with flag 32 a byte with twice the
 //     checksum algorithm, plus 1 if composite; its sequence (0 for none), and the sequence of the null version unless that is
 //     the current one.
-//   - Version: Summary, creation uptime. Unless a marker: part count (0 for a PutObject), content ID. Then VersionDetails:
+//   - Version: Summary (flag 16: no other content has had its date, 32: some has), creation uptime. With flag 64 the commit
+//     time, as three zigzag differences: creation uptime less the sample's, in microseconds; latest wall time less the date;
+//     latest less earliest wall time. Unless a marker: part count (0 for a PutObject), content ID. Then VersionDetails:
 //     headers, tags, checksum, retention, legal hold.
 //   - Part: 128 + checksum algorithm (1 byte), flags (1: has a sequence, 2: encrypted, 4: has chunk sizes, 8: SSE-C; version 1 has
 //     neither the 128 nor flags), size, write ID, MD5, checksum, chunk sizes, one volume ID per chunk. Chunks have 8 MiB unless

@@ -105,7 +105,8 @@ func (r *reader) getObject(result *pb.QueryResult, key keys.RangeKey, request *p
 	if err != nil {
 		return err
 	}
-	if result.Version, result.CreatedUptimeUs = v.describeVersion(), v.createdUptime; v.isDeleteMarker {
+	describeChange(result, request.Version, v)
+	if result.Version = v.describeVersion(); v.isDeleteMarker {
 		return nil
 	}
 	var first partExtent

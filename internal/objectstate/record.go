@@ -21,6 +21,13 @@ const (
 	flagConsumedETags // Head records only.
 	flagRemovedDate   // Head records only, from cluster version 3.
 	flagChecksumKind  // Head records only, from cluster version 3.
+	flagCommitTime    // Version records only, from cluster version 4.
+)
+
+// From cluster version 4, a version record has its pb.DateUniqueness in the two bits of flagRemovedDate and flagChecksumKind.
+const (
+	dateUniquenessShift = 4
+	dateUniquenessMask  = flagRemovedDate | flagChecksumKind
 )
 
 // identifier is a write ID, a content ID or an upload ID.
@@ -54,7 +61,8 @@ type head struct {
 	// nullSequence locates the null version; 0 if there is none.
 	nullSequence     uint64
 	hasConsumedETags bool
-	// removedDate is the LastModified of a removed current version that was ahead of the cluster time, until the next write; or 0.
+	// removedDate, until the next write, is the LastModified of a removed current version or, if that is later and an older
+	// version has become current, the time of the removal. Below cluster version 4 it is only a date that was ahead. It may be 0.
 	removedDate int64
 	// column is where the record was read from; 0 if there was none.
 	column keys.Column
@@ -62,13 +70,18 @@ type head struct {
 
 type version struct {
 	summary
-	createdUptime int64
-	contentID     identifier
+	createdUptime  int64
+	commit         commitTime
+	dateUniqueness pb.DateUniqueness
+	contentID      identifier
 	// partCount is 0 for the content of a PutObject.
 	partCount uint32
 	details   *pb.VersionDetails
 	// replacesObject is not stored; see pb.Version.
 	replacesObject bool
+	// initiatedAt, for a new version, is the wall time at which its upload was created. promotedAt, for a read of the current
+	// version, is the removedDate of its head. Neither is stored, and either may be 0.
+	initiatedAt, promotedAt int64
 }
 
 func (h *head) hasObject() bool { return h.current.sequence != 0 && !h.current.isDeleteMarker }
@@ -81,6 +94,10 @@ func appendTime(destination []byte, microseconds int64) []byte {
 
 func roundUpToMillisecond(microseconds int64) int64 {
 	return (microseconds + microsecondsPerMillisecond - 1) / microsecondsPerMillisecond * microsecondsPerMillisecond
+}
+
+func roundDownToMillisecond(microseconds int64) int64 {
+	return microseconds / microsecondsPerMillisecond * microsecondsPerMillisecond
 }
 
 func selectFlag(isSet bool, flag byte) byte {
@@ -151,7 +168,10 @@ func readHead(d *packed.Decoder, h *head) {
 
 // appendVersionFields appends everything but the details, which follow as a protobuf message.
 func appendVersionFields(destination []byte, v *version) []byte {
-	destination = appendTime(appendSummary(destination, &v.summary, 0), v.createdUptime)
+	flags := selectFlag(v.commit.isKnown(), flagCommitTime) | byte(v.dateUniqueness)<<dateUniquenessShift
+	if destination = appendTime(appendSummary(destination, &v.summary, flags), v.createdUptime); v.commit.isKnown() {
+		destination = appendCommitTime(destination, v)
+	}
 	if v.isDeleteMarker {
 		return destination
 	}
@@ -161,8 +181,11 @@ func appendVersionFields(destination []byte, v *version) []byte {
 // readVersionFields leaves the encoded details in d.Data.
 func readVersionFields(d *packed.Decoder, v *version, suffix []byte) {
 	*v = version{}
-	readSummary(d, &v.summary)
-	v.createdUptime = readTime(d)
+	flags := readSummary(d, &v.summary)
+	v.createdUptime, v.dateUniqueness = readTime(d), pb.DateUniqueness(flags&dateUniquenessMask>>dateUniquenessShift)
+	if flags&flagCommitTime != 0 {
+		readCommitTime(d, v)
+	}
 	if !v.isDeleteMarker {
 		v.partCount = uint32(d.ReadVarint())
 		copy(v.contentID[:], d.ReadBytes(object.IDSize))

@@ -87,7 +87,7 @@ func (t *transaction) boundRetentionChange(
 	}
 	bounded := requested
 	if v, _ := t.findVersion(t.key, id); v != nil && hasComplianceDefault(bucket) {
-		minRetainUntil := object.AddPeriod(min(v.lastModified, t.now.latestWall), object.GetDefaultPeriod(bucket))
+		minRetainUntil := object.AddPeriod(min(v.getCommitWall(), t.now.latestWall), object.GetDefaultPeriod(bucket))
 		switch {
 		case minRetainUntil <= t.now.wall:
 		case requested == nil:

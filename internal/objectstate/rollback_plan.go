@@ -22,11 +22,18 @@ const (
 	maxLinearVersionCount = 64
 )
 
-// keyTrace is the newest trace of a key among the versions that existed at the time of a rollback.
-type keyTrace struct {
-	key       keys.RangeKey
-	sequence  uint64
+// keyState is the version of a key that was current at a cutoff, or the zero value if it had none.
+type keyState struct {
+	sequence uint64
+	// contentID is empty for a delete marker.
 	contentID []byte
+	isRemoved bool
+}
+
+// keyTrace has the newest trace of a key among the versions that existed at each cutoff.
+type keyTrace struct {
+	key    keys.RangeKey
+	states [2]keyState
 }
 
 func (r *reader) checkRollbackAllowed(bucket *pb.BucketConfig) error {
@@ -40,7 +47,7 @@ func (r *reader) checkRollbackAllowed(bucket *pb.BucketConfig) error {
 }
 
 // findTraces returns traces in key order, and the end of the keys that it has examined.
-func (r *reader) findTraces(span keys.Span, time int64) (traces []keyTrace, end keys.RangeKey) {
+func (r *reader) findTraces(span keys.Span, cutoffs [2]cutoff) (traces []keyTrace, end keys.RangeKey) {
 	var key, previousKey keys.RangeKey
 	var suffix []byte
 	scannedCount := 0
@@ -49,22 +56,28 @@ func (r *reader) findTraces(span keys.Span, time int64) (traces []keyTrace, end 
 		if scannedCount++; !bytes.Equal(key, previousKey) && (scannedCount > maxTraceScanCount || len(traces) == maxRollbackKeyCount) {
 			return traces, key
 		}
-		if previousKey = append(previousKey[:0], key...); len(traces) > 0 && bytes.Equal(traces[len(traces)-1].key, key) {
-			continue
-		}
+		previousKey = append(previousKey[:0], key...)
 		var trace pb.VersionTrace
 		r.decodeMessage(&trace, value)
 		r.checkDecoded(len(suffix) == versionSuffixSize, "trace", recordKey)
-		if r.err == nil && trace.LastModifiedUs <= time && time < trace.RemovedAtUs {
-			traces = append(traces, keyTrace{key: bytes.Clone(key), sequence: ^binary.BigEndian.Uint64(suffix), contentID: trace.ContentId})
+		for index, c := range cutoffs {
+			if r.err != nil || !c.includesTracedVersion(&trace) {
+				continue
+			}
+			if len(traces) == 0 || !bytes.Equal(traces[len(traces)-1].key, key) {
+				traces = append(traces, keyTrace{key: bytes.Clone(key)})
+			}
+			if state := &traces[len(traces)-1].states[index]; state.sequence == 0 {
+				*state = keyState{^binary.BigEndian.Uint64(suffix), trace.ContentId, true}
+			}
 		}
 	}
 	return traces, span.End
 }
 
-// findVersionsAt returns the first key within the bounds, or nil, its current version, and its newest version that was
-// last modified at or before time, which has sequence 0 if there is none.
-func (r *reader) findVersionsAt(lower, upper []byte, time int64) (key keys.RangeKey, current, target version) {
+// findVersionsAt returns the first key within the bounds, or nil, its current version, and its newest version that
+// c includes, which has sequence 0 if there is none.
+func (r *reader) findVersionsAt(lower, upper []byte, c cutoff) (key keys.RangeKey, current, target version) {
 	var prefix []byte
 	scannedCount := 0
 	for recordKey, value := range r.scanRecords(lower, upper) {
@@ -78,7 +91,7 @@ func (r *reader) findVersionsAt(lower, upper []byte, time int64) (key keys.Range
 		if r.decodeVersionFields(&target, recordKey[len(prefix):], value); scannedCount == 0 {
 			current = target
 		}
-		if target.lastModified <= time {
+		if c.includesVersion(&target) {
 			return key, current, target
 		}
 		if scannedCount++; scannedCount == maxLinearVersionCount {
@@ -88,10 +101,10 @@ func (r *reader) findVersionsAt(lower, upper []byte, time int64) (key keys.Range
 	if scannedCount < maxLinearVersionCount {
 		return key, current, version{}
 	}
-	// LastModified never decreases within a key.
+	// Bounds of commit times may overlap, but the search ends at an included version whose successor is not.
 	index := sort.Search(int(current.sequence), func(index int) bool {
 		v := r.findVersionUpTo(key, current.sequence-uint64(index))
-		return v == nil || v.lastModified <= time
+		return v == nil || c.includesVersion(v)
 	})
 	return key, current, *cmp.Or(r.findVersionUpTo(key, current.sequence-uint64(index)), &version{})
 }
@@ -104,20 +117,19 @@ func (v *version) getContentID() []byte {
 	return v.contentID[:]
 }
 
-// planKey adds what one key needs to plan. An absent version or trace is the zero value.
-func (r *reader) planKey(plan *pb.RollbackPlan, key keys.RangeKey, current, target *version, trace keyTrace) {
+// planKey adds what one key needs to plan. states has its state at each cutoff.
+func (r *reader) planKey(plan *pb.RollbackPlan, key keys.RangeKey, current *version, states [2]keyState) {
 	_, objectKey, _ := key.ParseObjectKey()
-	contentID, isRemoved := target.getContentID(), trace.sequence > target.sequence
-	if isRemoved {
-		contentID = trace.contentID
-	}
+	target := states[0]
 	switch plan.ScannedKeyCount++; {
-	case bytes.Equal(contentID, current.getContentID()):
-	case isRemoved && len(contentID) > 0:
+	case !bytes.Equal(target.contentID, states[1].contentID):
+		plan.UncertainKeys = append(plan.UncertainKeys, objectKey)
+	case bytes.Equal(target.contentID, current.getContentID()):
+	case target.isRemoved && len(target.contentID) > 0:
 		plan.LostKeys = append(plan.LostKeys, objectKey)
 	default:
 		action := &pb.RollbackAction{ObjectKey: objectKey, CurrentSequence: current.sequence, PlanSequence: r.state.Sequence}
-		if len(contentID) > 0 {
+		if len(target.contentID) > 0 {
 			action.SourceSequence = target.sequence
 		}
 		plan.Actions = append(plan.Actions, action)
@@ -132,12 +144,14 @@ func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, r
 	span := keys.Span{Start: startKey, End: selectLesser(request.EndKey, r.getBucketSpan(bucketID).End)}
 	plan := &pb.RollbackPlan{HistoryStartUs: max(r.getTraceStart(), bucket.VersionedSinceUs)}
 	var traces []keyTrace
-	traces, span.End = r.findTraces(span, request.TimeUs)
+	cutoffs := r.makeCutoffs(request)
+	traces, span.End = r.findTraces(span, cutoffs)
 	for lower, upper := span.GetBounds(keys.ColumnVersion); ; {
-		key, current, target := r.findVersionsAt(lower, upper, request.TimeUs)
+		key, current, certain := r.findVersionsAt(lower, upper, cutoffs[0])
+		_, _, possible := r.findVersionsAt(lower, upper, cutoffs[1])
 		// These keys have no version any more.
 		for ; len(traces) > 0 && (key == nil || bytes.Compare(traces[0].key, key) < 0); traces = traces[1:] {
-			r.planKey(plan, traces[0].key, &version{}, &version{}, traces[0])
+			r.planKey(plan, traces[0].key, &version{}, traces[0].states)
 		}
 		if key == nil {
 			plan.NextKey = span.End
@@ -147,11 +161,16 @@ func (r *reader) planRollback(startKey keys.RangeKey, bucket *pb.BucketConfig, r
 			plan.NextKey = key
 			return plan, nil
 		}
-		var trace keyTrace
+		var states [2]keyState
 		if len(traces) > 0 && bytes.Equal(traces[0].key, key) {
-			trace, traces = traces[0], traces[1:]
+			states, traces = traces[0].states, traces[1:]
 		}
-		r.planKey(plan, key, &current, &target, trace)
+		for index, v := range [...]*version{&certain, &possible} {
+			if v.sequence > states[index].sequence {
+				states[index] = keyState{sequence: v.sequence, contentID: v.getContentID()}
+			}
+		}
+		r.planKey(plan, key, &current, states)
 		_, lower = getKeyBounds(keys.ColumnVersion, key)
 	}
 }

@@ -17,6 +17,7 @@ type commandTime struct {
 	// earliestWall is the lesser of the command's wall sample, without its unverified offset, and its signed date.
 	earliestWall int64
 	signedAt     int64
+	commit       commitTime
 }
 
 // getPeriodStart returns the date from which the default and the maximum retention count.
@@ -44,7 +45,7 @@ func observeTime(state *pb.ObjectRangeState, sample *pb.CommandTime) commandTime
 	return now
 }
 
-// chooseLastModified returns the time of the version that follows h.current. It never decreases within
+// chooseLastModified returns the time of the version that follows h.current below cluster version 4. It never decreases within
 // a key. If a wrong clock has put the key's time in the future, it still advances by a whole second,
 // the resolution of If-Modified-Since, for each write that is not within a second of the previous one.
 func (t *transaction) chooseLastModified(h *head) int64 {
@@ -61,7 +62,7 @@ func (t *transaction) chooseLastModified(h *head) int64 {
 }
 
 func (t *transaction) getLatestDate() int64 {
-	return t.now.latestWall / microsecondsPerMillisecond * microsecondsPerMillisecond
+	return roundDownToMillisecond(t.now.latestWall)
 }
 
 // isDateAhead reports whether lastModified is in the future, or in the current second although its version is older.

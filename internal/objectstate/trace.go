@@ -36,13 +36,19 @@ func (t *transaction) getVersionedSince(stored, config *pb.BucketConfig) int64 {
 }
 
 func (t *transaction) addTrace(key keys.RangeKey, v *version) {
-	if !t.keepsTraces() || t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED {
-		return
+	if t.keepsTraces() && t.getBucket().GetVersioning() != pb.Versioning_VERSIONING_NEVER_ENABLED {
+		t.storeTrace(key, v)
 	}
+}
+
+func (t *transaction) storeTrace(key keys.RangeKey, v *version) {
 	trace := &pb.VersionTrace{
 		ExpiryUptimeUs: t.now.latestUptime + traceLifetime, LastModifiedUs: v.lastModified, RemovedAtUs: t.getLatestDate(),
 	}
 	trace.IsNull = v.isNull && t.state.FormatVersion >= clusterversion.Fourth
+	if !t.predatesVersion4() {
+		trace.CreatedUptimeUs, trace.Created, trace.Removed = v.createdUptime, v.commit.describeTime(), t.now.commit.describeTime()
+	}
 	if !v.isDeleteMarker {
 		trace.ContentId = v.contentID[:]
 	}

@@ -78,7 +78,9 @@ func (t *transaction) applyEncodedCommand(encoded []byte) *pb.Outcome {
 
 func (t *transaction) applyCommand(command *pb.Command) *pb.Outcome {
 	t.command = command
-	t.beginCommand(command.RequiredVersion, command.Time)
+	if t.beginCommand(command.RequiredVersion, command.Time); !t.predatesVersion4() {
+		t.now.observeCommitTime(command.CommitTime)
+	}
 	switch operation := command.Operation.(type) {
 	case *pb.Command_CommitPart:
 		return t.commitPart(operation.CommitPart)

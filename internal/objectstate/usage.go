@@ -105,7 +105,7 @@ func addVersionUsage(usage *pb.Usage, v *version, sign int64) {
 	}
 	usage.VersionCount += sign
 	usage.VersionBytes += sign * v.size
-	usage.LastWriteUs = max(usage.LastWriteUs, v.lastModified)
+	usage.LastWriteUs = max(usage.LastWriteUs, v.getCommitWall())
 }
 
 // countUpload counts a change to an upload record or to its parts.

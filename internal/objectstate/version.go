@@ -94,7 +94,7 @@ func (r *reader) findReadVersion(key keys.RangeKey, id *pb.VersionID) (*version,
 	h := r.getHead(key)
 	v, err := r.findCurrentVersion(h)
 	if err == nil {
-		v.etag = h.current.etag
+		v.etag, v.promotedAt = h.current.etag, h.removedDate
 	}
 	return v, err
 }
@@ -123,7 +123,7 @@ func (t *transaction) saveVersion(key keys.RangeKey, v *version) {
 // addVersion makes v the current version, in place of the null version unless versioning is enabled.
 // It sets the sequence and the times of v.
 func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, consumesETag bool) error {
-	v.lastModified = t.chooseLastModified(h)
+	t.dateVersion(h, v)
 	if v.isNull = bucket.Versioning != pb.Versioning_VERSIONING_ENABLED; v.isNull {
 		if replaced := t.getVersion(h.key, h.nullSequence); replaced != nil {
 			if err := t.removeVersion(h, replaced, false); err != nil {
@@ -135,6 +135,7 @@ func (t *transaction) addVersion(bucket *pb.BucketConfig, h *head, v *version, c
 	if consumesETag {
 		t.consumeETag(h)
 	}
+	t.shareDate(h, v)
 	v.sequence = t.allocateSequence()
 	v.createdUptime = roundUpToMillisecond(t.now.latestUptime)
 	t.replaceConsumedETag(h, v)
@@ -179,10 +180,11 @@ func (t *transaction) deleteVersion(h *head, v *version, bypassGovernance, consu
 		if consumesETag {
 			t.consumeETag(h)
 		}
-		if !t.predatesVersion3() && t.isDateAhead(v.lastModified, func() int64 { return v.createdUptime }) {
+		if t.promoteOlderVersion(h); !t.predatesVersion4() {
+			t.recordRemovedDate(h, v)
+		} else if !t.predatesVersion3() && t.isDateAhead(v.lastModified, func() int64 { return v.createdUptime }) {
 			h.removedDate = max(h.removedDate, v.lastModified)
 		}
-		t.promoteOlderVersion(h)
 	} else if !v.isNull {
 		return nil
 	}

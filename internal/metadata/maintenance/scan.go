@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -36,7 +37,11 @@ func (w *Worker) makeLifecycleJob() job {
 // runLifecyclePass is due again after every interval, because versions age without any write.
 func (w *Worker) runLifecyclePass(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
 	return passResult{}, w.runSteps(ctx, startKey, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
-		return objectstate.ScanLifecycle(view, cursor, w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().LifecycleDayUs)
+		step, err := objectstate.ScanLifecycle(view, cursor, w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().LifecycleDayUs)
+		if version := w.options.Cluster.GetClusterVersion(); step.Command != nil && version >= clusterversion.Third {
+			step.Command.RequiredVersion = min(version, clusterversion.Latest)
+		}
+		return step, err
 	})
 }
 

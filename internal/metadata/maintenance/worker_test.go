@@ -40,6 +40,7 @@ type fixture struct {
 
 	isFollower, isVolumePaused, dropsProposals atomic.Bool
 	proposalCount, deleteCallCount             atomic.Int64
+	clusterVersion                             atomic.Uint32
 	// reclaimDelayUs is the current setting.
 	reclaimDelayUs atomic.Int64
 	// deleted has the write ID of every deleted chunk.
@@ -101,7 +102,9 @@ func (f *fixture) GetTime() *pb.CommandTime {
 	return &pb.CommandTime{WallUs: time.Now().UnixMicro(), UptimeUs: time.Since(f.start).Microseconds()}
 }
 
-func (*fixture) GetClusterVersion() clusterversion.Version { return clusterversion.Base }
+func (f *fixture) GetClusterVersion() clusterversion.Version {
+	return max(clusterversion.Base, f.clusterVersion.Load())
+}
 
 func (f *fixture) GetSettings() *pb.Settings {
 	return &pb.Settings{ReclaimDelayUs: f.reclaimDelayUs.Load(), CommitFloorUs: commitFloor.Microseconds(), LifecycleDayUs: lifecycleDay.Microseconds()}
@@ -234,6 +237,23 @@ func TestLifecycleStepDuringAChangeOfLeaderIsReported(t *testing.T) {
 		advanceTime(2 * lifecycleDay)
 		_, isReported := f.unknownEffects.Load(string(makeKey("a")))
 		require.True(t, isReported)
+	})
+}
+
+func TestExpirationKeepsAFutureDate(t *testing.T) {
+	runWithWorker(t, &pb.Lifecycle{Rules: []*pb.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}}, func(t *testing.T, f *fixture) {
+		f.clusterVersion.Store(clusterversion.Latest)
+		putAt := func(now *pb.CommandTime) (lastModified int64) {
+			command := objectstatetest.NewPut(now, objectstatetest.NewPart(1, 1, now.UptimeUs, healthyVolumeID), nil)
+			command.RequiredVersion = clusterversion.Latest
+			return f.applyCommand("a", command).Version.LastModifiedUs
+		}
+		ahead := f.GetTime()
+		ahead.WallUs += (24 * time.Hour).Microseconds()
+		futureDate := putAt(ahead)
+		advanceTime(2 * lifecycleDay)
+		require.Zero(t, f.CountRecords(keys.ColumnVersion))
+		require.Greater(t, putAt(f.GetTime()), futureDate)
 	})
 }
 

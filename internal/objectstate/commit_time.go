@@ -1,0 +1,154 @@
+package objectstate
+
+import (
+	"encoding/binary"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/packed"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// checkPreconditionField is, like commitPartField, a frequent operation of pb.Command that changes no version.
+const checkPreconditionField = 13
+
+// commitTime bounds the wall time at which a command took effect, in whole milliseconds. It is zero below cluster version 4.
+type commitTime struct {
+	// sampleUptime names the period, between steps of the cluster time, to which the wall times belong.
+	sampleUptime     int64
+	earliest, latest int64
+}
+
+// NeedsCommitTime reports whether the leader must append a pb.CommitTime to an encoded command.
+func NeedsCommitTime(command []byte) bool {
+	var version uint64
+	for len(command) > 0 {
+		number, wireType, tagSize := protowire.ConsumeTag(command)
+		if tagSize < 0 || number == commitPartField || number == checkPreconditionField {
+			return false
+		}
+		if command = command[tagSize:]; number == requiredVersionField {
+			version, _ = protowire.ConsumeVarint(command)
+		}
+		valueSize := protowire.ConsumeFieldValue(number, wireType, command)
+		if valueSize < 0 {
+			return false
+		}
+		command = command[valueSize:]
+	}
+	return version >= uint64(clusterversion.Fourth)
+}
+
+// observeCommitTime sets now.commit, and raises the upper bounds of a command that was delayed. Without a stamp, or with one from a
+// clock that has missed time, the sender's time is all that is known.
+func (now *commandTime) observeCommitTime(stamp *pb.CommitTime) {
+	if stamp == nil || stamp.LatestUptimeUs < now.uptime {
+		stamp = &pb.CommitTime{SampleUptimeUs: now.uptime, EarliestWallUs: now.latestWall, LatestWallUs: now.latestWall}
+	}
+	if now.commit = decodeCommitTime(stamp); stamp.LatestUptimeUs > now.latestUptime {
+		now.latestWall, now.latestUptime = stamp.LatestWallUs, stamp.LatestUptimeUs
+	}
+}
+
+func decodeCommitTime(message *pb.CommitTime) commitTime {
+	return commitTime{message.GetSampleUptimeUs(), roundDownToMillisecond(message.GetEarliestWallUs()), roundDownToMillisecond(message.GetLatestWallUs())}
+}
+
+func (c commitTime) isKnown() bool { return c.latest != 0 }
+
+// describeTime returns nil for the zero value.
+func (c commitTime) describeTime() *pb.CommitTime {
+	if !c.isKnown() {
+		return nil
+	}
+	return &pb.CommitTime{SampleUptimeUs: c.sampleUptime, EarliestWallUs: c.earliest, LatestWallUs: c.latest}
+}
+
+// appendCommitTime encodes v.commit as its differences from the other times of v.
+func appendCommitTime(destination []byte, v *version) []byte {
+	for _, difference := range [...]int64{
+		v.createdUptime - v.commit.sampleUptime,
+		(v.commit.latest - v.lastModified) / microsecondsPerMillisecond,
+		(v.commit.latest - v.commit.earliest) / microsecondsPerMillisecond,
+	} {
+		destination = binary.AppendUvarint(destination, protowire.EncodeZigZag(difference))
+	}
+	return destination
+}
+
+func readCommitTime(d *packed.Decoder, v *version) {
+	v.commit.sampleUptime = v.createdUptime - protowire.DecodeZigZag(d.ReadVarint())
+	v.commit.latest = v.lastModified + protowire.DecodeZigZag(d.ReadVarint())*microsecondsPerMillisecond
+	v.commit.earliest = v.commit.latest - protowire.DecodeZigZag(d.ReadVarint())*microsecondsPerMillisecond
+}
+
+// getCommitWall returns the latest wall time at which v was committed.
+func (v *version) getCommitWall() int64 {
+	if v.commit.isKnown() {
+		return v.commit.latest
+	}
+	return v.lastModified
+}
+
+// cutoff divides the changes of a range into those before and after the time of a rollback.
+type cutoff struct {
+	*pb.TimePosition
+	// includesUncertain puts a change that may be on either side before that time.
+	includesUncertain bool
+}
+
+// makeCutoffs returns the cutoffs of the changes that certainly, and that possibly, precede the time of request.
+func (r *reader) makeCutoffs(request *pb.PlanRollback) [2]cutoff {
+	certain := cutoff{TimePosition: request.FirstPosition}
+	if certain.TimePosition == nil {
+		certain.TimePosition = &pb.TimePosition{WallUs: request.TimeUs, EndUptimeUs: math.MaxInt64, LastWallUs: r.state.WallUs, LastUptimeUs: r.state.UptimeUs}
+	}
+	if request.LastPosition == nil || request.AcceptsUncertainTime {
+		return [2]cutoff{certain, certain}
+	}
+	return [2]cutoff{certain, {request.LastPosition, true}}
+}
+
+func (c cutoff) includesCommit(commit commitTime) bool {
+	switch {
+	case commit.sampleUptime < c.StartUptimeUs:
+		return true
+	case commit.sampleUptime >= c.EndUptimeUs:
+		return false
+	case c.includesUncertain:
+		return commit.earliest <= c.WallUs
+	}
+	return commit.latest <= c.WallUs
+}
+
+// includesChange is includesCommit for a change that may be from before cluster version 4, and so have only a date and an uptime.
+// That date may have been advanced, so it counts only if the wall time can have been there at that uptime.
+func (c cutoff) includesChange(commit commitTime, date, uptime int64) bool {
+	if !commit.isKnown() {
+		age := c.LastUptimeUs - uptime
+		if estimate := c.LastWallUs - age; date > estimate+age/clock.DriftDivisor+clock.PeriodMargin.Microseconds() {
+			date = estimate
+		}
+		commit = commitTime{uptime, date, date}
+	}
+	return c.includesCommit(commit)
+}
+
+func (c cutoff) includesVersion(v *version) bool {
+	return c.includesChange(v.commit, v.lastModified, v.createdUptime)
+}
+
+// includesTracedVersion reports whether the version of trace had been created and not removed.
+func (c cutoff) includesTracedVersion(trace *pb.VersionTrace) bool {
+	if c.includesChange(decodeCommitTime(trace.Removed), trace.RemovedAtUs, trace.ExpiryUptimeUs-traceLifetime) {
+		return false
+	}
+	if trace.Removed == nil {
+		// The third release recorded no uptime of the creation.
+		return trace.LastModifiedUs <= c.WallUs
+	}
+	return c.includesChange(decodeCommitTime(trace.Created), trace.LastModifiedUs, trace.CreatedUptimeUs)
+}

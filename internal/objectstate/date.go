@@ -1,0 +1,115 @@
+package objectstate
+
+import (
+	"math"
+
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// From cluster version 4, a key knows whether a date, in the whole seconds of HTTP, names its current content alone. LastModified
+// decides nothing but date conditions: order, locks, lifecycle and rollback use the commit time.
+
+const (
+	dateUnknown = pb.DateUniqueness_DATE_UNIQUENESS_UNKNOWN
+	dateUnique  = pb.DateUniqueness_DATE_UNIQUENESS_UNIQUE
+	dateShared  = pb.DateUniqueness_DATE_UNIQUENESS_SHARED
+)
+
+func roundDownToSecond(microseconds int64) int64 {
+	return microseconds / microsecondsPerSecond * microsecondsPerSecond
+}
+
+// dateVersion sets the date of v, which follows h.current.
+func (t *transaction) dateVersion(h *head, v *version) {
+	if v.commit, v.dateUniqueness = t.now.commit, dateUnknown; t.predatesVersion4() {
+		v.lastModified = t.chooseLastModified(h)
+		return
+	}
+	date := v.commit.latest
+	if v.initiatedAt != 0 {
+		date = min(date, roundDownToMillisecond(v.initiatedAt))
+	}
+	previous, forgotten := max(h.current.lastModified, h.removedDate), roundDownToSecond(t.state.ForgottenDateUs)
+	if previous != 0 || roundDownToSecond(date) >= forgotten {
+		v.dateUniqueness = dateUnique
+	}
+	if previous == 0 && roundDownToSecond(date) <= forgotten {
+		previous = t.findTracedDate(h.key)
+	}
+	switch nextSecond := roundDownToSecond(previous) + microsecondsPerSecond; {
+	case date >= nextSecond:
+		v.lastModified = date
+	case v.commit.latest >= nextSecond:
+		v.lastModified = nextSecond
+	case t.isInFuture(previous) && !t.hasChangedWithinSecond(h):
+		// The lead of a date that a wrong clock has set does not grow.
+		v.lastModified = previous + microsecondsPerSecond
+	default:
+		v.lastModified, v.dateUniqueness = max(date, previous), dateShared
+	}
+}
+
+func (t *transaction) isInFuture(date int64) bool {
+	return date-t.now.commit.latest > microsecondsPerSecond
+}
+
+// hasChangedWithinSecond reports whether h.current may have been committed in the last second.
+func (t *transaction) hasChangedWithinSecond(h *head) bool {
+	current := t.getVersion(h.key, h.current.sequence)
+	return current != nil && t.now.commit.earliest-current.commit.latest < microsecondsPerSecond &&
+		current.commit.earliest-t.now.commit.latest < microsecondsPerSecond
+}
+
+// shareDate records in h.current, which may become current again, that its successor v has the same date.
+func (t *transaction) shareDate(h *head, v *version) {
+	if v.dateUniqueness != dateShared || roundDownToSecond(v.lastModified) != roundDownToSecond(h.current.lastModified) {
+		return
+	}
+	if current := t.getVersion(h.key, h.current.sequence); current != nil && current.dateUniqueness != dateShared {
+		current.dateUniqueness = dateShared
+		t.saveVersion(h.key, current)
+	}
+}
+
+// recordRemovedDate keeps the date of the former current version v where the next write and date conditions find it.
+func (t *transaction) recordRemovedDate(h *head, v *version) {
+	date := max(h.removedDate, v.lastModified)
+	switch {
+	case h.current.sequence != 0:
+		h.removedDate = max(date, t.now.commit.latest)
+	case h.hasConsumedETags || t.isInFuture(date):
+		h.removedDate = date
+	default:
+		// The key loses its head. With versioning v has left a trace. Without, it needs one only if a later version can get its date.
+		h.removedDate, t.state.ForgottenDateUs = 0, max(t.state.ForgottenDateUs, date)
+		if t.getBucket().GetVersioning() == pb.Versioning_VERSIONING_NEVER_ENABLED &&
+			(date >= roundDownToSecond(t.now.commit.earliest) || t.findFirstRecordKey(getKeyBounds(keys.ColumnUpload, h.key)) != nil) {
+			t.storeTrace(h.key, v)
+		}
+	}
+}
+
+// findTracedDate returns the date of the newest removed version of key, or 0.
+func (r *reader) findTracedDate(key keys.RangeKey) int64 {
+	var trace pb.VersionTrace
+	for _, value := range r.scanRecords(getKeyBounds(keys.ColumnTrace, key)) {
+		r.decodeMessage(&trace, value)
+		break
+	}
+	return trace.LastModifiedUs
+}
+
+// describeChange sets what date conditions need to know of v, which id has selected.
+func describeChange(result *pb.QueryResult, id *pb.VersionID, v *version) {
+	result.CreatedUptimeUs = v.createdUptime
+	if !selectsCurrent(id) && !id.GetIsNull() {
+		result.DateUniqueness = dateUnique
+		return
+	}
+	result.DateUniqueness, result.ChangedAtUs = v.dateUniqueness, max(v.commit.latest, v.promotedAt)
+	if v.promotedAt != 0 {
+		// The promotion may have followed any step of the cluster time.
+		result.CreatedUptimeUs = math.MaxInt64
+	}
+}
