@@ -103,7 +103,7 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 	receivedAt := t.clock.GetMonotonic()
 	switch report := heartbeat.GetNode(); {
 	case heartbeat.GetClusterId() == 0:
-		return &pb.HeartbeatResponse{ClusterId: t.clusterID}, nil
+		return &pb.HeartbeatResponse{ClusterId: t.clusterID, RegisteredDisks: t.nodes.listRegisteredDisks(report.GetAddress())}, nil
 	case heartbeat.ClusterId != t.clusterID:
 		return nil, object.NewError(object.InvalidRequest, "node %q belongs to cluster %s, but the controller to cluster %s",
 			report.GetName(), formatID(heartbeat.ClusterId), formatID(t.clusterID))
@@ -158,6 +158,10 @@ func (t *term) handleHeartbeat(ctx context.Context, heartbeat *pb.Heartbeat) (*p
 }
 
 func (t *term) storeRegistration(admission admission) error {
+	if admission.displacedName != "" || admission.changedIdentity != nil {
+		t.nodes.registrationMutex.RLock()
+		defer t.nodes.registrationMutex.RUnlock()
+	}
 	if admission.displacedName != "" {
 		if err := t.removeNode(admission.displacedName); err != nil {
 			return err

@@ -110,7 +110,7 @@ func (t *term) removeNode(name string) error {
 // runNodeMaintenance finishes decommissions and unregisters expired nodes. A failed step is repeated.
 func (t *term) runNodeMaintenance() {
 	for t.sleepFor(nodeMaintenanceInterval) {
-		err := errors.Join(t.finishDecommissions(), t.restoreWrappedKey())
+		err := errors.Join(t.finishDecommissions(), t.restoreWrappedKey(), t.recordSilences())
 		for _, name := range t.nodes.listExpiredNames(nodeExpiry) {
 			err = errors.Join(err, t.removeNode(name))
 		}

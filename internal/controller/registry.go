@@ -27,6 +27,9 @@ const (
 // registry holds the registered nodes and their last heartbeats. No two have one name or address.
 // A gateway has no address, and is absent from byAddress.
 type registry struct {
+	// registrationMutex is held shared while a heartbeat's registration is stored, and exclusively while a silence is.
+	registrationMutex sync.RWMutex
+
 	clock     clock.Clock
 	meter     *starvation.Meter
 	mutex     sync.Mutex
@@ -34,6 +37,8 @@ type registry struct {
 	byAddress map[string]*node
 	// exclusions is immutable, and keyed by node name.
 	exclusions map[string][]*pb.Exclusion
+	// hasFourthVersion means that registrations may have the fields of clusterversion.Fourth.
+	hasFourthVersion bool
 }
 
 type node struct {
@@ -49,6 +54,8 @@ type node struct {
 	// lostTime is the meter's lost time at that moment.
 	receivedAt, lostTime    time.Duration
 	sequence, configVersion uint64
+	// inheritedSilence precedes the term. It counts until hasReported.
+	inheritedSilence time.Duration
 	// conflictingBootID is the last process that was refused at this node's address. It is most likely
 	// the node's successor, so from its first heartbeat until the node's next one hasBootConflict is set
 	// and the node is not live.
@@ -72,6 +79,8 @@ func newRegistry(local clock.Clock, meter *starvation.Meter, records []*pb.NodeR
 	for _, record := range records {
 		r.indexNode(&node{report: record.Report, registration: record.Report, state: record.State,
 			drainingDiskIDs: record.DrainingDiskIds, receivedAt: local.GetMonotonic(), lostTime: meter.GetLostTime()})
+		r.hasFourthVersion = r.hasFourthVersion ||
+			slices.ContainsFunc(record.Report.Disks, func(disk *pb.DiskReport) bool { return disk.MountPosition != nil })
 	}
 	return r
 }
@@ -84,14 +93,17 @@ func (r *registry) indexNode(indexed *node) {
 }
 
 // getIdentity returns report without its measurements.
-func getIdentity(report *pb.NodeReport) *pb.NodeReport {
+func (r *registry) getIdentity(report *pb.NodeReport) *pb.NodeReport {
 	identity := &pb.NodeReport{
 		Name: report.Name, Role: report.Role, Address: report.Address, AdminUrl: report.AdminUrl,
 		FailureDomain: report.FailureDomain, BootId: report.BootId, Version: report.Version, StoreId: report.StoreId,
 		MaxClusterVersion: report.MaxClusterVersion,
 	}
 	for _, disk := range report.Disks {
-		identity.Disks = append(identity.Disks, &pb.DiskReport{DiskId: disk.DiskId, Path: disk.Path})
+		registered := &pb.DiskReport{DiskId: disk.DiskId, Path: disk.Path}
+		if identity.Disks = append(identity.Disks, registered); r.hasFourthVersion {
+			registered.MountPosition = disk.MountPosition
+		}
 	}
 	return identity
 }
@@ -126,7 +138,7 @@ func (r *registry) admitHeartbeat(heartbeat *pb.Heartbeat) (admission, error) {
 		current.report, current.hasReported, current.hasBootConflict, current.receivedAt = report, true, false, now
 		current.sequence, current.configVersion, current.lostTime = heartbeat.Sequence, heartbeat.ConfigVersion, r.meter.GetLostTime()
 		r.indexNode(current)
-		if identity := getIdentity(report); !identity.EqualVT(current.registration) {
+		if identity := r.getIdentity(report); !identity.EqualVT(current.registration) {
 			result.changedIdentity = identity
 		}
 	}
@@ -159,6 +171,16 @@ func (r *registry) setRegistration(identity *pb.NodeReport) {
 	if current := r.byName[identity.Name]; current != nil {
 		current.registration = identity
 	}
+}
+
+// listRegisteredDisks returns the disks that may still hold data of the node at address. The result is read-only.
+func (r *registry) listRegisteredDisks(address string) []*pb.DiskReport {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if current := r.byAddress[address]; current != nil && !current.isDisposable() {
+		return current.registration.GetDisks()
+	}
+	return nil
 }
 
 func (r *registry) setStates(records []*pb.NodeRecord) {
@@ -225,9 +247,12 @@ func (r *registry) getNode(name string) (*pb.NodeStatus, error) {
 func (n *node) getStatus(now, lostTime time.Duration) *pb.NodeStatus {
 	silence, controllerLostTime := now-n.receivedAt, lostTime-n.lostTime
 	timeout := min(starvation.ExtendTimeout(livenessTimeout, clock.ConvertMicroseconds(n.report.SchedulingDelayUs)), maxLivenessTimeout)
+	isLive := silence-controllerLostTime < timeout && !n.hasBootConflict
+	if !isLive && !n.hasReported && !n.hasBootConflict {
+		silence += n.inheritedSilence
+	}
 	return &pb.NodeStatus{
-		Report: n.report, State: n.state, HasReported: n.hasReported, DrainingDiskIds: n.drainingDiskIDs,
-		IsLive:    silence-controllerLostTime < timeout && !n.hasBootConflict,
+		Report: n.report, State: n.state, HasReported: n.hasReported, DrainingDiskIds: n.drainingDiskIDs, IsLive: isLive,
 		SilenceUs: silence.Microseconds(), ControllerLostUs: controllerLostTime.Microseconds(),
 	}
 }

@@ -1167,7 +1167,9 @@ type DiskReport struct {
 	Syncs            *SyncTotals `protobuf:"bytes,130,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	// The boot of the node, or a new value for a disk that has joined it since. Wherever a request
 	// about a member names a boot, it means this one.
-	BootId        uint64 `protobuf:"fixed64,140,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	BootId uint64 `protobuf:"fixed64,140,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// Absent on the root file system, and in a registration before cluster version 4.
+	MountPosition *MountPosition `protobuf:"bytes,141,opt,name=mount_position,json=mountPosition,proto3" json:"mount_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1281,66 @@ func (x *DiskReport) GetBootId() uint64 {
 	return 0
 }
 
+func (x *DiskReport) GetMountPosition() *MountPosition {
+	if x != nil {
+		return x.MountPosition
+	}
+	return nil
+}
+
+// MountPosition locates a data directory in the mount table; see package mountpoint.
+type MountPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Distance      int32                  `protobuf:"varint,1,opt,name=distance,proto3" json:"distance,omitempty"`
+	Depth         int32                  `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MountPosition) Reset() {
+	*x = MountPosition{}
+	mi := &file_storage_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MountPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MountPosition) ProtoMessage() {}
+
+func (x *MountPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MountPosition.ProtoReflect.Descriptor instead.
+func (*MountPosition) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *MountPosition) GetDistance() int32 {
+	if x != nil {
+		return x.Distance
+	}
+	return 0
+}
+
+func (x *MountPosition) GetDepth() int32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
 // DiskProgress lets a writer tell a busy disk from a stalled one.
 type DiskProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1292,7 +1354,7 @@ type DiskProgress struct {
 
 func (x *DiskProgress) Reset() {
 	*x = DiskProgress{}
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1366,7 @@ func (x *DiskProgress) String() string {
 func (*DiskProgress) ProtoMessage() {}
 
 func (x *DiskProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1379,7 @@ func (x *DiskProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskProgress.ProtoReflect.Descriptor instead.
 func (*DiskProgress) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{17}
+	return file_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DiskProgress) GetCommitAgeUs() int64 {
@@ -1430,7 +1492,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"b\n" +
 	"\x13ListMembersResponse\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.rangestore.MemberInfoR\amembers\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\x8d\x03\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xd0\x03\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x12\n" +
@@ -1443,7 +1505,11 @@ const file_storage_proto_rawDesc = "" +
 	"\x0fopen_volume_ids\x18\a \x03(\x04R\ropenVolumeIds\x12,\n" +
 	"\x12damaged_volume_ids\x18\b \x03(\x04R\x10damagedVolumeIds\x12-\n" +
 	"\x05syncs\x18\x82\x01 \x01(\v2\x16.rangestore.SyncTotalsR\x05syncs\x12\x18\n" +
-	"\aboot_id\x18\x8c\x01 \x01(\x06R\x06bootId\"b\n" +
+	"\aboot_id\x18\x8c\x01 \x01(\x06R\x06bootId\x12A\n" +
+	"\x0emount_position\x18\x8d\x01 \x01(\v2\x19.rangestore.MountPositionR\rmountPosition\"A\n" +
+	"\rMountPosition\x12\x1a\n" +
+	"\bdistance\x18\x01 \x01(\x05R\bdistance\x12\x14\n" +
+	"\x05depth\x18\x02 \x01(\x05R\x05depth\"b\n" +
 	"\fDiskProgress\x12\"\n" +
 	"\rcommit_age_us\x18\x01 \x01(\x03R\vcommitAgeUs\x12.\n" +
 	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
@@ -1460,7 +1526,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_storage_proto_goTypes = []any{
 	(*VolumeMember)(nil),         // 0: rangestore.VolumeMember
 	(*Volume)(nil),               // 1: rangestore.Volume
@@ -1479,16 +1545,17 @@ var file_storage_proto_goTypes = []any{
 	(*ListMembersRequest)(nil),   // 14: rangestore.ListMembersRequest
 	(*ListMembersResponse)(nil),  // 15: rangestore.ListMembersResponse
 	(*DiskReport)(nil),           // 16: rangestore.DiskReport
-	(*DiskProgress)(nil),         // 17: rangestore.DiskProgress
-	(*RedundancyCode)(nil),       // 18: rangestore.RedundancyCode
-	(*ChunkReference)(nil),       // 19: rangestore.ChunkReference
-	(*SyncTotals)(nil),           // 20: rangestore.SyncTotals
+	(*MountPosition)(nil),        // 17: rangestore.MountPosition
+	(*DiskProgress)(nil),         // 18: rangestore.DiskProgress
+	(*RedundancyCode)(nil),       // 19: rangestore.RedundancyCode
+	(*ChunkReference)(nil),       // 20: rangestore.ChunkReference
+	(*SyncTotals)(nil),           // 21: rangestore.SyncTotals
 }
 var file_storage_proto_depIdxs = []int32{
-	18, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
+	19, // 0: rangestore.Volume.code:type_name -> rangestore.RedundancyCode
 	0,  // 1: rangestore.Volume.members:type_name -> rangestore.VolumeMember
 	0,  // 2: rangestore.Volume.unchecked_members:type_name -> rangestore.VolumeMember
-	19, // 3: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
+	20, // 3: rangestore.ShardHeader.chunk:type_name -> rangestore.ChunkReference
 	2,  // 4: rangestore.OpenMemberRequest.member:type_name -> rangestore.MemberID
 	2,  // 5: rangestore.WriteShardRequest.member:type_name -> rangestore.MemberID
 	4,  // 6: rangestore.WriteShardRequest.header:type_name -> rangestore.ShardHeader
@@ -1502,12 +1569,13 @@ var file_storage_proto_depIdxs = []int32{
 	10, // 14: rangestore.ListShardsResponse.shards:type_name -> rangestore.ShardInfo
 	2,  // 15: rangestore.ConfirmRepairRequest.member:type_name -> rangestore.MemberID
 	12, // 16: rangestore.ListMembersResponse.members:type_name -> rangestore.MemberInfo
-	20, // 17: rangestore.DiskReport.syncs:type_name -> rangestore.SyncTotals
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	21, // 17: rangestore.DiskReport.syncs:type_name -> rangestore.SyncTotals
+	17, // 18: rangestore.DiskReport.mount_position:type_name -> rangestore.MountPosition
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1525,7 +1593,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

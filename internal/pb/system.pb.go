@@ -469,6 +469,8 @@ type NodeReport struct {
 	OldestWriteUptimeUs int64         `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
 	BootObstacle        BootObstacle  `protobuf:"varint,51,opt,name=boot_obstacle,json=bootObstacle,proto3,enum=rangestore.BootObstacle" json:"boot_obstacle,omitempty"`
 	Secret              *SecretReport `protobuf:"bytes,230,opt,name=secret,proto3" json:"secret,omitempty"`
+	// In the registration of a storage node only, from cluster version 4: the uptime of its last heartbeat, if it has been silent since.
+	SilentSinceUptimeUs int64 `protobuf:"varint,240,opt,name=silent_since_uptime_us,json=silentSinceUptimeUs,proto3" json:"silent_since_uptime_us,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -685,6 +687,13 @@ func (x *NodeReport) GetSecret() *SecretReport {
 	return nil
 }
 
+func (x *NodeReport) GetSilentSinceUptimeUs() int64 {
+	if x != nil {
+		return x.SilentSinceUptimeUs
+	}
+	return 0
+}
+
 // ForeignCluster is a cluster that a node is in contact with, but does not belong to.
 type ForeignCluster struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -825,7 +834,7 @@ type NodeStatus struct {
 	Report *NodeReport `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	State  NodeState   `protobuf:"varint,2,opt,name=state,proto3,enum=rangestore.NodeState" json:"state,omitempty"`
 	IsLive bool        `protobuf:"varint,3,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
-	// Time since the last heartbeat, or since this controller started.
+	// Time since the last heartbeat. It is the time since this controller started if no earlier one has recorded a silence.
 	SilenceUs int64 `protobuf:"varint,4,opt,name=silence_us,json=silenceUs,proto3" json:"silence_us,omitempty"`
 	// The part of silence_us in which the controller itself was starved or paused.
 	ControllerLostUs int64 `protobuf:"varint,60,opt,name=controller_lost_us,json=controllerLostUs,proto3" json:"controller_lost_us,omitempty"`
@@ -1169,9 +1178,11 @@ type HeartbeatResponse struct {
 	// The nodes whose round trip the recipient measures for its next heartbeat.
 	ProbeAddresses []string `protobuf:"bytes,131,rep,name=probe_addresses,json=probeAddresses,proto3" json:"probe_addresses,omitempty"`
 	// The time between the arrival of the heartbeat and this response.
-	HandlingUs    int64 `protobuf:"varint,132,opt,name=handling_us,json=handlingUs,proto3" json:"handling_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HandlingUs int64 `protobuf:"varint,132,opt,name=handling_us,json=handlingUs,proto3" json:"handling_us,omitempty"`
+	// With only cluster_id set: the disks that are registered at the node's address.
+	RegisteredDisks []*DiskReport `protobuf:"bytes,240,rep,name=registered_disks,json=registeredDisks,proto3" json:"registered_disks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1279,6 +1290,13 @@ func (x *HeartbeatResponse) GetHandlingUs() int64 {
 		return x.HandlingUs
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetRegisteredDisks() []*DiskReport {
+	if x != nil {
+		return x.RegisteredDisks
+	}
+	return nil
 }
 
 type LookupRanges struct {
@@ -3998,7 +4016,7 @@ const file_system_proto_rawDesc = "" +
 	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
 	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
 	"\aKeyUses\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xed\b\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xa3\t\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -4028,7 +4046,8 @@ const file_system_proto_rawDesc = "" +
 	"\alatency\x18\x82\x01 \x01(\v2\x19.rangestore.LatencyReportR\alatency\x123\n" +
 	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\x12=\n" +
 	"\rboot_obstacle\x183 \x01(\x0e2\x18.rangestore.BootObstacleR\fbootObstacle\x121\n" +
-	"\x06secret\x18\xe6\x01 \x01(\v2\x18.rangestore.SecretReportR\x06secret\"E\n" +
+	"\x06secret\x18\xe6\x01 \x01(\v2\x18.rangestore.SecretReportR\x06secret\x124\n" +
+	"\x16silent_since_uptime_us\x18\xf0\x01 \x01(\x03R\x13silentSinceUptimeUs\"E\n" +
 	"\x0eForeignCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -4077,7 +4096,7 @@ const file_system_proto_rawDesc = "" +
 	"\vroot_key_id\x18\x10 \x01(\tR\trootKeyId\x121\n" +
 	"\x14rewrap_controller_id\x18\xe6\x01 \x01(\x06R\x12rewrapControllerId\x12'\n" +
 	"\x0fcluster_version\x18\x0e \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\x85\x04\n" +
+	"\x13wrapped_cluster_key\x18\x0f \x01(\fR\x11wrappedClusterKey\"\xc9\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -4093,7 +4112,8 @@ const file_system_proto_rawDesc = "" +
 	"exclusions\x12(\n" +
 	"\x0fprobe_addresses\x18\x83\x01 \x03(\tR\x0eprobeAddresses\x12 \n" +
 	"\vhandling_us\x18\x84\x01 \x01(\x03R\n" +
-	"handlingUs\"6\n" +
+	"handlingUs\x12B\n" +
+	"\x10registered_disks\x18\xf0\x01 \x03(\v2\x16.rangestore.DiskReportR\x0fregisteredDisks\"6\n" +
 	"\fLookupRanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xe1\v\n" +
@@ -4449,100 +4469,101 @@ var file_system_proto_depIdxs = []int32{
 	47,  // 24: rangestore.HeartbeatResponse.newer_ranges:type_name -> rangestore.RangeDescriptor
 	48,  // 25: rangestore.HeartbeatResponse.contacts:type_name -> rangestore.Contacts
 	49,  // 26: rangestore.HeartbeatResponse.exclusions:type_name -> rangestore.ExclusionList
-	10,  // 27: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
-	13,  // 28: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
-	50,  // 29: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
-	51,  // 30: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
-	15,  // 31: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
-	52,  // 32: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
-	52,  // 33: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
-	45,  // 34: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
-	16,  // 35: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
-	52,  // 36: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
-	52,  // 37: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
-	17,  // 38: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
-	18,  // 39: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
-	53,  // 40: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
-	54,  // 41: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
-	5,   // 42: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
-	52,  // 43: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
-	52,  // 44: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
-	55,  // 45: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
-	56,  // 46: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
-	45,  // 47: rangestore.Initialize.settings:type_name -> rangestore.Settings
-	4,   // 48: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
-	4,   // 49: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
-	3,   // 50: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
-	3,   // 51: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
-	1,   // 52: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
-	2,   // 53: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
-	1,   // 54: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
-	2,   // 55: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
-	19,  // 56: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
-	9,   // 57: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
-	57,  // 58: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
-	20,  // 59: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
-	46,  // 60: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
-	58,  // 61: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
-	36,  // 62: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
-	19,  // 63: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
-	59,  // 64: rangestore.ControlResponse.error:type_name -> rangestore.Error
-	12,  // 65: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
-	60,  // 66: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
-	61,  // 67: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
-	62,  // 68: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
-	45,  // 69: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
-	4,   // 70: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
-	21,  // 71: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
-	43,  // 72: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
-	22,  // 73: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
-	63,  // 74: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
-	64,  // 75: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
-	65,  // 76: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
-	66,  // 77: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
-	46,  // 78: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
-	45,  // 79: rangestore.SystemState.settings:type_name -> rangestore.Settings
-	67,  // 80: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
-	6,   // 81: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
-	1,   // 82: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
-	61,  // 83: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
-	59,  // 84: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
-	50,  // 85: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
-	68,  // 86: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
-	56,  // 87: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
-	4,   // 88: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
-	69,  // 89: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
-	52,  // 90: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
-	46,  // 91: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
-	15,  // 92: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
-	45,  // 93: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
-	16,  // 94: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
-	29,  // 95: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
-	6,   // 96: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
-	18,  // 97: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
-	27,  // 98: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
-	28,  // 99: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
-	5,   // 100: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
-	70,  // 101: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
-	71,  // 102: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
-	72,  // 103: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
-	27,  // 104: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
-	50,  // 105: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
-	32,  // 106: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
-	52,  // 107: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
-	52,  // 108: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
-	59,  // 109: rangestore.SystemResult.error:type_name -> rangestore.Error
-	61,  // 110: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
-	69,  // 111: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
-	24,  // 112: rangestore.SystemResult.state:type_name -> rangestore.SystemState
-	4,   // 113: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
-	25,  // 114: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
-	26,  // 115: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
-	116, // [116:116] is the sub-list for method output_type
-	116, // [116:116] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	38,  // 27: rangestore.HeartbeatResponse.registered_disks:type_name -> rangestore.DiskReport
+	10,  // 28: rangestore.ControlRequest.heartbeat:type_name -> rangestore.Heartbeat
+	13,  // 29: rangestore.ControlRequest.lookup_ranges:type_name -> rangestore.LookupRanges
+	50,  // 30: rangestore.ControlRequest.change_bucket:type_name -> rangestore.BucketChange
+	51,  // 31: rangestore.ControlRequest.volume:type_name -> rangestore.VolumeControlRequest
+	15,  // 32: rangestore.ControlRequest.initialize:type_name -> rangestore.Initialize
+	52,  // 33: rangestore.ControlRequest.finalize_upgrade:type_name -> rangestore.Empty
+	52,  // 34: rangestore.ControlRequest.get_settings:type_name -> rangestore.Empty
+	45,  // 35: rangestore.ControlRequest.update_settings:type_name -> rangestore.Settings
+	16,  // 36: rangestore.ControlRequest.change_access_key:type_name -> rangestore.AccessKeyChange
+	52,  // 37: rangestore.ControlRequest.list_access_keys:type_name -> rangestore.Empty
+	52,  // 38: rangestore.ControlRequest.get_status:type_name -> rangestore.Empty
+	17,  // 39: rangestore.ControlRequest.list_ranges:type_name -> rangestore.ListRanges
+	18,  // 40: rangestore.ControlRequest.set_node_state:type_name -> rangestore.SetNodeState
+	53,  // 41: rangestore.ControlRequest.confirm_clock:type_name -> rangestore.ConfirmClock
+	54,  // 42: rangestore.ControlRequest.roll_back_keys:type_name -> rangestore.RollbackRequest
+	5,   // 43: rangestore.ControlRequest.record_key_uses:type_name -> rangestore.KeyUses
+	52,  // 44: rangestore.ControlRequest.reconcile:type_name -> rangestore.Empty
+	52,  // 45: rangestore.ControlRequest.resume_deletions:type_name -> rangestore.Empty
+	55,  // 46: rangestore.ControlRequest.rotate_secret:type_name -> rangestore.RotateSecret
+	56,  // 47: rangestore.ControlRequest.bucket_requester:type_name -> rangestore.BucketRequester
+	45,  // 48: rangestore.Initialize.settings:type_name -> rangestore.Settings
+	4,   // 49: rangestore.Initialize.root_key:type_name -> rangestore.AccessKey
+	4,   // 50: rangestore.AccessKeyChange.create:type_name -> rangestore.AccessKey
+	3,   // 51: rangestore.AccessKeyChange.grant:type_name -> rangestore.Grant
+	3,   // 52: rangestore.AccessKeyChange.revoke:type_name -> rangestore.Grant
+	1,   // 53: rangestore.SetNodeState.state:type_name -> rangestore.NodeState
+	2,   // 54: rangestore.HealthCheck.severity:type_name -> rangestore.Severity
+	1,   // 55: rangestore.NodeProgress.state:type_name -> rangestore.NodeState
+	2,   // 56: rangestore.ClusterStatus.severity:type_name -> rangestore.Severity
+	19,  // 57: rangestore.ClusterStatus.checks:type_name -> rangestore.HealthCheck
+	9,   // 58: rangestore.ClusterStatus.nodes:type_name -> rangestore.NodeStatus
+	57,  // 59: rangestore.ClusterStatus.volumes:type_name -> rangestore.VolumeStatus
+	20,  // 60: rangestore.ClusterStatus.progress:type_name -> rangestore.NodeProgress
+	46,  // 61: rangestore.ClusterStatus.time:type_name -> rangestore.TimeSample
+	58,  // 62: rangestore.ClusterStatus.range_redundancy:type_name -> rangestore.Redundancy
+	36,  // 63: rangestore.ClusterStatus.archive:type_name -> rangestore.ArchiveStatus
+	19,  // 64: rangestore.StopSafety.checks:type_name -> rangestore.HealthCheck
+	59,  // 65: rangestore.ControlResponse.error:type_name -> rangestore.Error
+	12,  // 66: rangestore.ControlResponse.heartbeat:type_name -> rangestore.HeartbeatResponse
+	60,  // 67: rangestore.ControlResponse.ranges:type_name -> rangestore.RangeLocation
+	61,  // 68: rangestore.ControlResponse.bucket:type_name -> rangestore.Bucket
+	62,  // 69: rangestore.ControlResponse.volume:type_name -> rangestore.VolumeControlResponse
+	45,  // 70: rangestore.ControlResponse.settings:type_name -> rangestore.Settings
+	4,   // 71: rangestore.ControlResponse.access_keys:type_name -> rangestore.AccessKey
+	21,  // 72: rangestore.ControlResponse.status:type_name -> rangestore.ClusterStatus
+	43,  // 73: rangestore.ControlResponse.range_reports:type_name -> rangestore.RangeReport
+	22,  // 74: rangestore.ControlResponse.stop_safety:type_name -> rangestore.StopSafety
+	63,  // 75: rangestore.ControlResponse.witnesses:type_name -> rangestore.WitnessList
+	64,  // 76: rangestore.ControlResponse.rollback:type_name -> rangestore.RollbackOutcome
+	65,  // 77: rangestore.ControlResponse.clock_confirmation:type_name -> rangestore.ClockConfirmation
+	66,  // 78: rangestore.ControlResponse.reconciliation:type_name -> rangestore.Reconciliation
+	46,  // 79: rangestore.SystemState.sample:type_name -> rangestore.TimeSample
+	45,  // 80: rangestore.SystemState.settings:type_name -> rangestore.Settings
+	67,  // 81: rangestore.SystemState.recovery:type_name -> rangestore.ClusterRecovery
+	6,   // 82: rangestore.NodeRecord.report:type_name -> rangestore.NodeReport
+	1,   // 83: rangestore.NodeRecord.state:type_name -> rangestore.NodeState
+	61,  // 84: rangestore.PendingBucketChange.target:type_name -> rangestore.Bucket
+	59,  // 85: rangestore.PendingBucketChange.error:type_name -> rangestore.Error
+	50,  // 86: rangestore.BeginBucketChange.change:type_name -> rangestore.BucketChange
+	68,  // 87: rangestore.BeginBucketChange.time:type_name -> rangestore.CommandTime
+	56,  // 88: rangestore.BeginBucketChange.requester:type_name -> rangestore.BucketRequester
+	4,   // 89: rangestore.SealAccessSecrets.keys:type_name -> rangestore.AccessKey
+	69,  // 90: rangestore.SystemCommand.put_volume:type_name -> rangestore.Volume
+	52,  // 91: rangestore.SystemCommand.begin_term:type_name -> rangestore.Empty
+	46,  // 92: rangestore.SystemCommand.put_sample:type_name -> rangestore.TimeSample
+	15,  // 93: rangestore.SystemCommand.initialize:type_name -> rangestore.Initialize
+	45,  // 94: rangestore.SystemCommand.put_settings:type_name -> rangestore.Settings
+	16,  // 95: rangestore.SystemCommand.change_access_key:type_name -> rangestore.AccessKeyChange
+	29,  // 96: rangestore.SystemCommand.seal_access_secrets:type_name -> rangestore.SealAccessSecrets
+	6,   // 97: rangestore.SystemCommand.register_node:type_name -> rangestore.NodeReport
+	18,  // 98: rangestore.SystemCommand.set_node_state:type_name -> rangestore.SetNodeState
+	27,  // 99: rangestore.SystemCommand.begin_bucket_change:type_name -> rangestore.BeginBucketChange
+	28,  // 100: rangestore.SystemCommand.advance_bucket_change:type_name -> rangestore.AdvanceBucketChange
+	5,   // 101: rangestore.SystemCommand.record_key_uses:type_name -> rangestore.KeyUses
+	70,  // 102: rangestore.SystemCommand.mark_recovered:type_name -> rangestore.MarkRecovered
+	71,  // 103: rangestore.SystemCommand.advance_recovery:type_name -> rangestore.AdvanceRecovery
+	72,  // 104: rangestore.SystemCommand.reconcile_bucket:type_name -> rangestore.ReconcileBucket
+	27,  // 105: rangestore.SystemCommand.queue_bucket_change:type_name -> rangestore.BeginBucketChange
+	50,  // 106: rangestore.SystemCommand.dequeue_bucket_change:type_name -> rangestore.BucketChange
+	32,  // 107: rangestore.SystemQuery.list_buckets:type_name -> rangestore.ListBuckets
+	52,  // 108: rangestore.SystemQuery.get_wrapped_cluster_key:type_name -> rangestore.Empty
+	52,  // 109: rangestore.SystemQuery.get_recovery_epoch:type_name -> rangestore.Empty
+	59,  // 110: rangestore.SystemResult.error:type_name -> rangestore.Error
+	61,  // 111: rangestore.SystemResult.buckets:type_name -> rangestore.Bucket
+	69,  // 112: rangestore.SystemResult.volumes:type_name -> rangestore.Volume
+	24,  // 113: rangestore.SystemResult.state:type_name -> rangestore.SystemState
+	4,   // 114: rangestore.SystemResult.access_key:type_name -> rangestore.AccessKey
+	25,  // 115: rangestore.SystemResult.node:type_name -> rangestore.NodeRecord
+	26,  // 116: rangestore.SystemResult.pending_change:type_name -> rangestore.PendingBucketChange
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_system_proto_init() }

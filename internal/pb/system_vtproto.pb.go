@@ -135,6 +135,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.OldestWriteUptimeUs = m.OldestWriteUptimeUs
 	r.BootObstacle = m.BootObstacle
 	r.Secret = m.Secret.CloneVT()
+	r.SilentSinceUptimeUs = m.SilentSinceUptimeUs
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -342,6 +343,13 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ProbeAddresses = tmpContainer
+	}
+	if rhs := m.RegisteredDisks; rhs != nil {
+		tmpContainer := make([]*DiskReport, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RegisteredDisks = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1689,6 +1697,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if !this.Secret.EqualVT(that.Secret) {
 		return false
 	}
+	if this.SilentSinceUptimeUs != that.SilentSinceUptimeUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2011,6 +2022,23 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 	}
 	if this.HandlingUs != that.HandlingUs {
 		return false
+	}
+	if len(this.RegisteredDisks) != len(that.RegisteredDisks) {
+		return false
+	}
+	for i, vx := range this.RegisteredDisks {
+		vy := that.RegisteredDisks[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DiskReport{}
+			}
+			if q == nil {
+				q = &DiskReport{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4442,6 +4470,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilentSinceUptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentSinceUptimeUs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Secret != nil {
 		size, err := m.Secret.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5138,6 +5173,20 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RegisteredDisks) > 0 {
+		for iNdEx := len(m.RegisteredDisks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RegisteredDisks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xf
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.HandlingUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandlingUs))
@@ -8146,6 +8195,9 @@ func (m *NodeReport) SizeVT() (n int) {
 		l = m.Secret.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SilentSinceUptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilentSinceUptimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8378,6 +8430,12 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.HandlingUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandlingUs))
+	}
+	if len(m.RegisteredDisks) > 0 {
+		for _, e := range m.RegisteredDisks {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10956,6 +11014,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentSinceUptimeUs", wireType)
+			}
+			m.SilentSinceUptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentSinceUptimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12528,6 +12605,40 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredDisks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RegisteredDisks = append(m.RegisteredDisks, &DiskReport{})
+			if err := m.RegisteredDisks[len(m.RegisteredDisks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
