@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -14,7 +15,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/storage"
 	"github.com/rangestore/rangestore/internal/storage/storagetest"
 	"github.com/rangestore/rangestore/internal/volumefile"
@@ -233,4 +236,23 @@ func TestNodeStartsOnAFullDisk(t *testing.T) {
 	require.NoError(t, fileSystem.RemoveFile(fmt.Sprintf("/disk/members-%016x/disk-identity", member.DiskId)))
 	fileSystem.SetCapacity(0)
 	require.NoError(t, readShard(t, storagetest.Start(t, node.Options), member, 1, 5000))
+}
+
+func TestHungCreationFailsItsDiskAndIsAnswered(t *testing.T) {
+	t.Parallel()
+	fileSystem := volumefile.NewMemoryFS()
+	node := storagetest.Start(t, storage.Options{FS: fileSystem, StallTimeout: time.Second})
+	resumed := make(chan struct{})
+	defer close(resumed)
+	fileSystem.SetInterceptor(func(_ volumefile.Operation, path string) error {
+		if strings.HasSuffix(path, ".member") {
+			<-resumed
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	request := &pb.OpenMemberRequest{Member: &pb.MemberID{DiskId: node.Service.ListDisks()[0].DiskId, VolumeId: 1}, IsSealed: true}
+	_, err := rpc.OpenMember.Call(ctx, node.Client, node.Address, request)
+	require.ErrorIs(t, err, object.NoSuchDisk)
 }

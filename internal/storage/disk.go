@@ -198,13 +198,13 @@ func (d *disk) runMonitor(ctx context.Context) {
 	})
 }
 
-// runWatchdog fails a disk on which a batch or the monitor hangs. It does no I/O, so it cannot hang itself.
+// runWatchdog fails a disk on which a write or the monitor hangs. It does no I/O, so it cannot hang itself.
 func (d *disk) runWatchdog(ctx context.Context) {
 	var stalledCommitChecks, stalledMonitorChecks int
 	var lastRoundCount int64
 	maxStalledChecks := int(cmp.Or(d.options.StallTimeout, defaultStallTimeout) / monitorInterval)
 	d.runPeriodically(ctx, monitorInterval, func() {
-		if stalledCommitChecks++; d.store.GetCommitAge() < monitorInterval*time.Duration(stalledCommitChecks) {
+		if stalledCommitChecks++; d.store.GetWriteAge() < monitorInterval*time.Duration(stalledCommitChecks) {
 			stalledCommitChecks = 0
 		}
 		stalledMonitorChecks++

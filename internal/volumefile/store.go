@@ -49,8 +49,10 @@ type Options struct {
 
 // Store holds the members in one directory.
 type Store struct {
-	options                   Options
-	failure                   atomic.Pointer[object.Error]
+	options Options
+	failure atomic.Pointer[object.Error]
+	// failed is closed once failure is set.
+	failed                    chan struct{}
 	queuedBytes, writtenBytes atomic.Int64
 	useCount                  atomic.Int64
 
@@ -58,7 +60,9 @@ type Store struct {
 	commitSlots slotPool
 	// commitStarts holds for each slot the time since openedAt at which it was acquired, or 0.
 	commitStarts [commitSlotCount]atomic.Int64
-	syncs        syncmeter.Meter
+	// creationStart is the same for the creation of a member.
+	creationStart atomic.Int64
+	syncs         syncmeter.Meter
 
 	pacer writePacer
 
@@ -82,7 +86,7 @@ func Open(options Options) (*Store, error) {
 	options.IdleDelay = cmp.Or(options.IdleDelay, 5*time.Second)
 	s := &Store{
 		options: options, openedAt: time.Now(), spareGroups: make(chan *commitGroup, maxSpareGroups),
-		members: map[uint64]*Member{}, loaded: map[*Member]struct{}{},
+		members: map[uint64]*Member{}, loaded: map[*Member]struct{}{}, failed: make(chan struct{}),
 	}
 	s.pacer.semaphore = make(chan struct{}, 1)
 	for slot := range commitSlotCount {
@@ -205,6 +209,8 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 
 // addEmptyMember durably creates the file of a new member. It needs directoryMutex.
 func (s *Store) addEmptyMember(member *Member) (*Member, error) {
+	s.creationStart.Store(int64(max(time.Since(s.openedAt), 1)))
+	defer s.creationStart.Store(0)
 	created, err := s.createFile(member.path, member.seed)
 	if err != nil {
 		return nil, err
@@ -349,6 +355,14 @@ func (s *Store) GetCommitAge() (age time.Duration) {
 	return age
 }
 
+// GetWriteAge is GetCommitAge that also covers the creation of a member, which is the first write to an idle disk.
+func (s *Store) GetWriteAge() time.Duration {
+	if start := s.creationStart.Load(); start != 0 {
+		return max(s.GetCommitAge(), time.Since(s.openedAt)-time.Duration(start))
+	}
+	return s.GetCommitAge()
+}
+
 // GetQueuedBytes returns the size of the writes that wait for the disk or are in progress.
 func (s *Store) GetQueuedBytes() int64 { return s.queuedBytes.Load() }
 
@@ -359,10 +373,14 @@ func (s *Store) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
 // After a failed write or sync the content of a file is unknown, so nothing is retried.
 func (s *Store) FailDisk(cause error) error {
 	if s.failure.CompareAndSwap(nil, object.NewError(object.NoSuchDisk, "disk of %q has failed: %v", s.options.Directory, cause)) {
+		close(s.failed)
 		s.options.Logger.Error("a disk has failed", "directory", s.options.Directory, "error", cause)
 	}
 	return s.GetFailure()
 }
+
+// GetFailureSignal returns a channel that is closed when the disk fails.
+func (s *Store) GetFailureSignal() <-chan struct{} { return s.failed }
 
 // GetFailure returns nil unless the disk has failed.
 func (s *Store) GetFailure() error {

@@ -128,11 +128,11 @@ func (p *Planner) getDomainLimit(kind poolKind, candidates []*node) int {
 	return memberCount - dataCount
 }
 
-// chooseDisk returns the disk of a writable node with the least load per available byte.
-func (p *Planner) chooseDisk(kind poolKind, n *node, getLoad func(*disk) int) *disk {
+// chooseDisk returns the one of a writable node's disks with the least load per available byte.
+func (p *Planner) chooseDisk(kind poolKind, disks []*disk, getLoad func(*disk) int) *disk {
 	var best *disk
 	bestCost := math.Inf(1)
-	for _, d := range n.disks {
+	for _, d := range disks {
 		if !p.canOpenMember(kind, d) {
 			continue
 		}
@@ -164,7 +164,7 @@ func (p *Planner) chooseMembers(kind poolKind, candidates []*node, required *nod
 		if n == nil {
 			n, _ = chooseNode(candidates, members, domainLimit, getCost)
 		}
-		members = append(members, p.chooseDisk(kind, n, func(d *disk) int { return d.poolMemberCount[kind] }))
+		members = append(members, p.chooseDisk(kind, n.disks, func(d *disk) int { return d.poolMemberCount[kind] }))
 	}
 	// Slot 0 is the volume's home: the gateway of that node always writes to it.
 	home := 0
@@ -195,18 +195,32 @@ func (v *volume) getOtherMembers(slot int) []*disk {
 
 // chooseRepairTarget returns a disk that can take over a slot of v, or nil. A repair takes any node. A
 // move, whose source is intact, waits for a node that stays and that keeps v within its domain limit.
+// Disks that have failed as its target come last, the latest of them at the very end.
 func (p *Planner) chooseRepairTarget(v *volume, slot int, isMove bool) *disk {
+	failed := p.failedTargets[v]
+	for start := range len(failed) + 1 {
+		if target := p.chooseTargetOutside(v, slot, isMove, append(slices.Clone(failed[start:]), v.disks[slot])); target != nil {
+			return target
+		}
+	}
+	return nil
+}
+
+// chooseTargetOutside is chooseRepairTarget without the disks in excluded.
+func (p *Planner) chooseTargetOutside(v *volume, slot int, isMove bool, excluded []*disk) *disk {
 	others, domainLimit := v.getOtherMembers(slot), noDomainLimit
 	if p.canSpread(v) {
 		domainLimit = v.getDomainLimit()
 	}
-	candidates := p.listWritableNodes(nil)
-	if current := v.disks[slot]; current != nil && current.condition == conditionOnline && !current.isDraining {
-		candidates = slices.DeleteFunc(candidates, func(n *node) bool { return n == current.node })
-	}
+	isAllowed := func(d *disk) bool { return d.canTakeMember(p.now) && !slices.Contains(excluded, d) }
+	candidates := filterNodes(p.listWritableNodes(nil), func(n *node) bool {
+		isLeft := isMove && n == v.disks[slot].node && !v.disks[slot].isDraining
+		return !isLeft && slices.ContainsFunc(n.disks, isAllowed)
+	})
 	n, rank := chooseNode(candidates, others, domainLimit, func(n *node) float64 {
 		load := float64(n.taskLoad+n.waiting.length*copyTaskLoad) / float64(n.getTaskCapacity())
-		return (load+0.5+p.random.Float64())*(0.25+n.relativeFill)/n.weight + float64(convertBool(!p.hasFastDisk(n)))*slowDiskCost
+		hasFailed := slices.ContainsFunc(p.failedTargets[v], func(d *disk) bool { return d.node == n })
+		return (load+0.5+p.random.Float64())*(0.25+n.relativeFill)/n.weight + float64(convertBool(hasFailed || !p.hasFastDisk(n)))*slowDiskCost
 	})
 	if n == nil {
 		return nil
@@ -214,13 +228,13 @@ func (p *Planner) chooseRepairTarget(v *volume, slot int, isMove bool) *disk {
 	if domainCount, _ := countConflicts(n, others); isMove && (n.isEvacuating() || domainCount >= domainLimit) {
 		return nil
 	}
-	if d := v.partialTarget; d != nil && d != v.disks[slot] && d.canTakeMember(p.now) {
+	if d := v.partialTarget; d != nil && isAllowed(d) {
 		domainCount, hasMember := countConflicts(d.node, others)
 		if !hasMember && getPlacementRank(d.node, domainCount, domainLimit) <= rank {
 			return d
 		}
 	}
-	return p.chooseDisk(poolReplicated, n, func(*disk) int { return 0 })
+	return p.chooseDisk(poolReplicated, slices.DeleteFunc(slices.Clone(n.disks), func(d *disk) bool { return !isAllowed(d) }), func(*disk) int { return 0 })
 }
 
 // hasBetterPlacement reports whether one of members could be on a candidate of lower rank. It is false

@@ -94,6 +94,7 @@ func newPlanner(options Options, storage storageClient, seed uint64) *Planner {
 			lacksVolumeSince: map[string]time.Duration{}},
 		scheduler: scheduler{
 			blockingCauses: map[*volume]string{}, skippedChunks: map[*volume]skippedChunks{}, sweepCancels: map[*volume]context.CancelFunc{},
+			failedTargets: map[*volume][]*disk{},
 		},
 		adopter:    adopter{recovery: options.Recovery, candidates: map[uint64][]*disk{}},
 		rebalancer: rebalancer{moves: map[*volume]move{}},

@@ -28,6 +28,8 @@ type scheduler struct {
 	// blockingCauses holds the reason for which the last repair or move of a volume failed.
 	blockingCauses map[*volume]string
 	skippedChunks  map[*volume]skippedChunks
+	// failedTargets holds the disks on which the replacement of a member has failed since the volume's last success, oldest first.
+	failedTargets map[*volume][]*disk
 	// sweepCancels interrupts running sweeps, which must not delay a seal or a repair.
 	sweepCancels map[*volume]context.CancelFunc
 	// waitingWidenings holds the volumes that found wideningCount at its limit.
@@ -312,6 +314,7 @@ func (p *Planner) recordFailure(v *volume, cause string) {
 func (p *Planner) clearFailure(v *volume) {
 	v.failureCount, v.retryAt = 0, 0
 	delete(p.blockingCauses, v)
+	delete(p.failedTargets, v)
 }
 
 // retryBlockedVolumes ends the backoff of failed repairs, because a disk has become available.

@@ -46,6 +46,8 @@ type simulatedNode struct {
 	exclusions         []*pb.Exclusion
 	// openErr is the answer to every OpenMember request.
 	openErr error
+	// repairErrs holds the answer to every RepairMember request for some disks.
+	repairErrs map[uint64]error
 	// report is nil after a change, until the next heartbeat is built.
 	report *pb.NodeReport
 }
@@ -390,6 +392,9 @@ func (s *simulator) RepairMember(_ context.Context, address string, request *pb.
 	s.mutex.Unlock()
 	time.Sleep(simulatedRepairTime)
 	return serveRequest(s, address, request.Target.DiskId, func(target *simulatedDisk) (*pb.VolumeTaskResult, error) {
+		if err := s.byAddress[address].repairErrs[request.Target.DiskId]; err != nil {
+			return nil, err
+		}
 		record := s.records[request.Target.VolumeId].CloneVT()
 		if record.Generation != request.Generation {
 			return nil, object.Conflict

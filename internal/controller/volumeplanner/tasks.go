@@ -139,10 +139,11 @@ func (p *Planner) startRepair(v *volume, next action) {
 }
 
 func (p *Planner) handleRepairError(v *volume, failed action, err error) {
-	if cause := err.Error(); cause != p.blockingCauses[v] {
+	cause := fmt.Sprintf("%v (rebuilding on %s)", err, failed.target.node.address)
+	if cause != p.blockingCauses[v] {
 		p.logger.Warn("volume repair failed", "volume_id", v.id, "slot", failed.slot, "target", failed.target.node.address, "error", err)
 	}
-	p.recordFailure(v, err.Error())
+	p.recordFailure(v, cause)
 	code := object.GetCode(err)
 	if code == object.StorageFull {
 		p.markFullDisks([]uint64{failed.target.id})
@@ -150,8 +151,15 @@ func (p *Planner) handleRepairError(v *volume, failed action, err error) {
 	isTargetAtFault := code != object.ShardDamaged && code != object.ServiceUnavailable && code != object.Conflict
 	if failed.kind == actionReplace {
 		p.addStaleMember(failed.target, v.id)
-		if v.partialTarget = failed.target; isTargetAtFault {
-			v.partialTarget, failed.target.suspendedUntil = nil, p.now+suspensionTime
+		if isTargetAtFault {
+			failed.target.suspendedUntil = p.now + suspensionTime
+		}
+		// A target that reaches no source looks like sources that are down, so it gets a second attempt only.
+		if isTargetAtFault || code == object.ServiceUnavailable && v.partialTarget == failed.target {
+			others := slices.DeleteFunc(p.failedTargets[v], func(d *disk) bool { return d == failed.target })
+			v.partialTarget, p.failedTargets[v] = nil, append(others, failed.target)
+		} else {
+			v.partialTarget = failed.target
 		}
 	} else if _, isAnswer := errors.AsType[*object.Error](err); isAnswer && isTargetAtFault {
 		v.unhealable |= 1 << failed.slot

@@ -28,7 +28,7 @@ func (w *Worker) adoptMember(ctx context.Context, request *pb.AdoptMemberRequest
 	if !isLost && !record.IsSealed {
 		return result, nil // A recovery seals every record.
 	}
-	info, err := rpc.SealMember.Call(ctx, w.options.Client, w.address, member)
+	info, err := callLocal(ctx, w, rpc.SealMember, member)
 	switch {
 	case errors.Is(err, object.NoSuchMember), err == nil && isLost && info.ShardCount == 0:
 		return result, nil

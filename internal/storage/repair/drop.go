@@ -9,7 +9,6 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
-	"github.com/rangestore/rangestore/internal/storage"
 )
 
 func findSlot(record *pb.Volume, diskID uint64) int {
@@ -45,7 +44,7 @@ func (w *Worker) dropStaleMember(ctx context.Context, member *pb.MemberID) (*pb.
 	if isNamed && !record.IsSealed {
 		return result, nil
 	}
-	info, err := storage.RereadMember.Call(ctx, w.options.Client, w.address, member)
+	info, err := w.rereadMember(ctx, member)
 	isMissing := errors.Is(err, object.NoSuchMember)
 	if err != nil && !isMissing {
 		return nil, err
@@ -107,7 +106,7 @@ func (w *Worker) fenceAndDrop(ctx context.Context, record *pb.Volume, member *pb
 	if err != nil {
 		return nil, err
 	}
-	// The drop must end before the lock is released, so it cannot be abandoned.
+	// The drop must end before the lock is released, so it cannot be abandoned. It ends when its disk fails.
 	if _, err := rpc.DropMember.Call(context.WithoutCancel(ctx), w.options.Client, w.address, member); err != nil {
 		return nil, err
 	}

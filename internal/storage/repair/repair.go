@@ -52,7 +52,7 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	if err := r.checkRequest(request.Generation); err != nil {
 		return nil, err
 	}
-	if _, err := storage.RereadMember.Call(ctx, w.options.Client, w.address, r.target); err != nil && !errors.Is(err, object.NoSuchMember) {
+	if _, err := w.rereadMember(ctx, r.target); err != nil && !errors.Is(err, object.NoSuchMember) {
 		return nil, err
 	}
 	r.members = w.collectMemberStatuses(ctx, record, slotset.Set(request.OfflineSlots), rpc.SealMember)
@@ -177,7 +177,7 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 	}
 	if r.skippedCause == "" {
 		request := &pb.ConfirmRepairRequest{Member: r.target, LossCount: info.LossCount}
-		if _, err := storage.ConfirmRepair.Call(ctx, r.options.Client, r.address, request); err != nil {
+		if _, err := callLocal(ctx, r.Worker, storage.ConfirmRepair, request); err != nil {
 			return err
 		}
 	} else if !r.hasSources() {
@@ -247,7 +247,7 @@ func (r *memberRepair) prepareTarget(ctx context.Context) (*pb.MemberInfo, error
 		}
 		r.withdrawComparison(r.target.DiskId)
 	}
-	info, err := rpc.SealMember.Call(ctx, r.options.Client, r.address, r.target)
+	info, err := callLocal(ctx, r.Worker, rpc.SealMember, r.target)
 	switch {
 	case errors.Is(err, object.NoSuchMember):
 	case err != nil:
@@ -263,10 +263,10 @@ func (r *memberRepair) prepareTarget(ctx context.Context) (*pb.MemberInfo, error
 	if info != nil && holdsSlot(r.record, r.slot, info) {
 		request.Slot = info.Slot // The checksums of the unreadable file depend on it.
 	}
-	if _, err = rpc.OpenMember.Call(ctx, r.options.Client, r.address, request); err != nil {
+	if _, err = callLocal(ctx, r.Worker, rpc.OpenMember, request); err != nil {
 		return nil, err
 	}
-	return rpc.GetMember.Call(ctx, r.options.Client, r.address, r.target)
+	return callLocal(ctx, r.Worker, rpc.GetMember, r.target)
 }
 
 // dropOtherSlot drops the member with info, from a time when the target's disk held another slot. Its shards are surplus only if the

@@ -14,6 +14,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
+	"github.com/rangestore/rangestore/internal/storage"
 )
 
 // The methods that a Worker serves; see proto/repair.proto.
@@ -145,6 +146,22 @@ func (w *Worker) checkLocalDisk(diskID uint64) error {
 		}
 	}
 	return object.NewError(object.NoSuchDisk, "node %s has no working disk %x", w.address, diskID)
+}
+
+// callLocal sends a request to one of the node's own disks, which may hang.
+func callLocal[Request, Response rpc.Message](ctx context.Context, w *Worker, method rpc.Method[Request, Response], request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return method.Call(ctx, w.options.Client, w.address, request)
+}
+
+// rereadMember seals a local member, and has its unread records read again. That can copy a whole file, so it has no timeout.
+func (w *Worker) rereadMember(ctx context.Context, member *pb.MemberID) (*pb.MemberInfo, error) {
+	info, err := callLocal(ctx, w, rpc.SealMember, member)
+	if !info.GetHasUnreadRecords() {
+		return info, err
+	}
+	return storage.RereadMember.Call(ctx, w.options.Client, w.address, member)
 }
 
 // lockVolume waits until no other task of this node changes the volume's members.

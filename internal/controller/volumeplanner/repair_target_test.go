@@ -1,0 +1,40 @@
+package volumeplanner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+// The target that fails is the only node in the failure domain of the dead one, so its placement is the best.
+func TestRepairLeavesATargetThatReachesNoSource(t *testing.T) {
+	runSimulation(t, 5, 1, func(s *simulator) {
+		for index, domain := range []string{"a", "b", "c", "c", "a"} {
+			s.changeNode(index, func(n *simulatedNode) { n.domain = domain })
+		}
+		for range 20 {
+			s.addSealedVolume(1, 0, 1, 2)
+		}
+		s.changeNode(3, func(n *simulatedNode) {
+			n.repairErrs = map[uint64]error{4: object.NewError(object.ServiceUnavailable, "none of the members answers")}
+		})
+		s.startPlanner()
+		s.stopNode(2)
+		advanceTime(simulatedDelay + time.Minute)
+		s.requireFullRedundancy()
+	})
+}
+
+func TestMemberThatItsDiskCannotCompleteMovesWithinItsNode(t *testing.T) {
+	runSimulation(t, 3, 2, func(s *simulator) {
+		s.addSealedVolume(1, 0, 1, 2)
+		s.startPlanner()
+		s.changeNode(0, func(n *simulatedNode) {
+			n.repairErrs = map[uint64]error{firstDiskID: object.NewError(object.StorageFull, "the disk is full")}
+		})
+		s.restartNode(0)
+		advanceTime(time.Minute)
+		s.requireFullRedundancy()
+	})
+}
