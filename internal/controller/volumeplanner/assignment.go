@@ -71,7 +71,10 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 	volumes.IsCodedOpening = len(volumes.Coded) == 0 && p.openOnDemand(poolCoded, avoided)
 	// A failure to open a volume, unlike a lack of space, still leads to copies. A disk that a failed move has suspended returns soon.
 	lacksCoded := len(volumes.Coded) == 0 && !volumes.IsCodedOpening && p.isCodingEnabled()
-	volumes.ForbidsCopies = len(avoided) == 0 && (!lacksCoded || p.openErr == nil) && p.isSpaceScarce()
+	avoidsUnreachableNode := slices.ContainsFunc(request.AvoidedAddresses, func(address string) bool {
+		return avoided[p.nodes[address]] && !slices.Contains(request.SlowAddresses, address)
+	})
+	volumes.ForbidsCopies = !avoidsUnreachableNode && (!lacksCoded || p.openErr == nil) && p.isSpaceScarce()
 	volumes.IsCodedOpening = volumes.IsCodedOpening || lacksCoded && volumes.ForbidsCopies
 	if len(volumes.Replicated) > 0 {
 		delete(p.lacksVolumeSince, request.NodeName)

@@ -111,3 +111,15 @@ func TestDiskThatRefusesARepairNarrowsTheCode(t *testing.T) {
 		require.EqualValues(t, 3, s.getVolumes(7).Coded[0].Code.DataCount)
 	})
 }
+
+func TestSlowNodeDoesNotAllowCopiesOnNearlyFullDisks(t *testing.T) {
+	runSimulation(t, 8, 1, func(s *simulator) {
+		s.setUsedBytes(simulatedCapacity*88/100, 1, 2, 3, 4, 5, 6, 7)
+		s.setUsedBytes(fullUsedBytes, 0)
+		s.startPlanner()
+		addresses := []string{"storage-1"}
+		volumes, err := s.requestVolumes(&pb.GetOpenVolumes{NodeName: "gateway", AvoidedAddresses: addresses, SlowAddresses: addresses})
+		require.NoError(t, err)
+		require.True(t, volumes.ForbidsCopies && volumes.IsCodedOpening, "a large chunk waits for the node")
+	})
+}
