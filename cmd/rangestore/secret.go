@@ -16,7 +16,7 @@ type secretCommands struct {
 
 type secretRotateCommand struct {
 	adminFlags      `embed:""`
-	SkipAbsentNodes bool `help:"Rotate without the nodes that are down. They need the new secret to return."`
+	SkipAbsentNodes bool `help:"Rotate without the nodes that are down, and without failed disks. Those nodes need the new secret to return."`
 }
 
 func (c *secretRotateCommand) Run(ctx context.Context) error {
@@ -39,14 +39,21 @@ func (c *secretRotateCommand) Run(ctx context.Context) error {
 	if err := client.RotateSecret(ctx, &pb.RotateSecret{SecretId: secretID, SkipsAbsentNodes: c.SkipAbsentNodes}); err != nil {
 		return err
 	}
-	absentNames, err := client.WaitForKeyPurge(ctx)
+	absentNames, failedDisks, err := client.WaitForKeyPurge(ctx)
 	if err != nil {
 		return fmt.Errorf("the secret is rotated, and `rangestore status` shows the remaining steps: %w", err)
 	}
-	return c.printResult(map[string]any{"secret_id": secretID, "absent_nodes": absentNames}, func() {
+	if len(failedDisks) > 0 && !c.SkipAbsentNodes {
+		return fmt.Errorf("the secret is rotated, but the old secret still opens these failed disks: %s\n"+
+			"Repeat the command once they work, or with --skip-absent-nodes. Erase a replaced disk once the cluster is healthy", strings.Join(failedDisks, ", "))
+	}
+	return c.printResult(map[string]any{"secret_id": secretID, "absent_nodes": absentNames, "failed_disks": failedDisks}, func() {
 		fmt.Println("The cluster accepts only the new secret. Keep a copy of it outside the cluster.")
 		if len(absentNames) > 0 {
 			fmt.Printf("The old secret opens the disks of these nodes until they return: %s\n", strings.Join(absentNames, ", "))
+		}
+		if len(failedDisks) > 0 {
+			fmt.Printf("The old secret opens these failed disks until they work again or are erased: %s\n", strings.Join(failedDisks, ", "))
 		}
 		fmt.Printf("Finish on every host with: mv %s %s\n", newPath, path)
 	})

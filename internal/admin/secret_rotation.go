@@ -41,12 +41,26 @@ func (c *Client) RotateSecret(ctx context.Context, request *pb.RotateSecret) err
 	}
 }
 
-// WaitForKeyPurge returns once no live node stores a superseded wrapped key, with the names of the other nodes that have disks.
-func (c *Client) WaitForKeyPurge(ctx context.Context) (absentNames []string, _ error) {
+// listFailedDisks returns "NODE: DIRECTORY" for each failed disk of a live node.
+func listFailedDisks(nodes []*pb.NodeStatus) []string {
+	failedDisks := []string{}
+	for _, node := range nodes {
+		for _, disk := range node.Report.Disks {
+			if node.IsLive && disk.IsFailed {
+				failedDisks = append(failedDisks, node.Report.Name+": "+disk.Path)
+			}
+		}
+	}
+	return failedDisks
+}
+
+// WaitForKeyPurge returns once no working disk of a live node stores a superseded wrapped key. It returns those that
+// may still store one: the names of the other nodes that have disks, and the failed disks.
+func (c *Client) WaitForKeyPurge(ctx context.Context) (absentNames, failedDisks []string, _ error) {
 	for deadline := time.Now().Add(purgeTimeout); ; {
 		status, err := GetStatus(ctx, c.Metadata)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		absentNames = []string{}
 		var pending []string
@@ -61,10 +75,10 @@ func (c *Client) WaitForKeyPurge(ctx context.Context) (absentNames []string, _ e
 			pending = append(pending, status.Checks[index].Details...)
 		}
 		if len(pending) == 0 {
-			return absentNames, nil
+			return absentNames, listFailedDisks(status.Cluster.Nodes), nil
 		}
 		if time.Now().After(deadline) || clock.WaitForDuration(ctx, rotationPollInterval) != nil {
-			return nil, fmt.Errorf("nodes have not finished within %v:\n%s", purgeTimeout, strings.Join(pending, "\n"))
+			return nil, nil, fmt.Errorf("nodes have not finished within %v:\n%s", purgeTimeout, strings.Join(pending, "\n"))
 		}
 	}
 }

@@ -83,6 +83,9 @@ func TestGuessableSecretsAreWeak(t *testing.T) {
 	for _, text := range []string{
 		"x7Kq9ZpL2mVb8RtW", "correct horse battery staple", "the-secret-of-our-production-cluster", "Summer2024!Backup#Production",
 		"0123456789abcdef0123456789abcdef", "ABCDEFGHIJKLMNOPQRSTUVWXYZ9876543210", strings.Repeat("0", 1<<20), strings.Repeat("x7Kq9ZpL", 20),
+		"CORRECTHORSEBATTERYSTAPLE2024", "OUR PRODUCTION BACKUP CLUSTER SECRET", "ThisIsTheSecretOfOurProductionBackupCluster2025!",
+		"It was the best of times, it was the worst of times, it was the age of wisdom, it was the age of foolishness",
+		"The quick brown fox jumps over the lazy dog while nobody is watching the backup servers",
 	} {
 		require.ErrorContains(t, parseSecret(t, text).CheckStrength(), "guessable", "%.40s", text)
 	}

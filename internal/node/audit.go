@@ -17,10 +17,35 @@ func (n *Node) getAuditLogger() *slog.Logger {
 	return auditlog.DeriveLogger(n.options.Logger)
 }
 
+// maxLinkCount is the kernel's limit on the symbolic links in one path.
+const maxLinkCount = 40
+
+// resolveLinks is filepath.EvalSymlinks for a path whose last elements, or the targets of its links, may not exist yet.
+func resolveLinks(path string, remainingLinkCount int) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	parent := filepath.Dir(path)
+	if parent == path {
+		return path
+	}
+	parent = resolveLinks(parent, remainingLinkCount)
+	path = filepath.Join(parent, filepath.Base(path))
+	target, err := os.Readlink(path)
+	if err != nil || remainingLinkCount == 0 {
+		return path
+	}
+	if !filepath.IsAbs(target) {
+		target = filepath.Join(parent, target)
+	}
+	return resolveLinks(target, remainingLinkCount-1)
+}
+
 // checkAccessLogPath keeps the names in the access log off the storage disks.
 func checkAccessLogPath(path string, dataDirectories []string) error {
 	for _, directory := range dataDirectories {
-		if relative, err := filepath.Rel(directory, path); path != "" && err == nil && filepath.IsLocal(relative) {
+		relative, err := filepath.Rel(resolveLinks(directory, maxLinkCount), resolveLinks(path, maxLinkCount))
+		if path != "" && err == nil && filepath.IsLocal(relative) {
 			return fmt.Errorf("the access log %q has bucket names and object keys, and must be outside the data directory %q", path, directory)
 		}
 	}

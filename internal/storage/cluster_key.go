@@ -28,6 +28,8 @@ const (
 	clusterKeyFileName   = "cluster-key"
 	formerKeyPrefix      = clusterKeyFileName + ".former-"
 	keySaveRetryInterval = 10 * time.Second
+	// keyFragmentSize is the base 64 length of 120 bits, which no two cluster keys share.
+	keyFragmentSize = 20
 )
 
 // encodedKeyPattern matches what may be a wrapped key in the JSON of a state file.
@@ -119,18 +121,34 @@ func (d *disk) saveClusterKey(current *clusterKeyState) error {
 	return errors.Join(err, fileSystem.SyncDirectory(d.directory))
 }
 
-// hasSupersededKey searches a file that was quarantined, and so may be damaged around its key, for a predecessor of current.
-func hasSupersededKey(fileSystem volumefile.FS, path string, current []byte) bool {
+// readDamagedFile returns the readable blocks of a state file.
+func readDamagedFile(fileSystem volumefile.FS, path string) []byte {
 	file, err := fileSystem.OpenFile(path)
 	if err != nil {
-		return false
+		return nil
 	}
 	defer file.Close()
 	content := make([]byte, stateCopyCount*volumefile.BlockSize)
 	for offset := 0; offset < len(content); offset += volumefile.BlockSize {
 		_, _ = file.ReadAt(content[offset:][:volumefile.BlockSize], int64(offset)) // An unreadable block proves nothing.
 	}
-	return slices.ContainsFunc(encodedKeyPattern.FindAll(content, -1), func(encoded []byte) bool {
+	return content
+}
+
+// hasFragmentOfKey reports whether a file, which may be damaged inside its key, is a copy of wrapped.
+func hasFragmentOfKey(fileSystem volumefile.FS, path string, wrapped []byte) bool {
+	content := readDamagedFile(fileSystem, path)
+	for fragment := range slices.Chunk(base64.StdEncoding.AppendEncode(nil, wrapped), keyFragmentSize) {
+		if len(fragment) == keyFragmentSize && bytes.Contains(content, fragment) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasSupersededKey searches a file that was quarantined, and so may be damaged around its key, for a predecessor of current.
+func hasSupersededKey(fileSystem volumefile.FS, path string, current []byte) bool {
+	return slices.ContainsFunc(encodedKeyPattern.FindAll(readDamagedFile(fileSystem, path), -1), func(encoded []byte) bool {
 		wrapped, err := base64.StdEncoding.AppendDecode(nil, encoded)
 		return err == nil && clusterkey.IsSuperseded(wrapped, current)
 	})
@@ -147,6 +165,9 @@ func (d *disk) preserveOtherClusterKey(current *clusterKeyState) error {
 		return nil
 	case err != nil && !isStateLost(err):
 		return err
+	case err != nil && hasFragmentOfKey(d.options.FS, path, current.WrappedKey):
+		// No rotation could recognize this copy later, although a few guesses restore it.
+		return nil
 	}
 	formerPath := filepath.Join(d.directory, fmt.Sprintf("%s%016x", formerKeyPrefix, object.NewRandomID()))
 	if err := d.options.FS.RenameFile(path, formerPath); err != nil {

@@ -40,3 +40,30 @@ func TestRewrappedKeyRemovesOnlyItsPredecessors(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(content), base64.StdEncoding.EncodeToString(newKey))
 }
+
+func TestCopyThatIsDamagedInsideTheKeyIsNotKept(t *testing.T) {
+	secret, err := clusterkey.ParseSecret([]byte("the secret of this test"))
+	require.NoError(t, err)
+	wrapped := secret.CreateUnsaltedKey()
+	node, _ := startWithTwoDisks(t, nil)
+	path := filepath.Join(node.Options.Directories[0], "cluster-key")
+	node.Service.SetClusterKey(wrapped)
+	waitUntil(t, node.Service.IsClusterKeySaved)
+	expectedPaths, err := filepath.Glob(path + "*")
+	require.NoError(t, err)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+
+	encoded := base64.StdEncoding.AppendEncode(nil, wrapped)
+	damaged := bytes.Clone(encoded)
+	damaged[30] ^= 1
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, encoded, damaged), 0o600))
+	node.Service.SetClusterKey(wrapped)
+	waitUntil(t, node.Service.IsClusterKeySaved)
+	paths, err := filepath.Glob(path + "*")
+	require.NoError(t, err)
+	require.Equal(t, expectedPaths, paths)
+	repaired, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, content, repaired)
+}
