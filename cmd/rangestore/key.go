@@ -13,6 +13,9 @@ import (
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
+// maxTimeUs is the end of the year 9999 in UTC, after which RFC 3339 has no time.
+const maxTimeUs = 253_402_300_799_999_999
+
 type keyCommands struct {
 	Create  keyCreateCommand  `cmd:"" help:"Create a key without grants, and print its secret."`
 	List    keyListCommand    `cmd:"" help:"List keys and their grants."`
@@ -47,7 +50,8 @@ func convertTime(microseconds int64) time.Time {
 	if microseconds == 0 {
 		return time.Time{}
 	}
-	return time.UnixMicro(microseconds).UTC()
+	// An earlier release accepted a later expiry.
+	return time.UnixMicro(min(microseconds, maxTimeUs)).UTC()
 }
 
 func formatTime(value time.Time) string {
@@ -146,6 +150,9 @@ func parseExpiry(text string, now time.Time) (int64, error) {
 	if !expiry.After(now) {
 		return 0, fmt.Errorf("--expires is %q, expected never, a duration such as 90d, or a date or RFC 3339 time after the cluster time %s",
 			text, now.Format(time.RFC3339))
+	}
+	if expiry.UnixMicro() > maxTimeUs {
+		return 0, fmt.Errorf("--expires is %q, expected never, or a time before the year 10000 in UTC", text)
 	}
 	return expiry.UnixMicro(), nil
 }

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"encoding/json"
 	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 func TestHelpAndVersionAliases(t *testing.T) {
@@ -31,8 +34,13 @@ func TestParseExpiry(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, now.AddDate(0, 0, 2).UnixMicro(), expiry, text)
 	}
-	for _, text := range []string{"", "0", "90", "2029-12-31", "tomorrow"} {
+	for _, text := range []string{"", "0", "90", "2029-12-31", "tomorrow", "9999-12-31T23:59:59-12:00"} {
 		_, err := parseExpiry(text, now)
 		require.ErrorContains(t, err, "--expires", text)
 	}
+}
+
+func TestStoredExpiryAfterTheYear9999IsPrinted(t *testing.T) {
+	_, err := json.Marshal(describeKey(&pb.AccessKey{ExpiresAtUs: maxTimeUs + 1}, time.Now()))
+	require.NoError(t, err)
 }

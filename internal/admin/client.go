@@ -59,6 +59,9 @@ func (c *Client) InitializeCluster(ctx context.Context, settings *pb.Settings) (
 	if err := metadata.BootstrapStores(ctx, c.Transport, c.joinAddresses); err != nil {
 		return nil, nil, err
 	}
+	if err := c.checkErasedNodes(ctx); err != nil {
+		return nil, nil, err
+	}
 	request := &pb.Initialize{Settings: settings, CallerWallUs: time.Now().UnixMicro()}
 	response, err := c.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_Initialize{Initialize: request}})
 	if err != nil || len(response.AccessKeys) == 0 {

@@ -107,6 +107,19 @@ func (c *Client) checkClusterCreation(ctx context.Context) error {
 	}
 }
 
+// checkErasedNodes fails within seconds if the bootstrap has left a join node empty, and no controller answers. A cluster
+// then exists, which `init` cannot repair.
+func (c *Client) checkErasedNodes(ctx context.Context) error {
+	isEmpty := func(result probe) bool { return !result.isUnresponsive() && !result.status.GetIsInitialized() }
+	if !slices.ContainsFunc(c.probeNodes(ctx, c.joinAddresses), isEmpty) {
+		return nil
+	}
+	if missing, isMissing := errors.AsType[MissingControllerError](c.CheckController(ctx)); isMissing {
+		return fmt.Errorf("a cluster exists, so no second one was created, but some of its metadata nodes are empty: %w", missing)
+	}
+	return nil
+}
+
 // GetPartialStatus describes the metadata nodes from their own answers, for when the controller
 // does not answer. A node that does not answer has no name.
 func (c *Client) GetPartialStatus(ctx context.Context) *Status {

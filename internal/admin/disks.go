@@ -39,13 +39,13 @@ type DiskStatus struct {
 	diskID uint64
 }
 
-// ListDisks returns the disks of all storage nodes.
+// ListDisks returns the disks of all storage nodes. Only the controller knows them, so a partial status has none.
 func (s *Status) ListDisks() []DiskStatus {
 	disks, drains := []DiskStatus{}, map[uint64]*pb.DiskDrain{}
-	for _, drain := range s.Cluster.Volumes.GetDiskDrains() {
+	for _, drain := range s.Cluster.GetVolumes().GetDiskDrains() {
 		drains[drain.DiskId] = drain
 	}
-	for _, node := range s.Cluster.Nodes {
+	for _, node := range s.Cluster.GetNodes() {
 		if node.Report.Role != pb.NodeRole_NODE_ROLE_STORAGE {
 			continue
 		}

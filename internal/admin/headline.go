@@ -16,12 +16,28 @@ var rangeFailureFormats = map[string]string{
 	"ranges_awaiting_witnesses": "ranges await the storage nodes after a restart (%d)",
 }
 
+// minLostReplicaCount is the number of dead metadata nodes from which an unreported span counts as lost, not as a recent split.
+const minLostReplicaCount = 3
+
+func (s *Status) countDeadMetadataNodes() (count int) {
+	for _, node := range s.Cluster.GetNodes() {
+		if !node.IsLive && node.Report.Role == pb.NodeRole_NODE_ROLE_METADATA {
+			count++
+		}
+	}
+	return count
+}
+
 // summarizeChecks derives ReadFailures, WriteFailures and Description from Checks and Healthy.
 func (s *Status) summarizeChecks() {
 	s.ReadFailures, s.WriteFailures = []string{}, []string{}
 	var clauses, otherProblems []string
 	for _, check := range s.Checks {
-		switch format := rangeFailureFormats[check.Code]; {
+		format := rangeFailureFormats[check.Code]
+		if check.Code == "ranges_unreported" && s.countDeadMetadataNodes() >= minLostReplicaCount {
+			format = "no live metadata node holds some key spans (%d)"
+		}
+		switch {
 		case format != "":
 			cause := fmt.Sprintf(format, check.Count)
 			s.ReadFailures, s.WriteFailures = append(s.ReadFailures, cause), append(s.WriteFailures, cause)
@@ -33,7 +49,14 @@ func (s *Status) summarizeChecks() {
 			s.WriteFailures = append(s.WriteFailures, check.Details...)
 			clauses = append(clauses, "writes fail because "+strings.Join(check.Details, " and "))
 		case check.Code == "controller_unavailable":
-			clauses = slices.Insert(clauses, 0, "no controller answers")
+			// Gateways stop serving when their copy of the access keys expires.
+			const cause = "no controller answers"
+			s.ReadFailures, s.WriteFailures = append(s.ReadFailures, cause), append(s.WriteFailures, cause)
+			clauses = slices.Insert(clauses, 0, cause)
+		case check.Code == "recovery_unreconciled":
+			const cause = "recovered ranges are not reconciled yet"
+			s.ReadFailures, s.WriteFailures = append(s.ReadFailures, cause), append(s.WriteFailures, cause)
+			clauses = append(clauses, "reads and writes may fail because "+cause)
 		case check.Severity == formatEnum(pb.Severity_SEVERITY_CRITICAL):
 			otherProblems = append(otherProblems, strings.ToLower(check.Summary[:1])+check.Summary[1:])
 		}

@@ -23,6 +23,9 @@ func TestDescriptionNamesTheFailingRequestsAndTheCause(t *testing.T) {
 		{[]Check{{Code: "data_unavailable", Count: 2}, writesFailing},
 			"Critical: reads fail because volumes are unreadable (2 of 9); writes fail because the storage disks are full", 1, 1},
 		{[]Check{{Code: "ranges_unavailable", Count: 3}}, "Critical: reads and writes fail because ranges have no quorum (3)", 1, 1},
+		{[]Check{{Code: "controller_unavailable", Severity: "critical"}}, "Critical: no controller answers", 1, 1},
+		{[]Check{{Code: "ranges_unreported", Count: 1}}, "Degraded: serving without full redundancy", 0, 0},
+		{[]Check{{Code: "recovery_unreconciled"}}, "Critical: reads and writes may fail because recovered ranges are not reconciled yet", 1, 1},
 	} {
 		status := &Status{Checks: test.checks, Volumes: VolumeStatus{Count: 9}}
 		status.summarizeChecks()
@@ -40,4 +43,16 @@ func TestEverySuspensionFailsReadsAndWrites(t *testing.T) {
 			require.Contains(t, rangeFailureFormats, witness.DescribeSuspension(suspension).Code)
 		}
 	}
+}
+
+func TestUnreportedSpansOfDeadNodesFailReadsAndWrites(t *testing.T) {
+	dead := &pb.NodeStatus{Report: &pb.NodeReport{Role: pb.NodeRole_NODE_ROLE_METADATA}}
+	status := &Status{Checks: []Check{{Code: "ranges_unreported", Count: 2}}, Cluster: &pb.ClusterStatus{Nodes: []*pb.NodeStatus{dead, dead, dead}}}
+	status.summarizeChecks()
+	require.Equal(t, []string{"no live metadata node holds some key spans (2)"}, status.ReadFailures)
+	require.Equal(t, status.ReadFailures, status.WriteFailures)
+}
+
+func TestPartialStatusListsNoDisk(t *testing.T) {
+	require.Empty(t, diagnoseProbes(makeProbes("rss")).ListDisks())
 }

@@ -96,6 +96,8 @@ func TestConfirmDiskFailsWithoutAMajorityOfDisks(t *testing.T) {
 func TestInitIsRefusedAndNotAdvisedOnErasedNodes(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{StorageNodeCount: 3})
+	eraseNodes(t, cluster, "metadata-1", "metadata-2")
+	requireFailure(t, "a cluster exists", "init", "--dir", cluster.Directory)
 	eraseNodes(t, cluster, "metadata-0", "metadata-1", "metadata-2")
 	requireFailure(t, "a cluster exists", "init", "--dir", cluster.Directory)
 
