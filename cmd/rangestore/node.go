@@ -113,10 +113,11 @@ func (c *nodeActivateCommand) Run(ctx context.Context) error {
 }
 
 type nodeConfirmDiskCommand struct {
-	Name                string `arg:"" optional:"" help:"Name of the node."`
-	All                 bool   `help:"Confirm every metadata node that answers."`
-	SkipAbsentWitnesses bool   `help:"Do not wait for a majority of the storage nodes."`
-	adminFlags          `embed:""`
+	Name                  string   `arg:"" optional:"" help:"Name of the node."`
+	All                   bool     `help:"Confirm every metadata node that answers."`
+	SkipAbsentWitnesses   bool     `help:"Wait for half of the storage nodes instead of a majority."`
+	DestroyedStorageNodes []string `placeholder:"ADDRESS" help:"Count these storage nodes toward that half. They must never start with their disks again."`
+	adminFlags            `embed:""`
 }
 
 func (c *nodeConfirmDiskCommand) Validate() error {
@@ -131,7 +132,8 @@ func (c *nodeConfirmDiskCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	confirmation, err := client.ConfirmDisks(ctx, c.Name, admin.ConfirmOptions{SkipsAbsentWitnesses: c.SkipAbsentWitnesses})
+	confirmation, err := client.ConfirmDisks(ctx, c.Name, admin.ConfirmOptions{SkipsAbsentWitnesses: c.SkipAbsentWitnesses,
+		DestroyedAddresses: c.DestroyedStorageNodes})
 	if err != nil && len(confirmation.Nodes) == 0 {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
@@ -21,7 +22,11 @@ type Confirmation struct {
 }
 
 // ConfirmOptions are statements beyond a confirmation; see pb.StoreRequest.
-type ConfirmOptions struct{ SkipsAbsentWitnesses bool }
+type ConfirmOptions struct {
+	SkipsAbsentWitnesses bool
+	// DestroyedAddresses implies SkipsAbsentWitnesses.
+	DestroyedAddresses []string
+}
 
 // ConfirmDisks tells a metadata node, given by name or address, that its disk was not restored from an image. If node is "",
 // it tells every one that answers. It needs no controller, because the system range may be among the blocked ones.
@@ -60,14 +65,35 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmO
 		return result, fmt.Errorf("no disk was confirmed, because that cannot help: %s\n%s", describeMissingMajority(blocked), remedyStartNodes)
 	}
 	request := &pb.StoreRequest{ConfirmDisk: true, RecheckWitnesses: node == "",
-		SkipAbsentWitnesses: options.SkipsAbsentWitnesses}
+		SkipAbsentWitnesses: options.SkipsAbsentWitnesses || len(options.DestroyedAddresses) > 0, DestroyedWitnessAddresses: options.DestroyedAddresses}
 	for _, target := range targets {
 		err = errors.Join(err, c.confirmNode(ctx, target, request, &result))
 	}
 	if len(blocked) > 0 {
 		err = errors.Join(err, fmt.Errorf("%s\n%s", describeMissingMajority(blocked), remedyStartNodes))
 	}
+	if request.SkipAbsentWitnesses {
+		err = errors.Join(err, c.waitForBootRegistration(ctx, addresses))
+	}
 	return result, err
+}
+
+// waitForBootRegistration fails if the metadata nodes at addresses still wait for storage nodes after controllerTimeout.
+func (c *Client) waitForBootRegistration(ctx context.Context, addresses []string) error {
+	for deadline := time.Now().Add(controllerTimeout); ; {
+		var awaited []string
+		for _, result := range c.probeNodes(ctx, addresses) {
+			awaited = append(awaited, result.status.GetAwaitedWitnessAddresses()...)
+		}
+		if len(awaited) == 0 {
+			return nil
+		}
+		if time.Now().After(deadline) || clock.WaitForDuration(ctx, reconnectInterval) != nil {
+			return fmt.Errorf("restarted metadata nodes do not vote, because the absent storage nodes could later confirm an older copy "+
+				"of their disks: %s\nStart enough of them for half of the storage nodes to run. Name those that will never start with their "+
+				"disks again in `--destroyed-storage-nodes ADDRESS,...`", strings.Join(slices.Compact(slices.Sorted(slices.Values(awaited))), ", "))
+		}
+	}
 }
 
 // refuseRestoredDisks fails if targets are known to lack witnessed writes. With isAll, ranges that were found rolled

@@ -34,6 +34,7 @@ var getLocalStatus = rpc.NewMethod[pb.Empty, pb.LocalStatus](160, rpc.LaneBackgr
 type Store interface {
 	GetIdentity() *pb.StoreIdentity
 	ListReplicas() []*pb.RangeReport
+	ListAwaitedWitnesses() []string
 }
 
 // ServiceOptions are the parts of a metadata node that its local status describes.
@@ -71,6 +72,7 @@ func RegisterService(options ServiceOptions) {
 				Location: &pb.RangeLocation{Range: descriptor}})
 		}
 		status.SuspendedCounts, status.BootObstacle = countSuspensions(reports), options.GetBootObstacle()
+		status.AwaitedWitnessAddresses = options.Store.ListAwaitedWitnesses()
 		status.PeerAddresses = slices.Compact(slices.Sorted(slices.Values(peers)))
 		return status, nil
 	})

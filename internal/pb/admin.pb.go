@@ -45,8 +45,10 @@ type LocalStatus struct {
 	// The local replicas by Suspension.
 	SuspendedCounts map[int32]uint32 `protobuf:"bytes,50,rep,name=suspended_counts,json=suspendedCounts,proto3" json:"suspended_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	BootObstacle    BootObstacle     `protobuf:"varint,51,opt,name=boot_obstacle,json=bootObstacle,proto3,enum=rangestore.BootObstacle" json:"boot_obstacle,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The storage nodes that have not recorded the store's boot, while it cannot vote without them.
+	AwaitedWitnessAddresses []string `protobuf:"bytes,30,rep,name=awaited_witness_addresses,json=awaitedWitnessAddresses,proto3" json:"awaited_witness_addresses,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *LocalStatus) Reset() {
@@ -170,12 +172,19 @@ func (x *LocalStatus) GetBootObstacle() BootObstacle {
 	return BootObstacle_BOOT_OBSTACLE_NONE
 }
 
+func (x *LocalStatus) GetAwaitedWitnessAddresses() []string {
+	if x != nil {
+		return x.AwaitedWitnessAddresses
+	}
+	return nil
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"rangestore\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\fsystem.proto\"\x8c\x05\n" +
+	"rangestore\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\fsystem.proto\"\xc8\x05\n" +
 	"\vLocalStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eis_initialized\x18\x02 \x01(\bR\risInitialized\x12#\n" +
@@ -190,7 +199,8 @@ const file_admin_proto_rawDesc = "" +
 	" \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x12\x1b\n" +
 	"\tuptime_us\x18\v \x01(\x03R\buptimeUs\x12W\n" +
 	"\x10suspended_counts\x182 \x03(\v2,.rangestore.LocalStatus.SuspendedCountsEntryR\x0fsuspendedCounts\x12=\n" +
-	"\rboot_obstacle\x183 \x01(\x0e2\x18.rangestore.BootObstacleR\fbootObstacle\x1aB\n" +
+	"\rboot_obstacle\x183 \x01(\x0e2\x18.rangestore.BootObstacleR\fbootObstacle\x12:\n" +
+	"\x19awaited_witness_addresses\x18\x1e \x03(\tR\x17awaitedWitnessAddresses\x1aB\n" +
 	"\x14SuspendedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"

@@ -60,6 +60,11 @@ func (m *LocalStatus) CloneVT() *LocalStatus {
 		}
 		r.SuspendedCounts = tmpContainer
 	}
+	if rhs := m.AwaitedWitnessAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AwaitedWitnessAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -144,6 +149,15 @@ func (this *LocalStatus) EqualVT(that *LocalStatus) bool {
 	if this.UptimeUs != that.UptimeUs {
 		return false
 	}
+	if len(this.AwaitedWitnessAddresses) != len(that.AwaitedWitnessAddresses) {
+		return false
+	}
+	for i, vx := range this.AwaitedWitnessAddresses {
+		vy := that.AwaitedWitnessAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if len(this.SuspendedCounts) != len(that.SuspendedCounts) {
 		return false
 	}
@@ -221,6 +235,17 @@ func (m *LocalStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x3
 			i--
 			dAtA[i] = 0x92
+		}
+	}
+	if len(m.AwaitedWitnessAddresses) > 0 {
+		for iNdEx := len(m.AwaitedWitnessAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AwaitedWitnessAddresses[iNdEx])
+			copy(dAtA[i:], m.AwaitedWitnessAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitedWitnessAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
 		}
 	}
 	if m.UptimeUs != 0 {
@@ -358,6 +383,12 @@ func (m *LocalStatus) SizeVT() (n int) {
 	}
 	if m.UptimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeUs))
+	}
+	if len(m.AwaitedWitnessAddresses) > 0 {
+		for _, s := range m.AwaitedWitnessAddresses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.SuspendedCounts) > 0 {
 		for k, v := range m.SuspendedCounts {
@@ -673,6 +704,38 @@ func (m *LocalStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedWitnessAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedWitnessAddresses = append(m.AwaitedWitnessAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedCounts", wireType)

@@ -979,10 +979,12 @@ type StoreRequest struct {
 	ConfirmDisk bool `protobuf:"varint,2,opt,name=confirm_disk,json=confirmDisk,proto3" json:"confirm_disk,omitempty"`
 	// Ranges that were found rolled back resume if all witnesses answer and none objects any more.
 	RecheckWitnesses bool `protobuf:"varint,10,opt,name=recheck_witnesses,json=recheckWitnesses,proto3" json:"recheck_witnesses,omitempty"`
-	// The witnesses that answer stand for a majority.
+	// Half of the witnesses stand for a majority.
 	SkipAbsentWitnesses bool `protobuf:"varint,11,opt,name=skip_absent_witnesses,json=skipAbsentWitnesses,proto3" json:"skip_absent_witnesses,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With skip_absent_witnesses: storage nodes that never return with their disks, and so count toward that half.
+	DestroyedWitnessAddresses []string `protobuf:"bytes,13,rep,name=destroyed_witness_addresses,json=destroyedWitnessAddresses,proto3" json:"destroyed_witness_addresses,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *StoreRequest) Reset() {
@@ -1041,6 +1043,13 @@ func (x *StoreRequest) GetSkipAbsentWitnesses() bool {
 		return x.SkipAbsentWitnesses
 	}
 	return false
+}
+
+func (x *StoreRequest) GetDestroyedWitnessAddresses() []string {
+	if x != nil {
+		return x.DestroyedWitnessAddresses
+	}
+	return nil
 }
 
 var File_range_proto protoreflect.FileDescriptor
@@ -1119,13 +1128,14 @@ const file_range_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12%\n" +
 	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x12-\n" +
-	"\x04plan\x18\x05 \x01(\v2\x19.rangestore.BootstrapPlanR\x04plan\"\xd1\x01\n" +
+	"\x04plan\x18\x05 \x01(\v2\x19.rangestore.BootstrapPlanR\x04plan\"\x91\x02\n" +
 	"\fStoreRequest\x127\n" +
 	"\tbootstrap\x18\x01 \x01(\v2\x19.rangestore.BootstrapPlanR\tbootstrap\x12!\n" +
 	"\fconfirm_disk\x18\x02 \x01(\bR\vconfirmDisk\x12+\n" +
 	"\x11recheck_witnesses\x18\n" +
 	" \x01(\bR\x10recheckWitnesses\x122\n" +
-	"\x15skip_absent_witnesses\x18\v \x01(\bR\x13skipAbsentWitnessesJ\x04\b\f\x10\r*\x81\x01\n" +
+	"\x15skip_absent_witnesses\x18\v \x01(\bR\x13skipAbsentWitnesses\x12>\n" +
+	"\x1bdestroyed_witness_addresses\x18\r \x03(\tR\x19destroyedWitnessAddressesJ\x04\b\f\x10\r*\x81\x01\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +

@@ -332,6 +332,11 @@ func (m *StoreRequest) CloneVT() *StoreRequest {
 	r.ConfirmDisk = m.ConfirmDisk
 	r.RecheckWitnesses = m.RecheckWitnesses
 	r.SkipAbsentWitnesses = m.SkipAbsentWitnesses
+	if rhs := m.DestroyedWitnessAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DestroyedWitnessAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -766,6 +771,15 @@ func (this *StoreRequest) EqualVT(that *StoreRequest) bool {
 	}
 	if this.SkipAbsentWitnesses != that.SkipAbsentWitnesses {
 		return false
+	}
+	if len(this.DestroyedWitnessAddresses) != len(that.DestroyedWitnessAddresses) {
+		return false
+	}
+	for i, vx := range this.DestroyedWitnessAddresses {
+		vy := that.DestroyedWitnessAddresses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1554,6 +1568,15 @@ func (m *StoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DestroyedWitnessAddresses) > 0 {
+		for iNdEx := len(m.DestroyedWitnessAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DestroyedWitnessAddresses[iNdEx])
+			copy(dAtA[i:], m.DestroyedWitnessAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DestroyedWitnessAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
+	}
 	if m.SkipAbsentWitnesses {
 		i--
 		if m.SkipAbsentWitnesses {
@@ -1908,6 +1931,12 @@ func (m *StoreRequest) SizeVT() (n int) {
 	}
 	if m.SkipAbsentWitnesses {
 		n += 2
+	}
+	if len(m.DestroyedWitnessAddresses) > 0 {
+		for _, s := range m.DestroyedWitnessAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3904,6 +3933,38 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipAbsentWitnesses = bool(v != 0)
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DestroyedWitnessAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DestroyedWitnessAddresses = append(m.DestroyedWitnessAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -281,12 +281,21 @@ func (b *Boot) GetObstacle() pb.BootObstacle {
 	}
 }
 
+// ListAwaitedWitnesses returns the addresses of the storage nodes that keep the store from voting.
+func (s *Store) ListAwaitedWitnesses() []string {
+	s.boot.mutex.Lock()
+	defer s.boot.mutex.Unlock()
+	return s.boot.tracker.ListAwaitedWitnesses()
+}
+
 // ApplyRequest takes the statements of an operator. A false one can lose acknowledged writes.
 func (b *Boot) ApplyRequest(request *pb.StoreRequest) {
 	b.store.logger.Warn("the operator has overridden the checks of this boot", "confirm_disk", request.ConfirmDisk,
-		"recheck_witnesses", request.RecheckWitnesses, "skip_absent_witnesses", request.SkipAbsentWitnesses)
+		"recheck_witnesses", request.RecheckWitnesses, "skip_absent_witnesses", request.SkipAbsentWitnesses,
+		"destroyed_witnesses", request.DestroyedWitnessAddresses)
 	b.updateTracker(func(tracker *evidence.Tracker) {
-		tracker.ApplyOverride(evidence.Override{IsConfirmed: request.ConfirmDisk, SkipsAbsentWitnesses: request.SkipAbsentWitnesses})
+		tracker.ApplyOverride(evidence.Override{IsConfirmed: request.ConfirmDisk, SkipsAbsentWitnesses: request.SkipAbsentWitnesses,
+			DestroyedAddresses: request.DestroyedWitnessAddresses})
 		b.request, b.requestExpiryTick = request, b.store.getTick()+overrideTicks
 	})
 	b.store.notifyHistoryChange()

@@ -103,6 +103,8 @@ func (n *simulatedNode) askWitness(w *simulatedWitness, request *pb.BootRequest)
 		}
 	case defectNoFloors, defectNoWitnessComparison:
 		response.Marks = nil
+	case defectNoWitnessRestarts:
+		response.ObservedBootIds = []uint64{previous.GetBootId()}
 	case defectNoWitnessPointer:
 		if response.Entry != nil && previous != nil {
 			response.Entry.WitnessAddresses = previous.WitnessAddresses

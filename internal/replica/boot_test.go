@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
 )
@@ -215,7 +216,9 @@ func TestStartedOldCopyDoesNotBlockTwoCurrentDisks(t *testing.T) {
 
 func TestAbsentWitnessesAreExcusedByAMarkOrExplicitly(t *testing.T) {
 	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
-		s.setWitnessesDown(0, 1, 2)
+		s.listedWitnesses = s.listedWitnesses[:4]
+		s.runTicks(1, s.listAll()...)
+		s.setWitnessesDown(0, 1)
 		s.restartNodes(nil, 0, 2)
 		require.False(t, s.tryWriteAmong(key, 0, 2))
 		require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, s.nodes[0].boot.GetObstacle())
@@ -246,6 +249,114 @@ func TestConfirmationDoesNotExcuseWitnessesThatSufficeForAProof(t *testing.T) {
 		require.True(t, s.tryWriteAmong(key, 0, 2))
 		require.False(t, hasVoted)
 		require.Equal(t, pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, obstacle)
+	}))
+}
+
+// The 3 absent witnesses and a restored one would later prove the image of the previous boot.
+func TestBootBelowHalfOfTheWitnessesVotesOnlyIfOthersAreDestroyed(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		s.setWitnessesDown(0, 1, 2)
+		s.restartNodes(nil, 0, 2)
+		request := &pb.StoreRequest{ConfirmDisk: true, SkipAbsentWitnesses: true, DestroyedWitnessAddresses: []string{getWitnessAddress(3)}}
+		s.applyRequest(request, 0, 2)
+		require.False(t, s.tryWriteAmong(key, 0, 2))
+		require.Equal(t, s.listedWitnesses[:3], s.nodes[0].ListAwaitedWitnesses())
+		request.DestroyedWitnessAddresses = []string{getWitnessAddress(0)}
+		s.applyRequest(request, 0, 2)
+		require.True(t, s.tryWriteAmong(key, 0, 2))
+		require.Empty(t, s.nodes[0].ListAwaitedWitnesses())
+	}))
+}
+
+func TestMajorityResumesWithABareMajorityOfRunningWitnesses(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		s.setWitnessesDown(0, 1)
+		for range 3 {
+			s.restartNodes(nil, 0)
+			require.True(t, s.tryWriteAmong(key, 0, 1))
+		}
+	}))
+}
+
+// Node 0 runs on another host, and returns to its first host, which still has the mark of the image. What the 3 witnesses
+// answer is what they would answer to a current disk after a restart of one of them.
+func TestBareMajorityWithARestartedWitnessProvesNothing(t *testing.T) {
+	requireDefectViolatesSafety(t, 3, 3, defectNoWitnessRestarts, withNumbering(func(s *simulation, key keys.RangeKey) {
+		node := s.nodes[0]
+		image, oldWitness := node.stopCleanly(), s.witnesses[getWitnessAddress(2)].cloneWitness()
+		s.setWitnessesDown(3, 4)
+		node.host, node.otherHost = node.otherHost, node.host
+		node.restartFrom(image)
+		s.commitOnTwoNodes(t, key)
+		s.witnesses[getWitnessAddress(2)] = oldWitness
+		s.setWitnessesDown(0, 1)
+		node.host, s.inFlight = node.otherHost, nil
+		node.restartFrom(image)
+		require.False(t, s.tryWriteAmong(key, 0, 2))
+	}))
+}
+
+// While node 0 is down, 2 of its 4 witnesses are replaced. Had it meanwhile run on another host and skipped the other 2, those
+// would answer the same.
+func TestKnownIssueNoResumptionAfterHalfOfTheWitnessesWereReplaced(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		s.listedWitnesses = s.listedWitnesses[:4]
+		s.runTicks(1, s.listAll()...)
+		s.listedWitnesses = []string{getWitnessAddress(2), getWitnessAddress(3), getWitnessAddress(5), getWitnessAddress(6)}
+		s.runTicks(1, 1, 2)
+		s.setWitnessesDown(0, 1)
+		s.restartNodes(nil, 0)
+		knownissue.RequireSymptom(t, !s.tryWriteAmong(key, 0, 1), "a majority waits after half of one node's witnesses were replaced")
+		s.nodes[0].confirmDisk()
+		require.True(t, s.tryWriteAmong(key, 0, 1))
+	}))
+}
+
+func TestMajorityResumesAfterCrashesDuringBootRegistration(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, key keys.RangeKey) {
+		node := s.nodes[0]
+		for range 2 {
+			node.restartStore()
+			node.runBootRounds()
+			s.setWitnessesDown(0, 1, 2, 3, 4)
+			node.runUntilIdle()
+			require.True(t, node.boot.getVerdict().IsNumbered)
+			s.reconnectWitnesses()
+		}
+		node.restartStore()
+		require.True(t, s.tryWriteAmong(key, 0, 1))
+	}))
+}
+
+// The leader has never heard from node 2, so the split names no boot of it.
+func TestMajorityResumesAfterAMissedSplit(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, _ keys.RangeKey) {
+		leftKey, rightKey := makeTestKey(0), makeTestKey(50)
+		s.restartNodes(nil, 0, 1)
+		s.inFlight = nil
+		require.True(t, s.tryWriteAmong(leftKey, 0, 1))
+		s.findLeader(leftKey).startChange(leftKey, &pb.ChangeRangeRequest{SplitKey: rightKey})
+		require.True(t, s.tryWriteAmong(rightKey, 0, 1))
+		s.restartNodes(nil, 2)
+		s.inFlight = nil
+		s.requireWriteSucceeds(rightKey, 1, 2)
+	}))
+}
+
+// Node 0 has acknowledged a write of the right side, and returns with an image from before the split.
+func TestSplitThatRecoveryReplaysExemptsNoReplica(t *testing.T) {
+	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, _ keys.RangeKey) {
+		leftKey, rightKey, images := makeTestKey(0), makeTestKey(50), s.takeImages(0)
+		s.nodes[1].startChange(leftKey, &pb.ChangeRangeRequest{SplitKey: rightKey})
+		s.commitOnTwoNodes(t, rightKey)
+		rightID := s.nodes[1].findReplica(rightKey).rangeID
+		s.restartNodes(images, 0)
+		s.blockedRangeID = rightID
+		s.isRequestLost = func(_, _ int, request *pb.RecoveryRequest) bool { return request.RangeId == rightID }
+		s.runTicks(recoveryTestTicks, s.listAll()...)
+		s.blockedRangeID = 0
+		require.Equal(t, rightID, s.nodes[0].findReplica(rightKey).rangeID)
+		require.False(t, s.tryWriteAmong(rightKey, 0, 2))
 	}))
 }
 

@@ -120,6 +120,7 @@
 //
 // It then never votes in that term, nor for any log behind the best reported one, and has recovered once its own log is not
 // behind. A replica whose ID was created during the current boot, by a split or a move, has nothing to forget and skips this.
+// So does the right side of a split that the left side received after it had recovered.
 //
 // Replicas that have not recovered do not vouch for each other. In each half of a joint configuration, a round needs:
 //

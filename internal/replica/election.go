@@ -131,6 +131,10 @@ func (r *replica) campaignIfDue(tick uint64) bool {
 	if !isUrgent && tick < e.campaignTick || r.role == raft.StateCandidate && r.pendingWriteCount > 0 || r.applied.Index < r.log.commit {
 		return false
 	}
+	// Suspicions end only at a tick, so two replicas that suspect each other could depose each other without a pause.
+	if e.lastCampaignTick == tick && !e.shouldCampaign {
+		return false
+	}
 	if e.attemptCount > 0 || !r.canLead() {
 		r.queryDescriptor()
 	}

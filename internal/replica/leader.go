@@ -53,7 +53,7 @@ func (r *replica) handleLeadershipChange() {
 	}
 	control := r.leadership.control
 	r.leadership = leadershipState{activityTick: r.store.getTick()}
-	r.election = electionState{leaderContactTick: r.store.getTick()}
+	r.election = electionState{leaderContactTick: r.store.getTick(), lastCampaignTick: r.election.lastCampaignTick}
 	r.load, r.isQuiescent = loadState{}, false
 	for _, m := range r.members {
 		m.follower = follower{}

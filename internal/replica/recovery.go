@@ -39,7 +39,10 @@ type recoveryState struct {
 
 	abstentionTerm  uint64
 	minimumPosition position
-	floor           witnessedFloor
+	// recoveredIndex is the end of the log when the replica was first found recovered in this boot, or 0. No later entry was
+	// committed before the disk last lost a write.
+	recoveredIndex uint64
+	floor          witnessedFloor
 	// hasDiverged is set once the replica counts in Boot.divergedLogCount.
 	hasDiverged bool
 	// verdict is the last one that the replica has acted on. isRecorded is set once its pb.RecoveredRecord is queued.
@@ -100,6 +103,7 @@ func (r *replica) applyVerdict() {
 	if wasRecovered || verdict.IsTrusted || r.isCreatedInProvenBoot(verdict) {
 		c.isBlocking, c.nonce, c.minimumPosition = false, 0, position{}
 	}
+	r.updateRecoveredIndex()
 	c.floor.updateFloor(verdict, r.rangeID, r.applied.History.GetEpoch())
 	if !verdict.MayVote && !c.hasDiverged && r.hasDivergedFromFloor() {
 		c.hasDiverged = true
@@ -110,6 +114,22 @@ func (r *replica) applyVerdict() {
 
 func (r *replica) isCreatedInProvenBoot(verdict *evidence.Verdict) bool {
 	return slices.ContainsFunc(verdict.ProvenBootIDs, func(bootID uint64) bool { return isCreatedInBoot(r.record, r.replicaID, bootID) })
+}
+
+func (r *replica) updateRecoveredIndex() {
+	if r.recovery.recoveredIndex == 0 && !r.needsRecoveryRound() {
+		r.recovery.recoveredIndex = r.log.last.index
+	}
+}
+
+// inheritRecovery exempts the right side of the split that left is applying, if left received that entry after it had
+// recovered. The store then cannot have had the right side before. The entry need not name a boot of a store that was down.
+func (r *replica) inheritRecovery(left *replica) {
+	if index := left.recovery.recoveredIndex; index != 0 && left.applied.Index > index {
+		r.recovery.isBlocking = false
+		r.updateRecoveredIndex()
+		r.publishStatus()
+	}
 }
 
 // recordRecovery queues the pb.RecoveredRecord behind the log entries and the term that make it true.
@@ -128,6 +148,7 @@ func (r *replica) continueRecovery() bool {
 	r.queryFloor()
 	if !r.needsRecoveryRound() {
 		c.nonce = 0
+		r.updateRecoveredIndex()
 		r.recordRecovery()
 		return false
 	}

@@ -81,6 +81,8 @@ const (
 	defectNoFloors
 	// defectConfirmedStaleDisk lets a confirmation override the evidence.
 	defectConfirmedStaleDisk
+	// defectNoWitnessRestarts counts a restarted witness like one that has run since the boot that it confirms.
+	defectNoWitnessRestarts
 )
 
 type violation string

@@ -226,6 +226,7 @@ func (r *replica) applySplit(control *pb.RangeControl) error {
 	if err != nil {
 		return err
 	}
+	right.inheritRecovery(r)
 	right.election.shouldCampaign = r.isLeader()
 	s.registry.registerReplicas(r, right)
 	s.logger.Debug("split range", "range", r.rangeID, "right_range", right.rangeID, "key", keys.RangeKey(rightRecord.Range.StartKey))

@@ -8,6 +8,9 @@ import (
 	"github.com/rangestore/rangestore/internal/rpc"
 )
 
+// maxObservedBootCount bounds pb.BootResponse.ObservedBootIds.
+const maxObservedBootCount = 4
+
 // RegisterBoot returns the latest boot of a metadata store that a storage node knows, after syncing a later one.
 // It is of cluster version 3.
 var RegisterBoot = rpc.NewMethod[pb.BootRequest, pb.BootResponse](183, rpc.LaneCommand)
@@ -22,7 +25,10 @@ func (t *Table) RegisterBoot(request *pb.BootRequest) (response *pb.BootResponse
 		t.MergeBoot(added)
 		stored, hasChanged = added, true
 	}
-	response = &pb.BootResponse{Entry: stored}
+	if !request.IsReadOnly {
+		t.observeBoot(request.Entry)
+	}
+	response = &pb.BootResponse{Entry: stored, ObservedBootIds: t.observedBootIDs[request.Entry.GetStoreId()]}
 	for _, span := range request.Spans {
 		for _, mark := range t.listOverlapping(GetSpan(span)) {
 			if GetRebuildEpoch(mark.Epoch) > span.History.GetEpoch() {
@@ -35,6 +41,15 @@ func (t *Table) RegisterBoot(request *pb.BootRequest) (response *pb.BootResponse
 		}
 	}
 	return response, hasChanged
+}
+
+func (t *Table) observeBoot(entry *pb.BootEntry) {
+	if t.observedBootIDs == nil {
+		t.observedBootIDs = map[uint64][]uint64{}
+	}
+	if earlier := t.observedBootIDs[entry.GetStoreId()]; !slices.Contains(earlier, entry.GetBootId()) {
+		t.observedBootIDs[entry.GetStoreId()] = append([]uint64{entry.GetBootId()}, earlier[:min(len(earlier), maxObservedBootCount-1)]...)
+	}
 }
 
 // MergeBoot keeps added unless the table has a later entry of its store.

@@ -11,6 +11,8 @@ type Table struct {
 	marks, fences MarkMap
 	// boots holds the immutable latest entry of every metadata store, by store ID.
 	boots map[uint64]*pb.BootEntry
+	// observedBootIDs has pb.BootResponse.ObservedBootIds by store ID. It is never stored, and its slices are immutable.
+	observedBootIDs map[uint64][]uint64
 }
 
 func (t *Table) listOverlapping(span keys.Span) []*pb.Mark {

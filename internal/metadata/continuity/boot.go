@@ -51,7 +51,7 @@ func (w *Worker) registerBoot(ctx context.Context, address string, round *replic
 			return nil, err
 		}
 		if marks, spans = slices.Concat(marks, response.Marks), spans[count:]; len(spans) == 0 {
-			return &pb.BootResponse{Entry: response.Entry, Marks: marks}, nil
+			return &pb.BootResponse{Entry: response.Entry, Marks: marks, ObservedBootIds: response.ObservedBootIds}, nil
 		}
 	}
 }

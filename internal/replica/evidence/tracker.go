@@ -6,9 +6,10 @@
 // Invariants:
 //
 //  1. The successor of a numbered boot votes only after a majority of that boot's witnesses has synced a higher number.
-//     A confirmation lowers that only so far that the others cannot prove an image, unless the operator skips them.
+//     An operator lowers that to half, and further only by naming the witnesses that are destroyed.
 //  2. A boot changes no evidence before it is numbered. Starting an old disk that cannot recover thus harms no newer one.
-//  3. Evidence needs no objection, and two confirmations in every majority of its witnesses, so that one may be restored.
+//  3. Evidence needs no objection, and two confirmations in every half of its witnesses, so that one may be restored. With a mark,
+//     two in every majority suffice, or one in every half from a witness that has not restarted since the confirmed boot.
 //  4. A record names other witnesses only after a majority of the former ones points to them.
 //  5. A disk that is behind its mark or its witnesses is stale until all its replicas have recovered, across restarts.
 package evidence
@@ -39,8 +40,10 @@ type Start struct {
 type Override struct {
 	// IsConfirmed states that the disk was not restored. It has no effect on a stale disk.
 	IsConfirmed bool
-	// SkipsAbsentWitnesses lets the witnesses that answer stand for a majority.
+	// SkipsAbsentWitnesses lets half of the witnesses stand for a majority.
 	SkipsAbsentWitnesses bool
+	// DestroyedAddresses are witnesses that never answer from their disks again, and so count toward that half.
+	DestroyedAddresses []string
 }
 
 // Progress summarizes the replicas of the store.
@@ -109,14 +112,17 @@ type Tracker struct {
 	record *pb.BootRecord
 
 	answered, confirmed, acknowledged map[string]bool
-	floors                            map[uint64]*pb.Mark
+	// uninterrupted are the confirming witnesses whose process has run since the boot that they confirm, and so was not restored.
+	uninterrupted map[string]bool
+	floors        map[uint64]*pb.Mark
 }
 
 // NewTracker compares the disk with the mark.
 func NewTracker(start Start) *Tracker {
 	previous, mark := start.Previous, start.Mark
 	t := &Tracker{Start: start, isClosed: previous.GetIsClosed(), highestNumber: max(previous.GetNumber(), mark.Number),
-		answered: map[string]bool{}, confirmed: map[string]bool{}, acknowledged: map[string]bool{}, floors: map[uint64]*pb.Mark{}}
+		answered: map[string]bool{}, confirmed: map[string]bool{}, acknowledged: map[string]bool{}, uninterrupted: map[string]bool{},
+		floors: map[uint64]*pb.Mark{}}
 	// The mark of an earlier boot proves nothing. That of the same boot may predate its last change of witnesses.
 	if mark.BootID != 0 && (mark.BootID == previous.GetBootId() || mark.Number >= previous.GetNumber()) {
 		t.hasMark = mark.BootID == previous.GetBootId() && start.Sequence >= mark.Sequence
@@ -150,6 +156,7 @@ func (t *Tracker) SetWitnesses(addresses []string) {
 func (t *Tracker) ApplyOverride(added Override) {
 	o := &t.override
 	o.SkipsAbsentWitnesses = o.SkipsAbsentWitnesses || added.SkipsAbsentWitnesses
+	o.DestroyedAddresses = append(o.DestroyedAddresses, added.DestroyedAddresses...)
 	o.IsConfirmed = o.IsConfirmed || added.IsConfirmed
 }
 
@@ -163,19 +170,43 @@ func (t *Tracker) hasLocalEvidence() bool { return (t.hasMark || t.isClosed) && 
 
 func (t *Tracker) isProven() bool {
 	addresses := t.Previous.GetWitnessAddresses()
-	return t.hasLocalEvidence() && (countMembers(addresses, t.confirmed) >= getProofCount(addresses) || t.hasMark && t.override.IsConfirmed)
+	confirmedCount := countMembers(addresses, t.confirmed)
+	switch {
+	case !t.hasLocalEvidence():
+		return false
+	case !t.hasMark:
+		return confirmedCount >= getProofCount(addresses)
+	default:
+		return t.override.IsConfirmed || confirmedCount >= min(len(addresses), len(addresses)-getMajority(addresses)+2) ||
+			countMembers(addresses, t.uninterrupted) >= getMajority(addresses)
+	}
 }
 
-// getProofCount returns how many of addresses must confirm a boot.
-func getProofCount(addresses []string) int {
-	return min(len(addresses), len(addresses)-getMajority(addresses)+2)
+// getProofCount returns how many of addresses must confirm a boot that has no mark.
+func getProofCount(addresses []string) int { return min(len(addresses), len(addresses)/2+2) }
+
+// listAbsentWitnesses returns those of addresses that lack this boot and may return with their disks.
+func (t *Tracker) listAbsentWitnesses(addresses []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		return t.acknowledged[address] || !t.answered[address] && slices.Contains(t.override.DestroyedAddresses, address)
+	})
 }
 
-// canAbsentWitnessesProve reports whether the witnesses that lack this boot suffice to prove an image of an earlier one.
+// canAbsentWitnessesProve reports whether the witnesses that lack this boot, with one that is restored, suffice to prove an
+// image of an earlier one.
 func (t *Tracker) canAbsentWitnessesProve() bool {
 	return slices.ContainsFunc(t.requiredSets, func(addresses []string) bool {
-		return len(addresses)-countMembers(addresses, t.acknowledged) >= getProofCount(addresses)
+		absentCount := len(t.listAbsentWitnesses(addresses))
+		return absentCount > 0 && absentCount+1 >= getProofCount(addresses)
 	})
+}
+
+// ListAwaitedWitnesses returns the witnesses that keep the store from voting.
+func (t *Tracker) ListAwaitedWitnesses() []string {
+	if !t.GetVerdict().AwaitsWitnesses {
+		return nil
+	}
+	return t.listAbsentWitnesses(t.listAddresses())
 }
 
 func getMajority(addresses []string) int { return len(addresses)/2 + 1 }
@@ -198,6 +229,10 @@ func (t *Tracker) getTarget() []string {
 }
 
 func (t *Tracker) listSets() [][]string { return append(slices.Clone(t.requiredSets), t.getTarget()) }
+
+func (t *Tracker) listAddresses() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.listSets()...))))
+}
 
 // hasMajorities reports whether members has a majority of every set. Decommissioned nodes do not count.
 func (t *Tracker) hasMajorities(members map[string]bool) bool {
@@ -249,8 +284,7 @@ func (t *Tracker) PlanRound(progress Progress) (record *pb.BootRecord, round *Ro
 			record = nil
 		}
 	}
-	round.Addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.listSets()...))))
-	round.Addresses = slices.DeleteFunc(round.Addresses, func(address string) bool { return finished[address] })
+	round.Addresses = slices.DeleteFunc(t.listAddresses(), func(address string) bool { return finished[address] })
 	if len(round.Addresses) == 0 && t.isChecked && (t.entry == nil || t.isRegistered) {
 		round = nil
 	}
@@ -286,6 +320,10 @@ func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootRespons
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
 		t.answered[address] = true
 		t.recordEntry(address, answers[address].Entry)
+		if t.isConfirmation(answers[address].Entry) {
+			t.confirmed[address] = true
+			t.uninterrupted[address] = t.uninterrupted[address] || slices.ContainsFunc(answers[address].ObservedBootIds, t.isDiskBoot)
+		}
 		for _, mark := range answers[address].Marks {
 			if known := t.floors[mark.RangeId]; known == nil || witness.CompareMarks(mark, known) > 0 {
 				t.floors[mark.RangeId] = mark
@@ -293,7 +331,7 @@ func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootRespons
 		}
 	}
 	// An entry may have pointed to witnesses that were not asked yet.
-	isExcused := round.isForced && !slices.ContainsFunc(slices.Concat(t.listSets()...), func(address string) bool {
+	isExcused := round.isForced && !slices.ContainsFunc(t.listAddresses(), func(address string) bool {
 		return !t.answered[address] && !slices.Contains(round.Addresses, address)
 	})
 	switch {
@@ -302,9 +340,23 @@ func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootRespons
 	case t.entry.Number <= t.highestNumber || !slices.Equal(t.entry.WitnessAddresses, t.getTarget()):
 	case t.hasMajorities(t.acknowledged):
 		t.isRegistered, t.namedAddresses, t.requiredSets = true, t.entry.WitnessAddresses, [][]string{t.entry.WitnessAddresses}
-	case isExcused && (t.override.SkipsAbsentWitnesses || !t.canAbsentWitnessesProve()):
+	case isExcused && !t.canAbsentWitnessesProve():
 		t.isRegistered = true
 	}
+}
+
+// isDiskBoot reports whether bootID is the last numbered boot of the disk, or one of which that has lost nothing.
+func (t *Tracker) isDiskBoot(bootID uint64) bool {
+	return t.Previous != nil && (bootID == t.Previous.BootId || slices.Contains(t.Previous.ProvenBootIds, bootID))
+}
+
+// isConfirmation reports whether a witness knows of no boot between the disk's and this one. It may lack the disk's last boot,
+// which can have ended before its registration.
+func (t *Tracker) isConfirmation(stored *pb.BootEntry) bool {
+	if stored.GetBootId() == t.BootID {
+		return t.isDiskBoot(stored.GetReplacedBootId())
+	}
+	return t.isDiskBoot(stored.GetBootId())
 }
 
 func (t *Tracker) recordEntry(address string, stored *pb.BootEntry) {
@@ -313,18 +365,16 @@ func (t *Tracker) recordEntry(address string, stored *pb.BootEntry) {
 	}
 	if stored.BootId == t.BootID {
 		t.acknowledged[address] = stored.Number == t.entry.GetNumber()
-		t.confirmed[address] = t.confirmed[address] || t.Previous != nil && stored.ReplacedBootId == t.Previous.BootId
 		return
 	}
 	if stored.Number < t.Previous.GetNumber() {
-		t.confirmed[address] = t.confirmed[address] || stored.BootId == t.Previous.BootId
 		return
 	}
-	if stored.BootId == t.Previous.GetBootId() {
-		t.confirmed[address] = true
-	} else if hasVoted := t.isRegistered || !t.needsNumber; !hasVoted {
+	switch hasVoted := t.isRegistered || !t.needsNumber; {
+	case stored.BootId == t.Previous.GetBootId():
+	case !hasVoted:
 		t.hasObjection, t.isStale = true, true
-	} else if len(t.record.GetProvenBootIds()) == 0 {
+	case len(t.record.GetProvenBootIds()) == 0:
 		t.hasObjection = true
 	}
 	t.highestNumber = max(t.highestNumber, stored.Number)

@@ -1,0 +1,190 @@
+package evidence
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
+)
+
+var scheduleCount = flag.Uint64("evidence.schedules", 2000, "number of schedules for each number of witnesses")
+
+// modelDisk is the disk of a store with one replica. Copying it takes an image.
+type modelDisk struct {
+	record          *pb.BootRecord
+	sequence        uint64
+	recoveredBootID uint64
+	// lastWriteID is the last acknowledged write that the disk has.
+	lastWriteID uint64
+}
+
+// bootModel runs the boots of one store against real witness tables.
+type bootModel struct {
+	addresses []string
+	tables    map[string]*witness.Table
+	destroyed []string
+	disk      modelDisk
+	// marks has the mark of each host.
+	marks                   [2]Mark
+	lastBootID, lastWriteID uint64
+	// hasLostWrite is set if a boot has skipped recovery on a disk that lacks an acknowledged write.
+	hasLostWrite bool
+	provenCount  int
+}
+
+// modelBoot describes one boot.
+type modelBoot struct {
+	hostIndex int
+	override  Override
+	// rounds has the witnesses that each round reaches. The boot ends after the last one.
+	rounds [][]string
+	// canRecover is set if the other replicas answer.
+	canRecover, isClosed bool
+}
+
+func newBootModel(witnessCount int) *bootModel {
+	m := &bootModel{tables: map[string]*witness.Table{}}
+	for index := range witnessCount {
+		address := fmt.Sprint("witness-", index)
+		m.addresses, m.tables[address] = append(m.addresses, address), &witness.Table{}
+	}
+	m.runBoot(modelBoot{rounds: repeatRounds(m.addresses), isClosed: true})
+	return m
+}
+
+func repeatRounds(addresses []string) [][]string { return slices.Repeat([][]string{addresses}, 4) }
+
+// reloadTable returns the table of a process that starts with the disks of table.
+func reloadTable(table *witness.Table) *witness.Table {
+	reloaded := &witness.Table{}
+	for _, entry := range table.ListBoots() {
+		reloaded.MergeBoot(entry)
+	}
+	return reloaded
+}
+
+func (m *bootModel) syncDisk(hostIndex int) {
+	m.disk.sequence++
+	m.marks[hostIndex] = Mark{m.disk.record.BootId, m.disk.record.Number, m.disk.sequence}
+}
+
+// runBoot acknowledges a write whenever the boot may.
+func (m *bootModel) runBoot(boot modelBoot) {
+	m.lastBootID++
+	tracker := NewTracker(Start{StoreID: 1, BootID: m.lastBootID, IsFormatted: m.lastBootID == 1, Previous: m.disk.record,
+		Sequence: m.disk.sequence, Mark: m.marks[boot.hostIndex]})
+	if tracker.ApplyOverride(boot.override); tracker.IsFormatted {
+		tracker.SetWitnesses(m.addresses)
+	}
+	for _, reachable := range boot.rounds {
+		record, round := tracker.PlanRound(Progress{CanVote: boot.canRecover, IsRecovered: m.disk.recoveredBootID == m.lastBootID})
+		if record != nil {
+			m.disk.record = record
+			m.syncDisk(boot.hostIndex)
+			tracker.SetSyncedRecord(record)
+		}
+		if round != nil {
+			tracker.RecordAnswers(round, m.askWitnesses(round, reachable))
+		}
+		verdict := tracker.GetVerdict()
+		isProven := slices.Contains(verdict.ProvenBootIDs, m.disk.recoveredBootID)
+		if isProven {
+			m.provenCount++
+			m.hasLostWrite = m.hasLostWrite || m.disk.lastWriteID != m.lastWriteID
+		}
+		if verdict.MayVote && verdict.IsNumbered && (isProven || verdict.IsTrusted || boot.canRecover) {
+			m.lastWriteID++
+			m.disk.lastWriteID, m.disk.recoveredBootID = m.lastWriteID, m.lastBootID
+			m.syncDisk(boot.hostIndex)
+		}
+	}
+	if record := tracker.MakeClosedRecord(); record != nil && boot.isClosed {
+		m.disk.record = record
+	}
+}
+
+func (m *bootModel) askWitnesses(round *Round, reachable []string) map[string]*pb.BootResponse {
+	answers := map[string]*pb.BootResponse{}
+	for _, address := range round.Addresses {
+		if slices.Contains(reachable, address) && !slices.Contains(m.destroyed, address) {
+			answers[address], _ = m.tables[address].RegisterBoot(&pb.BootRequest{Entry: round.Entry, IsReadOnly: round.IsReadOnly})
+		}
+	}
+	return answers
+}
+
+// runSchedule takes images of the disk and of one witness, runs boots, and restores the images. The operator's statements are true.
+func (m *bootModel) runSchedule(random *rand.Rand) {
+	hostCount := 1 + random.IntN(2)
+	for range 2 {
+		m.runBoot(modelBoot{hostIndex: random.IntN(hostCount), rounds: repeatRounds(m.addresses), canRecover: true, isClosed: true})
+		image, witnessImage := m.disk, reloadTable(m.tables[m.addresses[0]])
+		// The boots after the restore tend to reach the witnesses that those before it have missed.
+		before, after := slices.Clone(m.addresses), slices.Clone(m.addresses)
+		slices.Reverse(after[1:])
+		m.runRandomBoots(random, hostCount, before)
+		if m.disk = image; random.IntN(4) > 0 {
+			m.tables[m.addresses[0]] = witnessImage
+		}
+		m.runRandomBoots(random, hostCount, after)
+	}
+}
+
+// runRandomBoots runs up to 3 boots, which reach the first few of addresses.
+func (m *bootModel) runRandomBoots(random *rand.Rand, hostCount int, addresses []string) {
+	for range 1 + random.IntN(2)*random.IntN(3) {
+		boot := modelBoot{hostIndex: random.IntN(hostCount), canRecover: random.IntN(2) == 0, isClosed: random.IntN(2) == 0}
+		if random.IntN(3) == 0 {
+			m.marks[boot.hostIndex] = Mark{}
+		}
+		switch address := addresses[random.IntN(len(addresses))]; random.IntN(12) {
+		case 0, 1:
+			m.tables[address] = reloadTable(m.tables[address])
+		case 2:
+			m.destroyed = append(m.destroyed, address)
+		}
+		// See TestKnownIssueSkippedHalfOfTheWitnessesProvesAnImageOnItsFormerHost.
+		mayConfirm := hostCount == 1 || len(addresses)%2 == 1
+		if mayConfirm && m.disk.lastWriteID == m.lastWriteID && random.IntN(2) == 0 {
+			boot.override = Override{IsConfirmed: true, SkipsAbsentWitnesses: random.IntN(2) == 0, DestroyedAddresses: m.destroyed}
+		}
+		reachable := addresses[random.IntN(4)/3:]
+		reachable = reachable[:1+random.IntN(len(reachable))]
+		if boot.rounds = repeatRounds(reachable); random.IntN(6) == 0 {
+			boot.rounds = [][]string{addresses, reachable[:random.IntN(2)]}
+		}
+		m.runBoot(boot)
+	}
+}
+
+// No image passes for the current disk, through confirmations, crashes during a registration, and absent, restarted or destroyed
+// witnesses, of which one may be restored. A single witness would have to be reliable.
+func TestModelCheckProvesNoOutdatedImage(t *testing.T) {
+	for witnessCount := 2; witnessCount <= 7; witnessCount++ {
+		provenCount := 0
+		for seed := range *scheduleCount {
+			m := newBootModel(witnessCount)
+			m.runSchedule(rand.New(rand.NewPCG(seed, 0)))
+			require.False(t, m.hasLostWrite, "%d witnesses, seed %d", witnessCount, seed)
+			provenCount += m.provenCount
+		}
+		require.Positive(t, provenCount)
+	}
+}
+
+// Requiring all 4 witnesses here would keep every cluster of 4 from resuming after a crash of all processes with one witness down.
+func TestKnownIssueSkippedHalfOfTheWitnessesProvesAnImageOnItsFormerHost(t *testing.T) {
+	m := newBootModel(4)
+	image, witnessImage := m.disk, reloadTable(m.tables[m.addresses[1]])
+	m.runBoot(modelBoot{hostIndex: 1, override: Override{IsConfirmed: true, SkipsAbsentWitnesses: true}, rounds: repeatRounds(m.addresses[:2])})
+	m.disk, m.tables[m.addresses[1]] = image, witnessImage
+	m.runBoot(modelBoot{rounds: repeatRounds(m.addresses[1:])})
+	knownissue.RequireSymptom(t, m.hasLostWrite, "a restored witness and the skipped half prove an image whose host still has its mark")
+}
