@@ -40,6 +40,10 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		} else if err == nil {
 			fmt.Println("The cluster serves, and no range needs to be rebuilt.")
 		}
+		if result.UnreadableVolumeCount > 0 {
+			fmt.Printf("%d volumes are unreadable; `rangestore status` has the remedy, and `rangestore verify` names their versions.\n",
+				result.UnreadableVolumeCount)
+		}
 		if len(result.Ranges) == 0 {
 			return
 		} else if earlierCount > 0 {
@@ -49,6 +53,9 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		printLosses(result.Ranges)
 		for _, finding := range result.Findings {
 			fmt.Println("Reconciled: " + finding)
+		}
+		if result.RelinkedChunkCount > 0 {
+			fmt.Printf("Reconciled: %d chunks had been re-encoded, and are read from their new volumes again\n", result.RelinkedChunkCount)
 		}
 		if err == nil {
 			printNextSteps(result)

@@ -60,11 +60,12 @@ type recovery struct {
 	wasEmpty map[string]bool
 
 	// epochs are those of the rounds of this run.
-	epochs         []uint64
-	rebuilt        []rebuiltRange
-	failedSources  []*pb.RebuildSource
-	reconciliation *pb.Reconciliation
-	lastProgress   string
+	epochs                []uint64
+	rebuilt               []rebuiltRange
+	failedSources         []*pb.RebuildSource
+	reconciliation        *pb.Reconciliation
+	unreadableVolumeCount uint64
+	lastProgress          string
 }
 
 // refusalError is a failure that another round would repeat.
@@ -80,8 +81,12 @@ func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Rec
 		err = c.runUnderLease(ctx, answering.listAddresses(), func() { r.reportProgress("Waiting for another `rangestore recover` to end.") },
 			r.runRounds)
 	}
+	relinkedCount := 0
+	if err == nil {
+		relinkedCount, err = r.relinkChunks(ctx)
+	}
 	report := r.makeReport(ctx)
-	if err == nil && len(report.Ranges) > 0 {
+	if report.RelinkedChunkCount = relinkedCount; err == nil && len(report.Ranges) > 0 {
 		report.IsArchivePending = !r.waitForArchive(ctx)
 	}
 	return report, err
@@ -220,13 +225,17 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 		if !reflect.DeepEqual(current, lost) || servingCount > maxServingCount {
 			lost, changedAt, maxServingCount = current, time.Now(), max(maxServingCount, servingCount)
 		}
-		if previousCause := r.reconciliation.GetPendingCause(); servingCount == len(r.spans) && r.isServing(ctx) {
+		previousCause, previousCount := r.reconciliation.GetPendingCause(), r.unreadableVolumeCount
+		isServing := servingCount == len(r.spans) && r.isServing(ctx)
+		if isServing && r.unreadableVolumeCount == 0 {
 			return nil, nil
-		} else if r.reconciliation.GetPendingCause() != previousCause {
+		} else if r.reconciliation.GetPendingCause() != previousCause || r.unreadableVolumeCount != previousCount {
 			changedAt = time.Now()
 		}
 		timeout := waitingTimeout
 		switch {
+		case isServing:
+			r.reportProgress("Waiting for %d unreadable volumes.", r.unreadableVolumeCount)
 		case len(lost) > 0 && !r.nodes.hasStorageData():
 			r.reportProgress("Waiting for the storage nodes to contact the metadata nodes.")
 			timeout = discoveryTimeout
@@ -248,7 +257,7 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 		if time.Since(changedAt) < timeout {
 			continue
 		}
-		if len(lost) == 0 {
+		if len(lost) == 0 && !isServing {
 			return nil, r.describeOutage(ctx)
 		}
 		return lost, nil
@@ -261,6 +270,7 @@ func (r *recovery) getStatus(ctx context.Context) (*Status, error) {
 	return GetStatus(ctx, r.Metadata)
 }
 
+// isServing sets unreadableVolumeCount, and disregards it: no rebuild makes a volume readable.
 func (r *recovery) isServing(ctx context.Context) bool {
 	status, err := r.getStatus(ctx)
 	if err == nil && status.ClusterVersion >= clusterversion.Third {
@@ -270,9 +280,23 @@ func (r *recovery) isServing(ctx context.Context) bool {
 			status, err = r.getStatus(ctx)
 		}
 	}
-	return err == nil && r.reconciliation.GetPendingCause() == "" && len(status.ReadFailures)+len(status.WriteFailures) == 0 &&
+	if err != nil {
+		return false
+	}
+	r.unreadableVolumeCount = status.takeUnreadableVolumeCount()
+	return r.reconciliation.GetPendingCause() == "" && len(status.ReadFailures)+len(status.WriteFailures) == 0 &&
 		!slices.ContainsFunc(status.Checks, func(check Check) bool { return check.Code == "controller_starting" }) &&
 		!slices.ContainsFunc(r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), func(node foundNode) bool { return !node.HasController })
+}
+
+// takeUnreadableVolumeCount removes the unreadable volumes from Checks and ReadFailures, and returns their number.
+func (s *Status) takeUnreadableVolumeCount() (count uint64) {
+	if index := slices.IndexFunc(s.Checks, func(check Check) bool { return check.Code == "data_unavailable" }); index >= 0 {
+		count = s.Checks[index].Count
+		s.Checks = slices.Delete(s.Checks, index, index+1)
+		s.summarizeChecks()
+	}
+	return count
 }
 
 // describeOutage explains why a cluster does not serve although no range needs a rebuild.

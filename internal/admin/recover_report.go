@@ -20,12 +20,16 @@ type Recovery struct {
 	Ranges []RecoveredRange `json:"ranges"`
 	// VersionCount counts the versions in the ranges that this run has rebuilt.
 	VersionCount uint64 `json:"version_count"`
+	// RelinkedChunkCount counts the chunks whose lost re-encoding this run has repeated.
+	RelinkedChunkCount int `json:"relinked_chunk_count"`
 	// Findings are the differences between the ranges that the controller has resolved.
 	Findings []string `json:"findings"`
 	// HeldRangeCount counts the ranges that delete no version until `rangestore range resume-deletions`.
 	HeldRangeCount uint64 `json:"held_range_count"`
 	// IsArchivePending is set if the new writes of some rebuilt ranges are not archived yet.
 	IsArchivePending bool `json:"archive_pending"`
+	// UnreadableVolumeCount counts the volumes that lack too many members. Reads of their chunks fail.
+	UnreadableVolumeCount uint64 `json:"unreadable_volume_count"`
 	// AbsentNodes are the addresses of the nodes that did not answer.
 	AbsentNodes []string `json:"absent_nodes"`
 }
@@ -118,7 +122,7 @@ func (r *recovery) listKnownBuckets(ctx context.Context) ([]*pb.Bucket, error) {
 
 func (r *recovery) makeReport(ctx context.Context) Recovery {
 	report := Recovery{Ranges: []RecoveredRange{}, Findings: []string{}, AbsentNodes: []string{},
-		HeldRangeCount: r.reconciliation.GetHeldRangeCount()}
+		HeldRangeCount: r.reconciliation.GetHeldRangeCount(), UnreadableVolumeCount: r.unreadableVolumeCount}
 	for _, finding := range r.reconciliation.GetFindings() {
 		report.Findings = append(report.Findings, finding.Description)
 	}

@@ -23,7 +23,8 @@ const (
 	rebuildProgressInterval = 2 * time.Second
 	maxListedDefectCount    = 10
 	remedyIncompleteArchive = "Start any absent nodes with all their disks, and repeat the command. If that does not help, add " +
-		"--accept-loss to use the newest state that remains: the writes and locks that it lacks are then lost"
+		"--accept-loss to use the newest state that remains: the writes and locks that it lacks are then lost, and versions that were " +
+		"deleted since may return without their bytes, which `rangestore verify` names"
 )
 
 type rebuiltRange struct {

@@ -91,7 +91,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	m.maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
 		Chunks: n.startVolumeClient("", 0), Cluster: n.member, Logger: logger, OnLifecycleEffect: n.makeLifecycleAuditor()})
 	m.witnessed = continuity.New(continuity.Options{Store: store, Changes: m.historyChanges, Server: n.server, Client: n.client,
-		Controller: n.metadata, Cluster: n.member, Logger: logger})
+		Controller: n.metadata, Cluster: n.member, GetArchivedProgress: m.archiver.GetArchivedProgress, Logger: logger})
 	control := controller.New(controller.Options{Store: store, Metadata: n.metadata, Client: n.client, Clock: n.options.Clock, Logger: logger,
 		Meter: n.meter, AnnounceContacts: n.announceContacts, Keyring: n.keyring, CheckWitness: m.witnessed.CheckWitness,
 		WaitUntilArchived: m.archiver.WaitUntilArchived})

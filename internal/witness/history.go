@@ -56,7 +56,7 @@ func findEra(history *pb.History, progress uint64) *pb.Era {
 func MakeMark(claim *pb.Claim) *pb.Mark {
 	mark := &pb.Mark{StartKey: claim.StartKey, EndKey: claim.EndKey, Epoch: claim.History.GetEpoch(),
 		EraId: findEra(claim.History, claim.Progress).GetId(), Progress: claim.Progress,
-		RangeId: claim.RangeId, Term: claim.Term, Index: claim.Index}
+		RangeId: claim.RangeId, Term: claim.Term, Index: claim.Index, ArchivedProgress: claim.ArchivedProgress}
 	if claim.RangeId != 0 {
 		mark.Eras = claim.History.GetEras()
 	}
@@ -73,7 +73,7 @@ func HasDiverged(history *pb.History, progress uint64, mark *pb.Mark) bool {
 // CompareMarks orders two marks of one key in one history.
 func CompareMarks(left, right *pb.Mark) int {
 	return cmp.Or(cmp.Compare(left.Epoch, right.Epoch), cmp.Compare(left.Progress, right.Progress),
-		cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index))
+		cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index), cmp.Compare(left.ArchivedProgress, right.ArchivedProgress))
 }
 
 // IsConflict reports whether mark is about keys of claim, and the history of claim does not contain it.

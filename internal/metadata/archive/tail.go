@@ -90,11 +90,16 @@ func (t *tailRound) runRound(ctx context.Context, includesIdle bool, buffer *[]b
 
 // confirmRanges records which ranges are archived up to the start of the round. It requires the mutex.
 func (t *tailRound) confirmRanges(ranges []*trackedRange) {
+	progresses := make(map[uint64]uint64, len(ranges))
 	for _, r := range ranges {
 		if t.linkToParent(r); r.hasArchived(r.state.Applied) {
 			r.archivedAt = t.startedAt
 		}
+		if r.isRestorable() {
+			progresses[r.id] = r.tail.Position.Progress
+		}
 	}
+	t.archivedProgresses.Store(&progresses)
 	t.notifyProgress()
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/archivestore"
@@ -72,6 +73,8 @@ type Writer struct {
 	codec  *Codec
 	id     uint64
 	jobs   []*job
+	// archivedProgresses has the last restorable progress of the ranges of the last round, by range ID.
+	archivedProgresses atomic.Pointer[map[uint64]uint64]
 
 	// mutex guards the remaining fields and the trackedRanges.
 	mutex  sync.Mutex
@@ -105,6 +108,7 @@ func NewWriter(options Options) *Writer {
 func newWriter(options Options, limits limits) *Writer {
 	w := &Writer{Options: options, codec: NewCodec(), id: object.NewRandomID(), ranges: map[uint64]*trackedRange{},
 		limits: limits, progressed: make(chan struct{})}
+	w.archivedProgresses.Store(&map[uint64]uint64{})
 	w.jobs = []*job{w.makeLogJob(), w.makeFirstBaseJob(), w.makeRenewalJob()}
 	for _, j := range w.jobs {
 		j.wakeup = make(chan struct{}, 1)
@@ -218,6 +222,11 @@ func (w *Writer) GetStatus() *pb.ArchiveStatus {
 		status.Error = w.failure.Error()
 	}
 	return status
+}
+
+// GetArchivedProgress returns a progress that the archive restores for a range that the store leads, or 0. It takes no lock.
+func (w *Writer) GetArchivedProgress(rangeID uint64) uint64 {
+	return (*w.archivedProgresses.Load())[rangeID]
 }
 
 // WaitUntilArchived returns once the archive restores everything that the range has applied so far, for all keys of descriptor.

@@ -114,9 +114,14 @@ func (p *publisher) collectClaims() {
 		case history.IsResumable():
 			p.resumer.wakeup.NotifyWaiter()
 		case history.Suspension == pb.Suspension_SUSPENSION_NONE:
-			listed := p.claims[history.Range.RangeId]
-			if listed == nil || !history.IsClaimCurrent(listed.claim) {
+			listed, archivedProgress := p.claims[history.Range.RangeId], uint64(0)
+			if p.GetArchivedProgress != nil {
+				// A later progress may be that of fewer keys.
+				archivedProgress = min(p.GetArchivedProgress(history.Range.RangeId), history.Progress)
+			}
+			if listed == nil || !history.IsClaimCurrent(listed.claim) || archivedProgress > listed.claim.ArchivedProgress {
 				listed = &listedClaim{claim: history.MakeClaim(), changedRound: p.round}
+				listed.claim.ArchivedProgress = archivedProgress
 				p.claims[history.Range.RangeId] = listed
 			}
 			listed.listedRound = p.round

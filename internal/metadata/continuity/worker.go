@@ -57,7 +57,9 @@ type Options struct {
 	Client     *rpc.Client
 	Controller Controller
 	Cluster    Cluster
-	Logger     *slog.Logger
+	// GetArchivedProgress, if set, returns a progress that the archive has restored for a range that the store leads, or 0.
+	GetArchivedProgress func(rangeID uint64) uint64
+	Logger              *slog.Logger
 }
 
 // waitForNotification also returns after timeout. It returns false once ctx has ended.

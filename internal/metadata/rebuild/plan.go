@@ -245,6 +245,8 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 		} else if mark.Epoch >= epoch && mark.Progress > commonProgress {
 			if plan.LostEntryCount = max(plan.LostEntryCount, mark.Progress-commonProgress); mark.Epoch > epoch {
 				addDefect("no source has the writes since an earlier recovery")
+			} else if mark.ArchivedProgress > plan.Progress {
+				addDefect("later writes were archived, but their blobs are missing or unreadable")
 			}
 		}
 	}

@@ -181,6 +181,12 @@ func TestPlanRanges(t *testing.T) {
 			in.addState("mz", 25)
 			in.addGap("az", 0, 40, 0)
 		}, []string{"am archive 20 defects=1", "mz archive 25"}},
+		"archived writes whose blobs have left no trace are a defect": {func(in *planInput) {
+			in.addState("am", 20)
+			in.addState("mz", 20)
+			in.addMark("am", 30, 5).ArchivedProgress = 20
+			in.addMark("mz", 30, 5).ArchivedProgress = 21
+		}, []string{"am archive 20 lost=10", "mz archive 20 lost=10 defects=1"}},
 		"a replica closes a gap": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addGap("az", 0, 40, 0)

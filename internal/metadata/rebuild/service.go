@@ -129,6 +129,12 @@ func (s *Service) planRanges(ctx context.Context, request *pb.PlanRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
+	// The marks precede the listing, which therefore has what they call archived. It also names the nodes that do not answer.
+	var marks []*pb.Mark
+	responses, _ := callNodes(ctx, s.Client, witness.StoreFences, request.StorageAddresses, &pb.FenceRequest{}, witnessTimeout)
+	for _, response := range responses {
+		marks = append(marks, response.Marks...)
+	}
 	reader := archive.NewReader(blobs)
 	cover, err := reader.ReadCover(ctx)
 	// A listing does not show damage that no read has met, so the failed positions are read until they restore or have no path.
@@ -145,12 +151,6 @@ func (s *Service) planRanges(ctx context.Context, request *pb.PlanRequest) (*pb.
 	}
 	if err != nil {
 		return nil, err
-	}
-	var marks []*pb.Mark
-	// The listing names the nodes that do not answer.
-	responses, _ := callNodes(ctx, s.Client, witness.StoreFences, request.StorageAddresses, &pb.FenceRequest{}, witnessTimeout)
-	for _, response := range responses {
-		marks = append(marks, response.Marks...)
 	}
 	return &pb.PlanResponse{Ranges: planRanges(request, cover, marks), ListingFailures: cover.Failures}, nil
 }
