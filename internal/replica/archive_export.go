@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
 )
 
 // ErrLogGap means that the local log cannot continue from a cursor.
@@ -26,7 +28,7 @@ type ArchiveState struct {
 	Checkpoint, ParentCheckpoint *pb.ArchiveCheckpoint
 	// IsCheckpointRequested is set while a move or a purge waits for a newer checkpoint.
 	IsCheckpointRequested bool
-	// HasLiveQuorum is false if another store may lead the range by now.
+	// HasLiveQuorum is false if ConfirmLeadership would fail. True proves nothing: the store may have been paused.
 	HasLiveQuorum bool
 }
 
@@ -38,6 +40,33 @@ func (s *Store) ListArchiveStates() (states []*ArchiveState) {
 		}
 	}
 	return states
+}
+
+// ConfirmLeadership returns the IDs of those ranges that have served a linearizable read before ctx ends. Any later state or snapshot of
+// such a range has every command that any leader acknowledged before the call.
+func (s *Store) ConfirmLeadership(ctx context.Context, ranges []*pb.RangeDescriptor) map[uint64]bool {
+	type confirmation struct {
+		rangeID uint64
+		err     error
+	}
+	confirmations, isConfirmed := make(chan confirmation, len(ranges)), make(map[uint64]bool, len(ranges))
+	for _, descriptor := range ranges {
+		s.Read(descriptor.StartKey, func(view statemachine.View, err error) {
+			if err == nil {
+				err = view.Iterator.Close()
+			}
+			confirmations <- confirmation{descriptor.RangeId, err}
+		})
+	}
+	for range ranges {
+		select {
+		case received := <-confirmations:
+			isConfirmed[received.rangeID] = received.err == nil
+		case <-ctx.Done():
+			return isConfirmed
+		}
+	}
+	return isConfirmed
 }
 
 // GetArchiveState returns the state of the range that contains key, which covers every view that has been opened so far.

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
@@ -61,9 +62,9 @@ func (w *Writer) makeBaseJob(workerCount int, limit rate.Limit, isDue func(*trac
 
 func (w *Writer) renewBase(r *trackedRange, limiter *rate.Limiter) error {
 	w.mutex.Lock()
-	supersededSize := r.checkpoint.LogSize
+	supersededSize, descriptor := r.checkpoint.LogSize, r.state.Range
 	w.mutex.Unlock()
-	base, size, err := w.writeBase(r, limiter)
+	base, size, err := w.writeBase(r, descriptor, limiter)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if r.isWritingBase = false; err != nil {
@@ -83,9 +84,12 @@ func (w *Writer) renewBase(r *trackedRange, limiter *rate.Limiter) error {
 }
 
 // writeBase holds one piece in memory at a time, and returns the stored size.
-func (w *Writer) writeBase(r *trackedRange, limiter *rate.Limiter) (base *pb.ArchiveBase, size int64, err error) {
+func (w *Writer) writeBase(r *trackedRange, descriptor *pb.RangeDescriptor, limiter *rate.Limiter) (base *pb.ArchiveBase, size int64, err error) {
 	// Of two bases of one position, that with the higher writer ID supersedes the other.
 	now, startTime := w.Cluster.GetTime(), w.getTime()
+	if !w.confirmLeadership(r.ctx, descriptor)[r.id] {
+		return nil, 0, &replica.RedirectError{}
+	}
 	writerID := uint64(now.GetUptimeUs() + now.GetElapsedUs())
 	var piece []byte
 	flushPiece := func(base *pb.ArchiveBase) error {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -15,6 +16,10 @@ import (
 type snapshotSource struct {
 	RangeStore
 	records []byte
+}
+
+func (snapshotSource) ConfirmLeadership(context.Context, []*pb.RangeDescriptor) map[uint64]bool {
+	return map[uint64]bool{0: true}
 }
 
 func (s snapshotSource) ExportSnapshot(_ uint64, write func(*pb.ArchiveBase, []byte) error) (*pb.ArchiveBase, error) {
@@ -32,7 +37,7 @@ func TestBaseIsWrittenInBoundedPieces(t *testing.T) {
 		c, source := &testCluster{T: t}, snapshotSource{records: make([]byte, recordsSize)}
 		_, _ = rand.NewChaCha8([32]byte{}).Read(source.records)
 		w := newWriter(Options{Store: source, Blobs: &c.blobs, Cluster: c}, limits{segmentSize: 3500})
-		_, _, err := w.writeBase(&trackedRange{ctx: t.Context()}, rate.NewLimiter(rate.Inf, 0))
+		_, _, err := w.writeBase(&trackedRange{ctx: t.Context()}, nil, rate.NewLimiter(rate.Inf, 0))
 		require.NoError(t, err)
 
 		blobs, records := c.listBlobs(), []byte{}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,9 @@ type blobSummary struct {
 	segments         []segmentSummary
 	idlePositions    []Position
 	uptimeUs, wallUs int64
+	// unverifiedOffsetUs is that of time, which is that of a log too.
+	time               Time
+	unverifiedOffsetUs int64
 }
 
 type segmentSummary struct {
@@ -145,6 +149,11 @@ func (summary *blobSummary) decodeBlob(name Name, data []byte) error {
 	if summary.isRead, summary.uptimeUs, summary.wallUs = true, tail.Time.GetUptimeUs(), tail.Time.GetWallUs(); name.Kind == KindBase {
 		summary.claim, summary.uptimeUs, summary.wallUs = makeClaim(base), base.Time.GetUptimeUs(), base.Time.GetWallUs()
 	}
+	stated := cmp.Or(base.Time, tail.Time)
+	if name.Kind == KindLog {
+		stated = tail.Segments[0].Time
+	}
+	summary.time, summary.unverifiedOffsetUs = Time{stated.GetWallUs(), stated.GetUptimeUs()}, stated.GetUnverifiedOffsetUs()
 	for _, piece := range base.Pieces {
 		summary.baseSize += piece.Size
 	}

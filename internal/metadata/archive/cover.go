@@ -44,6 +44,8 @@ type State struct {
 	Size int64
 	// The state includes every command that was acknowledged before Time.
 	Time
+	// UnverifiedOffsetUs is how far Time may be ahead of the real time. It is set only in Cover.States.
+	UnverifiedOffsetUs int64
 
 	// previous is nil for a base.
 	previous *State
@@ -52,11 +54,11 @@ type State struct {
 }
 
 // Time is a cluster time. It is zero if unknown.
-type Time struct{ WallUs, uptimeUs int64 }
+type Time struct{ WallUs, UptimeUs int64 }
 
 // selectLater compares two times of one history. The wall time can step back.
 func selectLater(left, right Time) Time {
-	if cmp.Or(cmp.Compare(left.uptimeUs, right.uptimeUs), cmp.Compare(left.WallUs, right.WallUs)) < 0 {
+	if cmp.Or(cmp.Compare(left.UptimeUs, right.UptimeUs), cmp.Compare(left.WallUs, right.WallUs)) < 0 {
 		return right
 	}
 	return left
@@ -67,8 +69,8 @@ type Gap struct {
 	Position
 	// Span may include keys that the range had already split off.
 	Span keys.Span
-	// WallUs is that of the tail that names the position. It is 0 for any other blob.
-	WallUs int64
+	// Time is that of the tail that names the position. It is zero for any other blob.
+	Time
 }
 
 // Cover is what the archive held at one listing. It is immutable.
@@ -112,7 +114,33 @@ func (r *Reader) ReadCover(ctx context.Context) (c *Cover, err error) {
 		}
 	}
 	c.findStates()
+	if err := c.findUnverifiedOffsets(ctx); err != nil {
+		return nil, err
+	}
 	return c, c.findGaps(ctx)
+}
+
+// findUnverifiedOffsets also reads the logs that have the time of a state in their names, which lack its offset.
+func (c *Cover) findUnverifiedOffsets(ctx context.Context) error {
+	isStated := map[Time]bool{}
+	for _, state := range c.States {
+		isStated[state.Time] = state.Time != Time{}
+	}
+	for _, summary := range c.summaries {
+		delete(isStated, summary.time)
+	}
+	_, err := c.readSummaries(ctx, func(name Name) bool { return isStated[Time{int64(name.WallUs), int64(name.UptimeUs)}] })
+	offsets, maxOffsetUs := map[Time]int64{}, int64(0)
+	for _, summary := range c.summaries {
+		offsets[summary.time], maxOffsetUs = max(offsets[summary.time], summary.unverifiedOffsetUs), max(maxOffsetUs, summary.unverifiedOffsetUs)
+	}
+	for _, state := range c.States {
+		var isFound bool
+		if state.UnverifiedOffsetUs, isFound = offsets[state.Time]; !isFound {
+			state.UnverifiedOffsetUs = maxOffsetUs // The collector has just deleted the log.
+		}
+	}
+	return err
 }
 
 func (r *Reader) listBlobs(ctx context.Context) (*Cover, error) {
@@ -315,10 +343,10 @@ func (c *Cover) findGaps(ctx context.Context) error {
 			addGap(Gap{Position: name.Position, Span: witness.GetSpan(summary.claim)})
 		default:
 			for _, segment := range summary.segments {
-				addGap(Gap{segment.name.Position, segment.span, summary.wallUs})
+				addGap(Gap{segment.name.Position, segment.span, Time{summary.wallUs, summary.uptimeUs}})
 			}
 			for _, position := range summary.idlePositions {
-				addGap(Gap{Position: position, WallUs: summary.wallUs})
+				addGap(Gap{Position: position, Time: Time{summary.wallUs, summary.uptimeUs}})
 			}
 		}
 	}

@@ -37,6 +37,7 @@
 // # Invariants
 //
 //  1. Only a serving leader writes, and only applied steps. So every blob is true for its position, whenever it arrives.
+//     A blob states a time for a range only if a quorum has confirmed its leader after that time was read.
 //  2. A blob is deleted only if other blobs supersede it for every key of its span. That depends on the archive alone, and on
 //     no replica. A history never supersedes one that has diverged from it in the same epoch.
 //  3. No request waits for the archive, except the confirmed queries that let bytes be deleted, and the bucket changes that

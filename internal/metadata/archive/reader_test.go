@@ -16,6 +16,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/witness"
 )
 
@@ -166,13 +167,38 @@ func TestStateAfterARollbackHasItsOwnTime(t *testing.T) {
 		History: &pb.History{Eras: witness.AppendEra(nil, 1, 0)}, Time: &pb.ArchiveTime{WallUs: 100, UptimeUs: 100}}
 	writeMessage(t, blobs, MakeBaseName(base, 1), base)
 	segment := &pb.ArchiveSegment{End: &pb.ArchivePosition{RangeId: 1, EraId: 2, Progress: 2}, PreviousEraId: 1,
-		StartProgress: 1, StartKey: []byte("a"), EndKey: []byte("z"), Time: &pb.ArchiveTime{WallUs: 200, UptimeUs: 50}}
+		StartProgress: 1, StartKey: []byte("a"), EndKey: []byte("z"), Time: &pb.ArchiveTime{WallUs: 200, UptimeUs: 50, UnverifiedOffsetUs: 7}}
 	writeMessage(t, blobs, MakeLogName(segment), segment)
 
 	cover, err := NewReader(blobs).ReadCover(t.Context())
 	require.NoError(t, err)
 	require.Len(t, cover.States, 1)
 	require.Equal(t, segment.Time.WallUs, cover.States[0].WallUs)
+	require.Equal(t, segment.Time.UnverifiedOffsetUs, cover.States[0].UnverifiedOffsetUs)
+}
+
+// Like a leader that resumes after a pause, this one still counts its peers as live.
+func TestLeaderWithoutAQuorumStatesNoLaterTime(t *testing.T) {
+	runCluster(t, clusterversion.Latest, func(c *testCluster) {
+		leader, _ := c.waitForLeader(makeTestKey(0))
+		time.Sleep(2 * minLogAge)
+		for _, n := range c.nodes[:3] {
+			if n != leader {
+				c.crashNodes(n)
+				defer c.startNode(n)
+			}
+		}
+		crashedAt := time.Now()
+		time.Sleep(100 * time.Millisecond)
+		require.True(c, slices.ContainsFunc(leader.store.Load().ListArchiveStates(), func(state *replica.ArchiveState) bool {
+			return state.Range.RangeId == objectRangeID && state.HasLiveQuorum
+		}))
+		writer := newWriter(leader.writer.Options, leader.writer.limits)
+		round := tailRound{Writer: writer, startedAt: time.Now(), time: writer.getTime(), tail: &pb.ArchiveTail{}}
+		require.NoError(c, round.runRound(c.Context(), true, new([]byte)))
+		_, state := c.readObjectState(NewReader(&c.blobs))
+		require.LessOrEqual(c, state.WallUs, crashedAt.UnixMicro())
+	})
 }
 
 func writeMessage(t *testing.T, blobs *archivetest.Store, name Name, message interface{ MarshalVT() ([]byte, error) }) {

@@ -26,6 +26,8 @@ type tailRound struct {
 	*Writer
 	time      *pb.ArchiveTime
 	startedAt time.Time
+	// isLeaderConfirmed is set, by range ID, if the state of this round has every command that was acknowledged before time.
+	isLeaderConfirmed map[uint64]bool
 	// tail is not written yet. It has size bytes, and one element of advances for each segment.
 	tail     *pb.ArchiveTail
 	size     int
@@ -65,12 +67,13 @@ func (w *Writer) runTailRounds(ctx context.Context) {
 }
 
 func (t *tailRound) runRound(ctx context.Context, includesIdle bool, buffer *[]byte) (err error) {
+	t.isLeaderConfirmed = t.confirmLeadership(ctx, t.listStatedRanges(includesIdle)...)
 	states := t.Store.ListArchiveStates()
 	t.mutex.Lock()
 	ranges := t.trackRanges(ctx, states)
 	t.confirmRanges(ranges)
 	for _, r := range ranges {
-		if includesIdle && r.state.HasLiveQuorum && r.hasArchived(r.state.Applied) {
+		if includesIdle && t.isLeaderConfirmed[r.id] && r.hasArchived(r.state.Applied) {
 			t.tail.IdlePositions = append(t.tail.IdlePositions, r.tail.Position)
 		}
 	}
@@ -86,6 +89,20 @@ func (t *tailRound) runRound(ctx context.Context, includesIdle bool, buffer *[]b
 	defer t.mutex.Unlock()
 	t.confirmRanges(ranges)
 	return err
+}
+
+// listStatedRanges returns the ranges for which the tail of this round will probably state a time.
+func (t *tailRound) listStatedRanges(includesIdle bool) (stated []*pb.RangeDescriptor) {
+	states := t.Store.ListArchiveStates()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, state := range states {
+		r := t.ranges[state.Range.RangeId]
+		if state.HasLiveQuorum && (includesIdle || r == nil || !r.isActive() || !hasReached(r.tail, state.Applied)) {
+			stated = append(stated, state.Range)
+		}
+	}
+	return stated
 }
 
 // confirmRanges records which ranges are archived up to the start of the round. It requires the mutex.
@@ -111,7 +128,7 @@ func (t *tailRound) addSteps(ctx context.Context, r *trackedRange, buffer *[]byt
 			t.handleRangeError(r, err)
 			return nil
 		}
-		if cursor = encoded.end; hasReached(cursor, target) && r.state.HasLiveQuorum {
+		if cursor = encoded.end; hasReached(cursor, target) && t.isLeaderConfirmed[r.id] {
 			encoded.segment.Time = t.time
 		}
 		size := encoded.segment.SizeVT()

@@ -22,7 +22,9 @@ import (
 
 const (
 	writeTimeout = 30 * time.Second
-	retryDelay   = 500 * time.Millisecond
+	// confirmationTimeout bounds the delay of a round by a range that has just lost its quorum.
+	confirmationTimeout = time.Second
+	retryDelay          = 500 * time.Millisecond
 	// takeoverDelay bounds, for as long, the lag that a newly led range inherits, which its checkpoint overstates until the first tail.
 	takeoverDelay = 3 * time.Second
 )
@@ -30,6 +32,7 @@ const (
 // RangeStore is the part of *replica.Store that the writer uses.
 type RangeStore interface {
 	ListArchiveStates() []*replica.ArchiveState
+	ConfirmLeadership(ctx context.Context, ranges []*pb.RangeDescriptor) map[uint64]bool
 	GetArchiveState(key keys.RangeKey) (*replica.ArchiveState, error)
 	ReadSegment(start *pb.ArchiveCursor, lastIndex uint64, maxSize int, buffer []byte) (*pb.ArchiveSegment, *pb.ArchiveCursor, error)
 	ExportSnapshot(rangeID uint64, write func(base *pb.ArchiveBase, records []byte) error) (*pb.ArchiveBase, error)
@@ -161,7 +164,14 @@ func (w *Writer) notifyProgress() {
 
 func (w *Writer) getTime() *pb.ArchiveTime {
 	now := w.Cluster.GetTime()
-	return &pb.ArchiveTime{WallUs: now.GetWallUs(), UptimeUs: now.GetUptimeUs()}
+	return &pb.ArchiveTime{WallUs: now.GetWallUs(), UptimeUs: now.GetUptimeUs(), UnverifiedOffsetUs: now.GetUnverifiedOffsetUs()}
+}
+
+// confirmLeadership returns the ranges whose later states may have the time of an earlier call of getTime, by ID.
+func (w *Writer) confirmLeadership(ctx context.Context, ranges ...*pb.RangeDescriptor) map[uint64]bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	return w.Store.ConfirmLeadership(ctx, ranges)
 }
 
 func (w *Writer) writeMessage(ctx context.Context, name Name, message interface{ MarshalVT() ([]byte, error) }) error {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/archive"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -38,10 +39,11 @@ type candidate struct {
 	history    *pb.History
 	// history is that at appliedProgress. The steps of a replica's log are proven committed up to provenProgress, and end at lastProgress.
 	appliedProgress, provenProgress, lastProgress uint64
-	// lastTerm is 0 for the archive, and wallUs for a replica.
-	lastTerm      uint64
-	wallUs, size  int64
-	isUnconfirmed bool
+	// lastTerm is 0 for the archive, and the times are for a replica.
+	lastTerm                             uint64
+	wallUs, uptimeUs, unverifiedOffsetUs int64
+	size                                 int64
+	isUnconfirmed                        bool
 }
 
 type planner struct {
@@ -99,7 +101,7 @@ func (p *planner) listCandidates(request *pb.PlanRequest) (candidates []*candida
 		position := &pb.ArchivePosition{RangeId: state.RangeID, Epoch: state.Epoch, EraId: state.EraID, Progress: state.Progress}
 		candidates = append(candidates, &candidate{source: &pb.RebuildSource{Position: position}, span: state.Span, rangeStart: state.Span.Start,
 			history: state.History, appliedProgress: state.Progress, provenProgress: state.Progress, lastProgress: state.Progress,
-			wallUs: state.WallUs, size: state.Size})
+			wallUs: state.WallUs, uptimeUs: state.UptimeUs, unverifiedOffsetUs: state.UnverifiedOffsetUs, size: state.Size})
 	}
 	for _, store := range request.Stores {
 		for _, survivor := range store.Replicas {
@@ -146,7 +148,7 @@ func (p *planner) getTrust(c *candidate, span keys.Span, candidates []*candidate
 	}
 	// The disks have the volumes of the history that has served last, and the controller adopts any others.
 	hasServedLater := func(other *candidate) bool {
-		return c.hasDivergedFrom(other.makeMark()) && other.wallUs > c.getArchiveTime(candidates)
+		return c.hasDivergedFrom(other.makeMark()) && other.wallUs > c.findLastArchived(candidates).wallUs
 	}
 	switch isVolumeSpan := span.Start.GetSpace() == keys.SpaceVolume; {
 	case isVolumeSpan && slices.ContainsFunc(candidates, hasServedLater),
@@ -163,19 +165,26 @@ func (c *candidate) hasDivergedFrom(mark *pb.Mark) bool {
 	return mark.Epoch == c.history.GetEpoch() && witness.HasDiverged(c.history, c.appliedProgress, mark)
 }
 
-// getArchiveTime returns the latest time at which the archive has a state of c's history.
-func (c *candidate) getArchiveTime(candidates []*candidate) (wallUs int64) {
+// findLastArchived returns the archive's latest state of c's history, or one without a time.
+func (c *candidate) findLastArchived(candidates []*candidate) *candidate {
+	last := &candidate{}
 	for _, other := range candidates {
 		// The cluster time may have stepped back since an earlier state.
 		isLater := func(later *candidate) bool {
 			return later.wallUs != 0 && !c.hasDivergedFrom(later.makeMark()) && !other.hasDivergedFrom(later.makeMark()) && cmp.Or(
 				cmp.Compare(later.history.GetEpoch(), other.history.GetEpoch()), cmp.Compare(later.lastProgress, other.lastProgress)) > 0
 		}
-		if !c.hasDivergedFrom(other.makeMark()) && !slices.ContainsFunc(candidates, isLater) {
-			wallUs = max(wallUs, other.wallUs)
+		if !c.hasDivergedFrom(other.makeMark()) && !slices.ContainsFunc(candidates, isLater) && other.wallUs > last.wallUs {
+			last = other
 		}
 	}
-	return wallUs
+	return last
+}
+
+// isWithinLag compares both clocks, because a step of the cluster time or a rollback of the uptime can cancel a difference in one.
+func (c *candidate) isWithinLag(other archive.Time) bool {
+	return other.WallUs != 0 && clock.ConvertMicroseconds(other.WallUs-c.wallUs).Abs() <= maxArchiveLag &&
+		clock.ConvertMicroseconds(other.UptimeUs-c.uptimeUs).Abs() <= maxArchiveLag
 }
 
 // contradictsMark is hasDivergedFrom for a mark without eras, which may be nil.
@@ -217,7 +226,8 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 	plan.EndKey, plan.Source, plan.Size, plan.Progress = span.End, chosen.source, chosen.size, chosen.provenProgress
 	epoch, marks := chosen.history.GetEpoch(), p.marks.ListOverlapping(span)
 	plan.FirstUncertainProgress, plan.EarlierLoss = plan.Progress+1, getRecordedLoss(chosen.history, span.Start)
-	isWitnessed, archivedAtUs := len(marks) > 0, chosen.getArchiveTime(candidates)
+	isWitnessed, lastArchived := len(marks) > 0, chosen.findLastArchived(candidates)
+	archivedAtUs := max(0, lastArchived.wallUs-lastArchived.unverifiedOffsetUs)
 	for _, c := range candidates {
 		if c.history.GetEpoch() == epoch && bytes.Equal(c.rangeStart, chosen.rangeStart) && c.lastProgress > max(c.provenProgress, plan.Progress) {
 			plan.UnprovenEntryCount = max(plan.UnprovenEntryCount, c.lastProgress-max(c.provenProgress, plan.Progress))
@@ -227,7 +237,7 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 			addDefect(defectDiverged)
 		}
 		// An archived history that ended before the witnessed one was lost in an earlier restart.
-		isAbandoned := isWitnessed && c.source.Position != nil && c.wallUs <= archivedAtUs && chosen.hasDivergedFrom(c.makeMark())
+		isAbandoned := isWitnessed && c.source.Position != nil && c.wallUs <= lastArchived.wallUs && chosen.hasDivergedFrom(c.makeMark())
 		if !isAbandoned {
 			marks = append(marks, c.makeMark())
 		}
@@ -253,7 +263,7 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 	for _, gap := range p.cover.Gaps {
 		isNewer := gap.Span.Overlaps(span) &&
 			cmp.Or(cmp.Compare(gap.Epoch, epoch), bytes.Compare(gap.Span.Start, chosen.span.Start), cmp.Compare(gap.Progress, plan.Progress)) > 0
-		if isNewer && (gap.WallUs == 0 || time.UnixMicro(gap.WallUs).Sub(time.UnixMicro(archivedAtUs)).Abs() > maxArchiveLag) {
+		if isNewer && !lastArchived.isWithinLag(gap.Time) {
 			addDefect("the archive has later writes of range %016x, but a blob that they need is missing or unreadable", gap.RangeID)
 		}
 	}

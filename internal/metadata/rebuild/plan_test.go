@@ -42,7 +42,7 @@ func (in *planInput) addState(span string, progress uint64) *archive.State {
 
 func (in *planInput) addGap(span string, epoch, progress uint64, wallUs int64) {
 	in.cover.Gaps = append(in.cover.Gaps,
-		archive.Gap{Position: archive.Position{Epoch: epoch, Progress: progress}, Span: parseSpan(span), WallUs: wallUs})
+		archive.Gap{Position: archive.Position{Epoch: epoch, Progress: progress}, Span: parseSpan(span), Time: archive.Time{WallUs: wallUs}})
 }
 
 func (in *planInput) addSurvivor(address, span string, progress, lastProgress, lastTerm uint64) *pb.SurvivingReplica {
@@ -202,6 +202,11 @@ func TestPlanRanges(t *testing.T) {
 			in.addState("az", 20)
 			in.addGap("az", 0, 40, testWallUs-900e6)
 		}, []string{"az archive 20 defects=1"}},
+		"a step of the cluster time that cancels a gap does not hide it": {func(in *planInput) {
+			in.addState("az", 20)
+			in.addGap("az", 0, 40, testWallUs)
+			in.cover.Gaps[0].UptimeUs = 900e6
+		}, []string{"az archive 20 defects=1"}},
 		"a later epoch without a base is a defect": {func(in *planInput) {
 			in.addState("az", 20)
 			mark := in.addMark("az", 21, 2)
@@ -249,6 +254,12 @@ func TestPlanIgnoresTheFutureTimesOfSupersededStates(t *testing.T) {
 	earlier.History.Epoch, last.History.Epoch = firstEpoch, firstEpoch
 	formerEpoch.WallUs, earlier.WallUs = 2*testWallUs, 3*testWallUs
 	require.EqualValues(t, testWallUs, planRanges(&in.request, &in.cover, in.marks)[0].ArchivedAtUs)
+}
+
+func TestPlanStatesALowerBoundOfTheRealTime(t *testing.T) {
+	in := &planInput{request: pb.PlanRequest{Spans: []*pb.Mark{witness.MakeFence(parseSpan("az"), 0)}}}
+	in.addState("az", 20).UnverifiedOffsetUs = 600e6
+	require.EqualValues(t, testWallUs-600e6, planRanges(&in.request, &in.cover, in.marks)[0].ArchivedAtUs)
 }
 
 func TestPlanWithoutSourcesSeparatesKeySpaces(t *testing.T) {
