@@ -86,9 +86,8 @@
 // trailer, loads the footer that this names, and replays the records after it. Without an intact footer, or if the result does
 // not match the trailer's digest, it scans the whole file.
 //
-//   - Torn tail. Only the last batch can be incomplete. Its payloads are verified, and records that fail are dropped. Bit rot
-//     in the last batch of a member that was open at a crash looks the same; the inventory comparison that follows every
-//     restart restores such a shard.
+//   - Torn tail. Only the last batch can be incomplete. Its payloads are verified. Records that fail are dropped if the batch
+//     lacks its trailer or they have a sector of zeros. Otherwise they are damage, since the batch may have been acknowledged.
 //   - Damage in the middle. The scan resumes at the next intact header. The trailer's digest reveals that records are missing,
 //     and the member is reported as damaged until repair has compared its inventory.
 package volumefile

@@ -223,6 +223,14 @@ func (f *memberFile) replayLog(
 	if err := f.replayRecords(reader, last.batchStart, lastEnd, false); err != nil {
 		return 0, false, err
 	}
+	if f.totals.PresentDigest != last.digestAfter {
+		hasDamagedHeader, err := f.indexDamagedShards(reader, last.batchStart, lastEnd-trailerSize)
+		if err != nil {
+			return 0, false, err
+		} else if hasDamagedHeader {
+			lostDigest = f.totals.PresentDigest ^ last.digestAfter
+		}
+	}
 	isComplete = f.totals.PresentDigest == last.digestAfter
 	if isComplete {
 		// The records that the last batch deleted or replaced may be deallocated already.
@@ -230,6 +238,45 @@ func (f *memberFile) replayLog(
 	}
 	f.isTailTorn = f.isTailTorn || !isComplete || size != lastEnd
 	return lostDigest, isComplete, f.replayRecords(reader, lastEnd, size, false)
+}
+
+// hasZeroSector reports whether a sector that overlaps [start, end) is unwritten, deallocated or unreadable.
+func (r *sequentialReader) hasZeroSector(start, end int64) bool {
+	var zeros [sectorSize]byte
+	for offset := start &^ (sectorSize - 1); offset < end; offset += sectorSize {
+		if bytes.HasPrefix(r.readBytes(offset, sectorSize), zeros[:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// indexDamagedShards adds, as damaged ones, the shards in [offset, limit) that fail verification although all their sectors were
+// written: they may have been acknowledged. It ends at the padding, or at the first record that is torn or has a damaged header.
+func (f *memberFile) indexDamagedShards(reader *sequentialReader, offset, limit int64) (hasDamagedHeader bool, err error) {
+	for offset+fixedHeaderSize <= limit {
+		header, ok := reader.readHeader(offset)
+		if !ok {
+			content := reader.readBytes(offset, fixedHeaderSize)[:fixedHeaderSize]
+			parsed, _ := parseLayout(content, offset)
+			isPadding := bytes.Count(content, []byte{0}) == fixedHeaderSize
+			return !isPadding && !reader.hasZeroSector(offset, offset+max(fixedHeaderSize, int64(parsed.headerSize))), nil
+		}
+		_, id, err := header.decodeShardHeader()
+		if offset = header.getEnd(); header.kind != kindShard || err != nil {
+			continue
+		}
+		_, exists, err := f.findEntry(id)
+		if err != nil || !exists && reader.hasZeroSector(header.getPayloadOffset(), offset) {
+			return false, err
+		}
+		if header.flags |= flagDamaged; !exists {
+			if err := f.putEntry(entry{layout: header.layout, id: id}); err != nil {
+				return false, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // replayRecords applies the records that start in [offset, limit). If isSynced, a shard is indexed

@@ -95,3 +95,22 @@ func TestOlderCopyWrittenInPlaceNeverSuppliesAnotherChunk(t *testing.T) {
 	require.ErrorIs(t, err, object.ShardDamaged)
 	requireReported(t, member)
 }
+
+func TestBitRotInTheLastBatchBeforeACrashIsReported(t *testing.T) {
+	for name, distance := range map[string]int64{"header": fixedHeaderSize, "payload": 9000} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := NewMemoryFS()
+			member, shards := createMember(t, newTestOptions(fileSystem)), makeShards(0, 3, 10_000)
+			require.NoError(t, writeShards(member, false, shards...))
+			image := fileSystem.CloneAfterCrash(nil)
+			image.FlipBit(member.path, findEntry(t, member, shards[1]).offset+distance, 0)
+			member = reopenMember(t, newTestOptions(image))
+			require.True(t, getInfo(t, member).IsDamaged)
+			if name == "payload" {
+				require.Equal(t, getIDs(shards[1:2]), listDamagedIDs(t, member))
+			}
+			require.NoError(t, writeShards(member, true, shards[1]))
+			requireShards(t, member, shards)
+		})
+	}
+}
