@@ -1,6 +1,7 @@
 package marks
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -20,6 +21,8 @@ const (
 	maxFrameMarkCount = 256
 	// The file is rewritten when its appended frames exceed both this size and that of the table.
 	minRewriteSize = 256 << 10
+	// minReservedSize lets a small table grow while its disk is full.
+	minReservedSize = 32 << 10
 )
 
 // markFile is the file that a node appends to.
@@ -53,22 +56,39 @@ func readFrames(fileSystem volumefile.FS, directory string) (frames []*pb.Witnes
 	return frames, err
 }
 
-// createFile atomically and durably replaces the file in directory by one with frames.
-func createFile(fileSystem volumefile.FS, directory string, frames []*pb.WitnessFrame) (*markFile, error) {
+// createFile atomically and durably replaces the file in directory by one with frames. Once ctx has ended it changes
+// no name, because another disk may be mounted there by now.
+func createFile(ctx context.Context, fileSystem volumefile.FS, directory string, frames []*pb.WitnessFrame) (*markFile, error) {
 	path := filepath.Join(directory, fileName)
 	created, err := fileSystem.CreateFile(path + ".new")
 	if err != nil {
 		return nil, err
 	}
 	file := &markFile{File: created}
-	if err = errors.Join(file.appendFrames(frames), file.Sync()); err == nil {
+	if err = errors.Join(file.appendFrames(frames), file.Sync(), ctx.Err()); err == nil {
 		err = errors.Join(fileSystem.RenameFile(path+".new", path), fileSystem.SyncDirectory(directory))
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	file.initialSize = file.size
+	if file.initialSize = file.size; ctx.Err() == nil {
+		reserveSpace(fileSystem, path+".new", 2*file.size+minReservedSize)
+	}
 	return file, nil
+}
+
+// reserveSpace fills the file that the next rewrite truncates, so that it finds space on a full disk. It takes what it can get.
+func reserveSpace(fileSystem volumefile.FS, path string, size int64) {
+	file, err := fileSystem.CreateFile(path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if zeros := volumefile.AllocateBlocks(int(size)); file.WriteAt([][]byte{zeros}, 0) != nil {
+		for offset := int64(0); offset < size && file.WriteAt([][]byte{zeros[:volumefile.BlockSize]}, offset) == nil; {
+			offset += volumefile.BlockSize
+		}
+	}
 }
 
 // appendFrames does not sync.

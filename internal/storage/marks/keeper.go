@@ -9,13 +9,14 @@
 //  3. Answers come from memory. A slow, full or failed disk does not delay them, except that a boot or a fence is synced
 //     before it is acknowledged.
 //  4. From cluster version 3, no file has an object key in plain text.
+//  5. A witness whose file may exist but cannot be read neither answers nor writes, until it has read the file, or has been
+//     part of a serving cluster for abstentionTimeout.
 package marks
 
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io/fs"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -38,8 +39,8 @@ const (
 	syncInterval  = time.Second
 	// diskCheckInterval bounds the time for which the file stays open on a failed disk.
 	diskCheckInterval = 5 * time.Second
-	// loadTimeout is how long a disk that hangs keeps the node from answering.
-	loadTimeout = 10 * time.Second
+	// writeTimeout is how long a disk may hang before the file moves to another.
+	writeTimeout = 10 * time.Second
 )
 
 // Disks is the part of *storage.Service that a Keeper uses.
@@ -65,11 +66,14 @@ type Options struct {
 // Keeper serves the methods of package witness.
 type Keeper struct {
 	options Options
-	// loaded is closed when the files of all disks have been read.
-	loaded  chan struct{}
-	changed chan struct{}
+	// loaded is closed when the witness answers, and loadFailed if it has had to abstain before that.
+	loaded, loadFailed chan struct{}
+	changed            chan struct{}
 	// syncRequests receives channels for the outcome of the next sync.
 	syncRequests chan chan bool
+
+	// busyDisks has the diskKey of each disk with a write in progress, which may have been abandoned.
+	busyDisks sync.Map
 
 	mutex sync.Mutex
 	table witness.Table
@@ -95,7 +99,8 @@ type Keeper struct {
 // New registers the handler of a Keeper, which answers once Run has read the disks.
 func New(options Options) *Keeper {
 	options.FS = cmp.Or[volumefile.FS](options.FS, volumefile.OSFS{})
-	k := &Keeper{options: options, loaded: make(chan struct{}), changed: make(chan struct{}, 1), unwritten: map[[2]string]*pb.Mark{},
+	k := &Keeper{options: options, loaded: make(chan struct{}), loadFailed: make(chan struct{}),
+		changed: make(chan struct{}, 1), unwritten: map[[2]string]*pb.Mark{},
 		syncRequests: make(chan chan bool), unwrittenBoots: map[uint64]*pb.BootEntry{}, plainDirectories: map[string]bool{}}
 	witness.SubmitClaims.Handle(options.Server, k.submitClaims)
 	witness.RegisterBoot.Handle(options.Server, k.registerBoot)
@@ -166,15 +171,6 @@ func (k *Keeper) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb
 	return response, k.waitForSync(ctx)
 }
 
-func (k *Keeper) waitForLoad(ctx context.Context) error {
-	select {
-	case <-k.loaded:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // waitForSync returns nil once the table is durable.
 func (k *Keeper) waitForSync(ctx context.Context) error {
 	isSynced := make(chan bool, 1)
@@ -206,6 +202,11 @@ func (k *Keeper) syncForRequests(first chan bool) {
 		}
 	}
 	k.writeMarks(true)
+	for range k.listWorkingDisks() {
+		if k.isFailing {
+			k.writeMarks(true)
+		}
+	}
 	for _, request := range requests {
 		request <- !k.isFailing
 	}
@@ -213,7 +214,9 @@ func (k *Keeper) syncForRequests(first chan bool) {
 
 // Run reads the marks, and then writes their changes until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	k.loadMarks(ctx)
+	if !k.loadMarks(ctx) {
+		return
+	}
 	throttle := witness.Throttle{Interval: writeInterval}
 	var syncDue <-chan time.Time
 	diskChecks := time.NewTicker(diskCheckInterval)
@@ -258,42 +261,6 @@ func (k *Keeper) closeFileOnFailedDisk() {
 	}
 }
 
-func (k *Keeper) loadMarks(ctx context.Context) {
-	loading, cancel := context.WithTimeout(ctx, loadTimeout)
-	defer cancel()
-	disks, clusterID := k.listWorkingDisks(), k.options.Disks.GetClusterID()
-	finished := make(chan struct{}, len(disks))
-	for _, disk := range disks {
-		directory := disk.Path
-		go func() {
-			frames, err := readFrames(k.options.FS, directory)
-			if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				k.options.Logger.Warn("part of the witness file is unreadable, and will be replaced", "directory", directory, "error", err)
-			}
-			k.mutex.Lock()
-			defer k.mutex.Unlock()
-			for _, frame := range slices.DeleteFunc(frames, func(frame *pb.WitnessFrame) bool { return frame.ClusterId != clusterID }) {
-				for _, mark := range k.decodeMarks(directory, frame) {
-					k.table.MergeMark(mark)
-				}
-				for _, entry := range frame.Boots {
-					k.table.MergeBoot(entry)
-				}
-			}
-			finished <- struct{}{}
-		}()
-	}
-	for range disks {
-		select {
-		case <-finished:
-		case <-loading.Done():
-		}
-	}
-	if ctx.Err() == nil {
-		close(k.loaded)
-	}
-}
-
 // writeMarks appends the changed marks, or rewrites the whole table if the file is new, large, outdated or has failed.
 func (k *Keeper) writeMarks(shouldSync bool) {
 	encoding := k.selectEncoding()
@@ -309,20 +276,29 @@ func (k *Keeper) writeMarks(shouldSync bool) {
 	k.mutex.Unlock()
 
 	var err error
-	if disks, frames := k.listWorkingDisks(), k.encodeFrames(marks, boots); len(disks) == 0 {
+	disks := slices.DeleteFunc(k.listWorkingDisks(), func(disk *pb.DiskReport) bool {
+		_, isBusy := k.busyDisks.Load(getDiskKey(disk))
+		return isBusy
+	})
+	if frames := k.encodeFrames(marks, boots); len(disks) == 0 {
 		k.closeFile()
 		k.isFailing = true
 		return
 	} else if needsRewrite && len(marks)+len(boots) > 0 {
 		k.closeFile()
-		k.fileDisk = disks[k.failureCount%len(disks)]
-		if k.file, err = createFile(k.options.FS, k.fileDisk.Path, frames); err == nil {
+		disk := disks[k.failureCount%len(disks)]
+		k.fileDisk = disk
+		err = k.runWrite(func(ctx context.Context) (*markFile, error) { return createFile(ctx, k.options.FS, disk.Path, frames) })
+		if err == nil {
 			k.removePlainFiles(disks)
 		}
-	} else if k.file != nil {
-		if err = k.file.appendFrames(frames); err == nil && shouldSync {
-			err = k.file.Sync()
-		}
+	} else if file := k.file; file != nil {
+		err = k.runWrite(func(context.Context) (*markFile, error) {
+			if err := file.appendFrames(frames); err != nil || !shouldSync {
+				return file, err
+			}
+			return file, file.Sync()
+		})
 	}
 	if err != nil {
 		if !k.isFailing {
@@ -332,6 +308,44 @@ func (k *Keeper) writeMarks(shouldSync bool) {
 		k.closeFile()
 	}
 	k.isFailing = err != nil
+}
+
+type diskKey struct {
+	id   uint64
+	path string
+}
+
+func getDiskKey(disk *pb.DiskReport) diskKey { return diskKey{disk.DiskId, disk.Path} }
+
+// runWrite makes the result of write, which uses fileDisk, the current file. After writeTimeout it abandons write and its file.
+func (k *Keeper) runWrite(write func(context.Context) (*markFile, error)) error {
+	ctx, cancel := context.WithTimeout(context.Background(), writeTimeout)
+	defer cancel()
+	type outcome struct {
+		file *markFile
+		err  error
+	}
+	finished, key := make(chan outcome), getDiskKey(k.fileDisk)
+	k.busyDisks.Store(key, true)
+	go func() {
+		file, err := write(ctx)
+		k.busyDisks.Delete(key)
+		select {
+		case finished <- outcome{file, err}:
+		case <-ctx.Done():
+			if file != nil {
+				_ = file.Close() // Another file replaces it.
+			}
+		}
+	}()
+	select {
+	case result := <-finished:
+		k.file = result.file
+		return result.err
+	case <-ctx.Done():
+		k.file = nil
+		return fmt.Errorf("a write in %q has not finished within %v", key.path, writeTimeout)
+	}
 }
 
 func (k *Keeper) closeFile() {

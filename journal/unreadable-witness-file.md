@@ -1,0 +1,7 @@
+# A read error at startup erased a witness's evidence
+
+- **Found by** an independent check of the operator's procedures: restored metadata images served stale data when the `witness` files gave `EIO` as the storage nodes started.
+- **Cause.** The keeper took an unreadable file for an empty one, answered without objection, and replaced it. So did a node whose disk with the file had failed or hung.
+- **Fix.** It abstains, and reads again every second. It gives the file up 30 s after it has reached a controller: that one has passed the other witnesses, and its leaders send their marks again.
+- **Cost.** If most witness files are unreadable for good when the whole cluster starts, the ranges wait for them as for absent nodes. Removing the files ends that.
+- **Test.** `TestWitnessAbstainsWhileItsFileIsUnreadable`.
