@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -48,12 +49,13 @@ type memberFlags struct {
 	StateDir      string `type:"path" placeholder:"DIR" help:"Directory outside the data disks that records their mount points (default ~/.local/state/rangestore)."`
 }
 
-// getMountGuard has a second default for a user without a writable home directory.
+// getMountGuard has further defaults for a home directory that is not writable, or is on a data disk. systemd sets STATE_DIRECTORY.
 func (f memberFlags) getMountGuard() mountpoint.Guard {
 	if f.StateDir != "" {
 		return mountpoint.Guard{StateDirectories: []string{f.StateDir}}
 	}
-	return mountpoint.Guard{StateDirectories: []string{kong.ExpandPath("~/.local/state/rangestore"), fmt.Sprint("/var/tmp/rangestore-", os.Getuid())}}
+	directories := append([]string{kong.ExpandPath("~/.local/state/rangestore")}, filepath.SplitList(os.Getenv("STATE_DIRECTORY"))...)
+	return mountpoint.Guard{StateDirectories: append(directories, fmt.Sprint("/var/tmp/rangestore-", os.Getuid()))}
 }
 
 type gatewayFlags struct {

@@ -61,6 +61,8 @@ type Options struct {
 	ListRanges func() []*pb.RangeReport
 	// OnNewerRanges receives the current descriptors of the listed ranges that are outdated. It may be nil.
 	OnNewerRanges func([]*pb.RangeDescriptor)
+	// CheckDisks may refuse to join, given the disks that are registered at the node's address. It may be nil.
+	CheckDisks func(registered []*pb.DiskReport) error
 	// OnClusterID is called before the first configuration is accepted. It may be nil.
 	OnClusterID func(uint64) error
 	// OnConfig is called with each new configuration, which is read-only. It may be nil.
@@ -173,6 +175,12 @@ func (m *Member) sendHeartbeat(ctx context.Context) error {
 	}
 	response := reply.GetHeartbeat()
 	if m.clusterID == 0 {
+		if m.options.CheckDisks != nil {
+			if err := m.options.CheckDisks(response.GetRegisteredDisks()); err != nil {
+				m.storeSnapshot(snapshot{refusal: err})
+				return err
+			}
+		}
 		return m.acceptClusterID(response.GetClusterId())
 	}
 	if response.GetClusterId() != m.clusterID {

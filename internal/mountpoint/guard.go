@@ -18,7 +18,7 @@ var ErrNotMounted = errors.New("its file system is not mounted")
 
 // Guard keeps the position of each data directory outside the data disks. The zero value accepts every directory.
 type Guard struct {
-	// StateDirectories are all read. The first writable one gets new records.
+	// StateDirectories are all read. The first writable one gets new records, if possible one on another mount than the data directory.
 	StateDirectories []string
 }
 
@@ -43,17 +43,28 @@ func (g Guard) AdmitDirectory(directory string) error {
 func (g Guard) admitPosition(current record) error {
 	name := fmt.Sprintf("mount-%x.json", sha256.Sum256([]byte(current.Directory)))
 	// The root file system cannot be unmounted.
-	needsSaving := current.MountPoint != "/"
+	needsSaving, isSavedOnSameMount := current.MountPoint != "/", false
+	// A record on the data directory's own mount disappears with it.
+	var elsewhere, sameMount []string
 	for _, stateDirectory := range g.StateDirectories {
+		position, _ := GetPosition(stateDirectory) // If it fails, so does saving a record there.
+		isSameMount := position.MountPoint == current.MountPoint
+		if isSameMount {
+			sameMount = append(sameMount, stateDirectory)
+		} else {
+			elsewhere = append(elsewhere, stateDirectory)
+		}
 		path := filepath.Join(stateDirectory, name)
 		switch stored, err := loadRecord(path); {
 		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR):
 			// This user has saved no record there.
 		case err != nil:
 			return fmt.Errorf("read %q, which may be removed once the disk is mounted: %w", path, err)
-		case current.Distance > stored.Distance || current.Depth > stored.Depth:
+		case current.IsBelow(stored.Position):
 			return fmt.Errorf("%w: mount the disk at %q; if the directory has left that mount for good, remove %q",
 				ErrNotMounted, stored.MountPoint, path)
+		case stored == current && isSameMount:
+			isSavedOnSameMount = true
 		case stored == current:
 			needsSaving = false
 		}
@@ -62,7 +73,10 @@ func (g Guard) admitPosition(current record) error {
 		return nil
 	}
 	var failures error
-	for _, stateDirectory := range g.StateDirectories {
+	for index, stateDirectory := range append(elsewhere, sameMount...) {
+		if index == len(elsewhere) && isSavedOnSameMount {
+			return nil
+		}
 		err := saveRecord(filepath.Join(stateDirectory, name), current)
 		if err == nil {
 			return nil

@@ -54,3 +54,16 @@ func TestMountedDirectoryNeedsOneWritableStateDirectory(t *testing.T) {
 	require.NoError(t, admitWithMounts(guard, mount))
 	require.ErrorIs(t, admitWithMounts(guard), ErrNotMounted)
 }
+
+func TestRecordIsKeptOffTheMountThatItGuards(t *testing.T) {
+	home, err := os.MkdirTemp("/dev/shm", "rangestore-test-")
+	require.NoError(t, err)
+	defer os.RemoveAll(home)
+	guard, directory := Guard{StateDirectories: []string{filepath.Join(home, "state")}}, filepath.Join(home, "data")
+	require.NoError(t, guard.AdmitDirectory(directory))
+	guard.StateDirectories = append(guard.StateDirectories, t.TempDir())
+	require.NoError(t, guard.AdmitDirectory(directory))
+
+	require.NoError(t, os.RemoveAll(home))
+	require.ErrorIs(t, guard.admitPosition(record{findPosition(directory, nil), directory}), ErrNotMounted)
+}

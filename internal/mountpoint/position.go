@@ -23,6 +23,11 @@ type Position struct {
 	Depth int `json:"depth"`
 }
 
+// IsBelow reports whether p is what unmounting the file system at former would expose.
+func (p Position) IsBelow(former Position) bool {
+	return p.Distance > former.Distance || p.Depth > former.Depth
+}
+
 // GetPosition returns the position of path, which need not exist.
 func GetPosition(path string) (Position, error) {
 	path, err := resolvePath(path)

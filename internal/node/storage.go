@@ -33,7 +33,14 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		return err
 	}
 	var service *storage.Service
-	n.joinCluster(membership.Options{OnConfig: func(*pb.ClusterConfig) { service.SetClusterKey(n.keyring.GetWrappedKey()) }},
+	checkDisks := func(registered []*pb.DiskReport) error {
+		err := service.CheckRegisteredMounts(registered)
+		if err != nil {
+			n.reportFailure(err)
+		}
+		return err
+	}
+	n.joinCluster(membership.Options{CheckDisks: checkDisks, OnConfig: func(*pb.ClusterConfig) { service.SetClusterKey(n.keyring.GetWrappedKey()) }},
 		func(report *pb.NodeReport) {
 			report.Disks, report.Secret.HasSupersededKey = service.ListDisks(), !service.IsClusterKeySaved()
 		},

@@ -45,6 +45,8 @@ type disk struct {
 	unlockDirectory, closeDisk func() error
 
 	mountDistance int
+	// mountPosition is pb.DiskReport.MountPosition.
+	mountPosition *pb.MountPosition
 	// These two are what the disk held when it was opened.
 	storedClusterKey            clusterKeyState
 	storedMounts                mountDistances
@@ -124,6 +126,9 @@ func (s *Service) openDisk(directory string, policy openPolicy) (_ *disk, err er
 	if d.mountDistance, err = options.FS.GetMountDistance(directory); err != nil {
 		return nil, err
 	}
+	if d.mountPosition, err = s.getMountPosition(directory); err != nil {
+		return nil, err
+	}
 	_ = readStateFile(options.FS, filepath.Join(directory, mountsFileName), &d.storedMounts) // The other disks have it too.
 	_ = readStateFile(options.FS, filepath.Join(directory, clusterKeyFileName), &d.storedClusterKey)
 	d.store, err = volumefile.Open(volumefile.Options{
@@ -169,7 +174,7 @@ func (d *disk) checkSpace(volumeID uint64, isRepair bool) error {
 }
 
 func (d *disk) getReport() *pb.DiskReport {
-	report := &pb.DiskReport{DiskId: d.id, Path: d.directory, BootId: d.bootID, IsFailed: d.store.GetFailure() != nil}
+	report := &pb.DiskReport{DiskId: d.id, Path: d.directory, BootId: d.bootID, IsFailed: d.store.GetFailure() != nil, MountPosition: d.mountPosition}
 	report.CapacityBytes, report.AvailableBytes = d.getSpace()
 	if !report.IsFailed {
 		report.Syncs = d.store.GetSyncTotals()

@@ -1,11 +1,13 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
 
 	"github.com/rangestore/rangestore/internal/mountpoint"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const mountsFileName = "mounts"
@@ -58,4 +60,53 @@ func (s *Service) publishMounts() {
 		d.mounts.Store(&distances)
 		d.notifyStateWriter()
 	}
+}
+
+// getMountPosition returns nil without a guard, and on the root file system, which cannot be unmounted.
+func (s *Service) getMountPosition(directory string) (*pb.MountPosition, error) {
+	if len(s.options.MountGuard.StateDirectories) == 0 {
+		return nil, nil
+	}
+	position, err := mountpoint.GetPosition(directory)
+	if err != nil || position.MountPoint == "/" {
+		return nil, err
+	}
+	return &pb.MountPosition{Distance: int32(position.Distance), Depth: int32(position.Depth)}, nil
+}
+
+// CheckRegisteredMounts precedes SetClusterID. If no disk belongs to a cluster, no local record may be left of the node's
+// mounts, and registered has the only one. It fails if a directory is not mounted, and then undoes the formatting of all.
+func (s *Service) CheckRegisteredMounts(registered []*pb.DiskReport) error {
+	if s.GetClusterID() != 0 {
+		return nil
+	}
+	for _, former := range registered {
+		for _, d := range s.listDisks() {
+			if former.MountPosition == nil || filepath.Clean(former.Path) != filepath.Clean(d.directory) {
+				continue
+			}
+			current, err := mountpoint.GetPosition(d.directory)
+			if err != nil {
+				return err
+			}
+			if current.IsBelow(mountpoint.Position{Distance: int(former.MountPosition.Distance), Depth: int(former.MountPosition.Depth)}) {
+				return s.removeIdentities(fmt.Errorf("open data directory %q: %w: the cluster knows its disk %016x on another mount; "+
+					"mount that disk or its replacement, or configure another path", d.directory, mountpoint.ErrNotMounted, former.DiskId))
+			}
+		}
+	}
+	return nil
+}
+
+// removeIdentities fails the disks with cause, which it returns. They have no members, since they have joined no cluster.
+func (s *Service) removeIdentities(cause error) error {
+	for _, d := range s.listDisks() {
+		_ = d.store.FailDisk(cause)
+		d.identityFileMutex.Lock()
+		for _, path := range []string{filepath.Join(d.getMemberDirectory(), identityFileName), d.getMemberDirectory(), d.getIdentityPath()} {
+			cause = errors.Join(cause, s.options.FS.RemoveFile(path))
+		}
+		d.identityFileMutex.Unlock()
+	}
+	return cause
 }
