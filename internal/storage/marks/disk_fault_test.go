@@ -86,7 +86,7 @@ func TestWitnessAbstainsWhileItsFileIsUnreadable(t *testing.T) {
 			})
 			var version atomic.Uint32
 			options := makeOptions(t, fileSystem, disks)
-			options.GetClusterVersion = func() clusterversion.Version { return version.Load() }
+			options.GetClusterVersion = version.Load
 			runInBubble(t, options, func(t *testing.T, k *Keeper) {
 				time.Sleep(time.Hour)
 				rolledBack := &pb.WitnessRequest{Claims: makeClaims(1, 1, 9), IsReadOnly: true}
