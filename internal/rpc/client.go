@@ -51,14 +51,12 @@ type peer struct {
 
 // NewClient returns a client without connections.
 func NewClient(options ClientOptions) *Client {
-	if options.Dial == nil {
-		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
-	}
 	client := &Client{options: options}
 	client.local.server = options.LocalServer
 	client.ctx, client.cancel = context.WithCancel(context.Background())
+	if options.Dial == nil {
+		client.options.Dial = newDialer(client.ctx).dialAddress
+	}
 	go client.monitorConnections()
 	return client
 }

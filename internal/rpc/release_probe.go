@@ -8,11 +8,14 @@ import (
 
 // IsFirstRelease reports whether the node at address runs the first release. It only performs a handshake.
 func (c *Client) IsFirstRelease(ctx context.Context, address string) (bool, error) {
-	dialer := tls.Dialer{Config: c.options.Credentials.getIdentities().newTLSConfig([]string{protocolName, firstProtocolName})}
-	dialed, err := dialer.DialContext(ctx, "tcp", cmp.Or(c.options.AddressMap[address], address))
+	dialed, err := c.options.Dial(ctx, cmp.Or(c.options.AddressMap[address], address))
 	if err != nil {
 		return false, err
 	}
-	defer dialed.Close()
-	return dialed.(*tls.Conn).ConnectionState().NegotiatedProtocol == firstProtocolName, nil
+	secured := tls.Client(dialed, c.options.Credentials.getIdentities().newTLSConfig([]string{protocolName, firstProtocolName}))
+	defer secured.Close()
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return false, err
+	}
+	return secured.ConnectionState().NegotiatedProtocol == firstProtocolName, nil
 }
