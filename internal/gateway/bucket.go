@@ -83,6 +83,9 @@ func (g *Gateway) CreateBucket(ctx context.Context, caller Caller, name string, 
 // If a write arrives meanwhile, it fails with BucketNotEmpty, and those uploads stay aborted.
 func (g *Gateway) DeleteBucket(ctx context.Context, caller Caller, name string) error {
 	defer g.bucketIDs.removeID(name)
+	if err := g.dropRepeatedToken(ctx, &caller, makeBucketDeletion(name)); err != nil {
+		return err
+	}
 	// These two refusals are left to the controller, which may have a recorded success for this request.
 	err := g.abortUploadsOfEmptyBucket(ctx, name, deriveChangeID(&caller, makeBucketDeletion(name)))
 	if err != nil && !errors.Is(err, object.NoSuchBucket) && !errors.Is(err, object.AccessDenied) {
@@ -98,13 +101,28 @@ func makeBucketDeletion(name string) *pb.BucketChange {
 // ReplayDeleteBucket answers a DeleteBucket that the caller's grants do not allow, with its recorded outcome or else with
 // denial. The first attempt of the same request may have ended those grants.
 func (g *Gateway) ReplayDeleteBucket(ctx context.Context, caller Caller, name string, denial error) error {
-	if token, _ := caller.getToken(); token == "" {
+	if token, _ := caller.getToken(); token == "" || caller.isNoRetry() {
 		return denial
 	}
 	if err := g.findChangeOutcome(ctx, deriveChangeID(&caller, makeBucketDeletion(name))); !errors.Is(err, object.NotFound) {
 		return err
 	}
 	return denial
+}
+
+// dropRepeatedToken removes the token of caller if another SDK call has made the same change with it.
+func (g *Gateway) dropRepeatedToken(ctx context.Context, caller *Caller, change *pb.BucketChange) error {
+	if !caller.isNoRetry() {
+		return nil
+	}
+	err := g.findChangeOutcome(ctx, deriveChangeID(caller, change))
+	if err != nil && !isRejection(err) {
+		return err
+	}
+	if !errors.Is(err, object.NotFound) {
+		caller.InvocationID, caller.AttemptNumber = "", 0
+	}
+	return nil
 }
 
 // findChangeOutcome returns the recorded outcome of a bucket change, or NotFound.
@@ -164,7 +182,7 @@ func (g *Gateway) PutBucketLifecycle(ctx context.Context, caller Caller, name st
 	makeChange := func(lifecycle *pb.Lifecycle) *pb.BucketChange {
 		return &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}}
 	}
-	if token, _ := caller.getToken(); token != "" && lifecycle.HasTransitionSizeByClass {
+	if token, _ := caller.getToken(); token != "" && !caller.isNoRetry() && lifecycle.HasTransitionSizeByClass {
 		// An attempt before cluster version 3 lacked that field, and so had another request ID.
 		formerID := deriveChangeID(&caller, makeChange(&pb.Lifecycle{Rules: lifecycle.Rules}))
 		if err := g.findChangeOutcome(ctx, formerID); !errors.Is(err, object.NotFound) {
@@ -190,6 +208,9 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 	// The system range would store the name, of any length, in the outcome.
 	if object.CheckBucketName(change.Name) != nil {
 		return object.NewError(object.NoSuchBucket, "no bucket is named %.64q", change.Name)
+	}
+	if err := g.dropRepeatedToken(ctx, caller, change); err != nil {
+		return err
 	}
 	change.RequestId = deriveChangeID(caller, change)
 	change.TokenId = deriveChangeTokenID(caller, change)

@@ -21,6 +21,8 @@ type Caller struct {
 	SignedAt int64
 	// ClientToken is x-amz-client-token and InvocationID is amz-sdk-invocation-id; both may be empty.
 	ClientToken, InvocationID string
+	// AttemptNumber, unless 0, is that of the request within its SDK call, and means that another call may have the same InvocationID.
+	AttemptNumber uint32
 	// MayConfigureLock exempts the request from the bucket's default and maximum retention.
 	MayConfigureLock bool
 	// CustomerKey, unless nil, encrypts what the request writes.

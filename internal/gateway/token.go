@@ -36,6 +36,12 @@ func (c *Caller) getToken() (token string, window time.Duration) {
 	return c.InvocationID, invocationIDWindow
 }
 
+// mayRepeatToken reports whether another SDK call may have the caller's token.
+func (c *Caller) mayRepeatToken() bool { return c.ClientToken == "" && c.AttemptNumber != 0 }
+
+// isNoRetry reports whether a recorded outcome of the caller's token can only be that of another SDK call.
+func (c *Caller) isNoRetry() bool { return c.mayRepeatToken() && c.AttemptNumber == 1 }
+
 // newToken returns the request token of a command that has no time, token or part yet. copySource
 // describes the source of a copy. The record's key adds the bucket and object key to the scope.
 func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, copySource string) (*pb.RequestToken, error) {
@@ -48,7 +54,12 @@ func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, c
 		id := object.NewWriteID(getLatestUptime(now))
 		return &pb.RequestToken{Id: id[:], WindowUs: generatedTokenWindow.Microseconds(), IsGenerated: true}, nil
 	}
+	var attempt *pb.SDKAttempt
+	if caller.mayRepeatToken() && g.cluster.GetClusterVersion() >= clusterversion.Fourth {
+		attempt = &pb.SDKAttempt{Number: caller.AttemptNumber, SignedAtUs: caller.SignedAt, Nonce: newRandomToken()}
+	}
 	return &pb.RequestToken{
+		Attempt:         attempt,
 		Id:              deriveTokenID(caller, itemIndex, command),
 		Fingerprint:     digestFields(encodeStableFields(command), copySource+caller.CustomerKey.getFingerprintText(caller))[:fingerprintSize],
 		WindowUs:        window.Microseconds(),
@@ -132,7 +143,7 @@ func deriveChangeID(caller *Caller, change *pb.BucketChange) []byte {
 // deriveChangeTokenID returns the ID of the client's token in the scope of a bucket change, or nil.
 func deriveChangeTokenID(caller *Caller, change *pb.BucketChange) []byte {
 	token, window := caller.getToken()
-	if token == "" {
+	if token == "" || caller.mayRepeatToken() {
 		return nil
 	}
 	message := change.ProtoReflect()

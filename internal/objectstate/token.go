@@ -52,7 +52,23 @@ func (r *reader) findToken(key keys.RangeKey, token *pb.RequestToken, bodyMD5 []
 	if len(token.FormerId) > 0 && record.GetExpiryUptimeUs() < uptime {
 		record = r.getOutcomeRecord(key, kindToken, token.FormerId)
 	}
+	if token.Attempt != nil && record != nil && isOfAnotherCall(record, token, bodyMD5) {
+		// If this request has had an outcome, the other call has moved it.
+		record = r.getOutcomeRecord(key, kindToken, token.Attempt.Nonce)
+	}
 	return evaluateToken(token, record, bodyMD5, uptime)
+}
+
+// isOfAnotherCall reports whether record cannot belong to the SDK call of token. The attempts of one call have the same
+// parameters and different numbers, and are signed in the order of those.
+func isOfAnotherCall(record *pb.OutcomeRecord, token *pb.RequestToken, bodyMD5 []byte) bool {
+	own, recorded := token.Attempt, record.Attempt
+	if bytes.Equal(own.Nonce, recorded.GetNonce()) {
+		return false
+	}
+	recordedNumber := max(recorded.GetNumber(), 1)
+	return hasOtherParameters(record, token, bodyMD5) || own.Number == recordedNumber ||
+		own.Number < recordedNumber && own.SignedAtUs > recorded.GetSignedAtUs()
 }
 
 // findOwnToken is findToken for the command's key. It reads nothing for a new generated token.
@@ -71,11 +87,15 @@ func evaluateToken(token *pb.RequestToken, record *pb.OutcomeRecord, bodyMD5 []b
 		}
 		return nil, nil
 	}
-	hasOtherBody := len(bodyMD5) > 0 && len(record.BodyMd5) > 0 && !bytes.Equal(bodyMD5, record.BodyMd5)
-	if hasOtherBody || declaresOtherBody(token.DeclaredBody, record.DeclaredBody) || !bytes.Equal(record.Fingerprint, token.Fingerprint) {
+	if hasOtherParameters(record, token, bodyMD5) {
 		return record, object.NewError(object.IdempotentParameterMismatch, "the request token was used for a request with other parameters")
 	}
 	return record, nil
+}
+
+func hasOtherParameters(record *pb.OutcomeRecord, token *pb.RequestToken, bodyMD5 []byte) bool {
+	hasOtherBody := len(bodyMD5) > 0 && len(record.BodyMd5) > 0 && !bytes.Equal(bodyMD5, record.BodyMd5)
+	return hasOtherBody || declaresOtherBody(token.DeclaredBody, record.DeclaredBody) || !bytes.Equal(record.Fingerprint, token.Fingerprint)
 }
 
 // declaresOtherBody compares two values of declared_body if they have the same kind.
@@ -88,11 +108,18 @@ func (t *transaction) recordToken(token *pb.RequestToken, bodyMD5 []byte, outcom
 	if token == nil {
 		return
 	}
+	if token.Attempt != nil {
+		// A delayed duplicate of the other call's command must still find its outcome.
+		if replaced := t.getOutcomeRecord(t.key, kindToken, token.Id); replaced.GetAttempt() != nil {
+			t.setOutcomeRecord(t.key, kindToken, replaced.Attempt.Nonce, replaced)
+		}
+	}
 	t.state.HasRenumberedTokens = t.state.HasRenumberedTokens || len(token.FormerId) > 0
 	t.setOutcomeRecord(t.key, kindToken, token.Id, &pb.OutcomeRecord{
 		ExpiryUptimeUs: getCommitDeadline(token) + token.WindowUs + tokenExpiryMargin,
 		Fingerprint:    token.Fingerprint,
 		DeclaredBody:   token.DeclaredBody,
+		Attempt:        token.Attempt,
 		BodyMd5:        bodyMD5,
 		Outcome:        outcome,
 	})

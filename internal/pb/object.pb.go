@@ -895,7 +895,9 @@ type RequestToken struct {
 	FormerId []byte `protobuf:"bytes,6,opt,name=former_id,json=formerId,proto3" json:"former_id,omitempty"`
 	// What the headers say about the body, for an outcome that is returned without reading it. The first byte names the kind of
 	// digest, and only equal kinds are compared. From cluster version 4.
-	DeclaredBody  []byte `protobuf:"bytes,7,opt,name=declared_body,json=declaredBody,proto3" json:"declared_body,omitempty"`
+	DeclaredBody []byte `protobuf:"bytes,7,opt,name=declared_body,json=declaredBody,proto3" json:"declared_body,omitempty"`
+	// Set if id comes from an SDK that may repeat it for another call. From cluster version 4.
+	Attempt       *SDKAttempt `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,76 @@ func (x *RequestToken) GetDeclaredBody() []byte {
 	return nil
 }
 
+func (x *RequestToken) GetAttempt() *SDKAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+// SDKAttempt identifies one HTTP request of an SDK call.
+type SDKAttempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1, as in amz-sdk-request.
+	Number     uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	SignedAtUs int64  `protobuf:"varint,2,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
+	// 16 random bytes, equal in all commands of this HTTP request.
+	Nonce         []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SDKAttempt) Reset() {
+	*x = SDKAttempt{}
+	mi := &file_object_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SDKAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SDKAttempt) ProtoMessage() {}
+
+func (x *SDKAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SDKAttempt.ProtoReflect.Descriptor instead.
+func (*SDKAttempt) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SDKAttempt) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SDKAttempt) GetSignedAtUs() int64 {
+	if x != nil {
+		return x.SignedAtUs
+	}
+	return 0
+}
+
+func (x *SDKAttempt) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
 // Precondition holds unquoted ETags or "*".
 type Precondition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -990,7 +1062,7 @@ type Precondition struct {
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_object_proto_msgTypes[8]
+	mi := &file_object_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1074,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[8]
+	mi := &file_object_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1087,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{8}
+	return file_object_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Precondition) GetIfMatch() []string {
@@ -1081,7 +1153,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_object_proto_msgTypes[9]
+	mi := &file_object_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1165,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[9]
+	mi := &file_object_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1178,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{9}
+	return file_object_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Command) GetTime() *CommandTime {
@@ -1577,7 +1649,7 @@ type PutObject struct {
 
 func (x *PutObject) Reset() {
 	*x = PutObject{}
-	mi := &file_object_proto_msgTypes[10]
+	mi := &file_object_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1661,7 @@ func (x *PutObject) String() string {
 func (*PutObject) ProtoMessage() {}
 
 func (x *PutObject) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[10]
+	mi := &file_object_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1674,7 @@ func (x *PutObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObject.ProtoReflect.Descriptor instead.
 func (*PutObject) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{10}
+	return file_object_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutObject) GetAttributes() *ObjectAttributes {
@@ -1641,7 +1713,7 @@ type ExpectedSource struct {
 
 func (x *ExpectedSource) Reset() {
 	*x = ExpectedSource{}
-	mi := &file_object_proto_msgTypes[11]
+	mi := &file_object_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1725,7 @@ func (x *ExpectedSource) String() string {
 func (*ExpectedSource) ProtoMessage() {}
 
 func (x *ExpectedSource) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[11]
+	mi := &file_object_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1738,7 @@ func (x *ExpectedSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectedSource.ProtoReflect.Descriptor instead.
 func (*ExpectedSource) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{11}
+	return file_object_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExpectedSource) GetSelector() *VersionID {
@@ -1710,7 +1782,7 @@ type CreateUpload struct {
 
 func (x *CreateUpload) Reset() {
 	*x = CreateUpload{}
-	mi := &file_object_proto_msgTypes[12]
+	mi := &file_object_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1794,7 @@ func (x *CreateUpload) String() string {
 func (*CreateUpload) ProtoMessage() {}
 
 func (x *CreateUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[12]
+	mi := &file_object_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1807,7 @@ func (x *CreateUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpload.ProtoReflect.Descriptor instead.
 func (*CreateUpload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{12}
+	return file_object_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateUpload) GetAttributes() *ObjectAttributes {
@@ -1769,7 +1841,7 @@ type CommitPart struct {
 
 func (x *CommitPart) Reset() {
 	*x = CommitPart{}
-	mi := &file_object_proto_msgTypes[13]
+	mi := &file_object_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1853,7 @@ func (x *CommitPart) String() string {
 func (*CommitPart) ProtoMessage() {}
 
 func (x *CommitPart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[13]
+	mi := &file_object_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1866,7 @@ func (x *CommitPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPart.ProtoReflect.Descriptor instead.
 func (*CommitPart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{13}
+	return file_object_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitPart) GetUploadId() []byte {
@@ -1822,7 +1894,7 @@ type PartRun struct {
 
 func (x *PartRun) Reset() {
 	*x = PartRun{}
-	mi := &file_object_proto_msgTypes[14]
+	mi := &file_object_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1906,7 @@ func (x *PartRun) String() string {
 func (*PartRun) ProtoMessage() {}
 
 func (x *PartRun) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[14]
+	mi := &file_object_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1919,7 @@ func (x *PartRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRun.ProtoReflect.Descriptor instead.
 func (*PartRun) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{14}
+	return file_object_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartRun) GetFirst() uint32 {
@@ -1886,7 +1958,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_object_proto_msgTypes[15]
+	mi := &file_object_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1970,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[15]
+	mi := &file_object_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1983,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{15}
+	return file_object_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CompleteUpload) GetUploadId() []byte {
@@ -1986,7 +2058,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_object_proto_msgTypes[16]
+	mi := &file_object_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2070,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[16]
+	mi := &file_object_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2083,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{16}
+	return file_object_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AbortUpload) GetUploadId() []byte {
@@ -2032,7 +2104,7 @@ type DeleteObject struct {
 
 func (x *DeleteObject) Reset() {
 	*x = DeleteObject{}
-	mi := &file_object_proto_msgTypes[17]
+	mi := &file_object_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2116,7 @@ func (x *DeleteObject) String() string {
 func (*DeleteObject) ProtoMessage() {}
 
 func (x *DeleteObject) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[17]
+	mi := &file_object_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2129,7 @@ func (x *DeleteObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObject.ProtoReflect.Descriptor instead.
 func (*DeleteObject) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{17}
+	return file_object_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteObject) GetVersion() *VersionID {
@@ -2086,7 +2158,7 @@ type PutRetention struct {
 
 func (x *PutRetention) Reset() {
 	*x = PutRetention{}
-	mi := &file_object_proto_msgTypes[18]
+	mi := &file_object_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2170,7 @@ func (x *PutRetention) String() string {
 func (*PutRetention) ProtoMessage() {}
 
 func (x *PutRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[18]
+	mi := &file_object_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2183,7 @@ func (x *PutRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRetention.ProtoReflect.Descriptor instead.
 func (*PutRetention) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{18}
+	return file_object_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PutRetention) GetVersion() *VersionID {
@@ -2145,7 +2217,7 @@ type PutLegalHold struct {
 
 func (x *PutLegalHold) Reset() {
 	*x = PutLegalHold{}
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2229,7 @@ func (x *PutLegalHold) String() string {
 func (*PutLegalHold) ProtoMessage() {}
 
 func (x *PutLegalHold) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2242,7 @@ func (x *PutLegalHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutLegalHold.ProtoReflect.Descriptor instead.
 func (*PutLegalHold) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{19}
+	return file_object_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PutLegalHold) GetVersion() *VersionID {
@@ -2197,7 +2269,7 @@ type PutTags struct {
 
 func (x *PutTags) Reset() {
 	*x = PutTags{}
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2281,7 @@ func (x *PutTags) String() string {
 func (*PutTags) ProtoMessage() {}
 
 func (x *PutTags) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2294,7 @@ func (x *PutTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTags.ProtoReflect.Descriptor instead.
 func (*PutTags) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{20}
+	return file_object_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PutTags) GetVersion() *VersionID {
@@ -2249,7 +2321,7 @@ type AdvanceFloor struct {
 
 func (x *AdvanceFloor) Reset() {
 	*x = AdvanceFloor{}
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2333,7 @@ func (x *AdvanceFloor) String() string {
 func (*AdvanceFloor) ProtoMessage() {}
 
 func (x *AdvanceFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2346,7 @@ func (x *AdvanceFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceFloor.ProtoReflect.Descriptor instead.
 func (*AdvanceFloor) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{21}
+	return file_object_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AdvanceFloor) GetLagUs() int64 {
@@ -2296,7 +2368,7 @@ type GarbageID struct {
 
 func (x *GarbageID) Reset() {
 	*x = GarbageID{}
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2380,7 @@ func (x *GarbageID) String() string {
 func (*GarbageID) ProtoMessage() {}
 
 func (x *GarbageID) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2393,7 @@ func (x *GarbageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GarbageID.ProtoReflect.Descriptor instead.
 func (*GarbageID) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{22}
+	return file_object_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GarbageID) GetRangeKey() []byte {
@@ -2349,7 +2421,7 @@ type RemoveGarbage struct {
 
 func (x *RemoveGarbage) Reset() {
 	*x = RemoveGarbage{}
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2433,7 @@ func (x *RemoveGarbage) String() string {
 func (*RemoveGarbage) ProtoMessage() {}
 
 func (x *RemoveGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2446,7 @@ func (x *RemoveGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGarbage.ProtoReflect.Descriptor instead.
 func (*RemoveGarbage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{23}
+	return file_object_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveGarbage) GetRecords() []*GarbageID {
@@ -2399,7 +2471,7 @@ type MoveChunk struct {
 
 func (x *MoveChunk) Reset() {
 	*x = MoveChunk{}
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2483,7 @@ func (x *MoveChunk) String() string {
 func (*MoveChunk) ProtoMessage() {}
 
 func (x *MoveChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2496,7 @@ func (x *MoveChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveChunk.ProtoReflect.Descriptor instead.
 func (*MoveChunk) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{24}
+	return file_object_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveChunk) GetChunk() *ChunkReference {
@@ -2467,7 +2539,7 @@ type ExpireRecords struct {
 
 func (x *ExpireRecords) Reset() {
 	*x = ExpireRecords{}
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2551,7 @@ func (x *ExpireRecords) String() string {
 func (*ExpireRecords) ProtoMessage() {}
 
 func (x *ExpireRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2564,7 @@ func (x *ExpireRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRecords.ProtoReflect.Descriptor instead.
 func (*ExpireRecords) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{25}
+	return file_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExpireRecords) GetCursor() []byte {
@@ -2521,7 +2593,7 @@ type ApplyLifecycle struct {
 
 func (x *ApplyLifecycle) Reset() {
 	*x = ApplyLifecycle{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2605,7 @@ func (x *ApplyLifecycle) String() string {
 func (*ApplyLifecycle) ProtoMessage() {}
 
 func (x *ApplyLifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2618,7 @@ func (x *ApplyLifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyLifecycle.ProtoReflect.Descriptor instead.
 func (*ApplyLifecycle) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ApplyLifecycle) GetCursor() []byte {
@@ -2584,7 +2656,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2668,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2681,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Outcome) GetError() *Error {
@@ -2690,7 +2762,7 @@ type LifecycleEffect struct {
 
 func (x *LifecycleEffect) Reset() {
 	*x = LifecycleEffect{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2774,7 @@ func (x *LifecycleEffect) String() string {
 func (*LifecycleEffect) ProtoMessage() {}
 
 func (x *LifecycleEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2787,7 @@ func (x *LifecycleEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleEffect.ProtoReflect.Descriptor instead.
 func (*LifecycleEffect) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LifecycleEffect) GetRuleId() string {
@@ -2766,7 +2838,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2850,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2863,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TokenRecord) GetObjectKey() []byte {
@@ -2825,7 +2897,7 @@ type TokenRecords struct {
 
 func (x *TokenRecords) Reset() {
 	*x = TokenRecords{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2909,7 @@ func (x *TokenRecords) String() string {
 func (*TokenRecords) ProtoMessage() {}
 
 func (x *TokenRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2922,7 @@ func (x *TokenRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecords.ProtoReflect.Descriptor instead.
 func (*TokenRecords) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TokenRecords) GetRecords() []*TokenRecord {
@@ -2871,7 +2943,7 @@ type ScanTokens struct {
 
 func (x *ScanTokens) Reset() {
 	*x = ScanTokens{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2955,7 @@ func (x *ScanTokens) String() string {
 func (*ScanTokens) ProtoMessage() {}
 
 func (x *ScanTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2968,7 @@ func (x *ScanTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanTokens.ProtoReflect.Descriptor instead.
 func (*ScanTokens) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ScanTokens) GetStartSuffix() []byte {
@@ -2918,7 +2990,7 @@ type TokenPage struct {
 
 func (x *TokenPage) Reset() {
 	*x = TokenPage{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3002,7 @@ func (x *TokenPage) String() string {
 func (*TokenPage) ProtoMessage() {}
 
 func (x *TokenPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3015,7 @@ func (x *TokenPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenPage.ProtoReflect.Descriptor instead.
 func (*TokenPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TokenPage) GetRecords() []*TokenRecord {
@@ -2988,7 +3060,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3072,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3085,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Query) GetOperation() isQuery_Operation {
@@ -3192,7 +3264,7 @@ type CopyClaim struct {
 
 func (x *CopyClaim) Reset() {
 	*x = CopyClaim{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3276,7 @@ func (x *CopyClaim) String() string {
 func (*CopyClaim) ProtoMessage() {}
 
 func (x *CopyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3289,7 @@ func (x *CopyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyClaim.ProtoReflect.Descriptor instead.
 func (*CopyClaim) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CopyClaim) GetRequestId() []byte {
@@ -3253,7 +3325,7 @@ type CopyClaimResult struct {
 
 func (x *CopyClaimResult) Reset() {
 	*x = CopyClaimResult{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3337,7 @@ func (x *CopyClaimResult) String() string {
 func (*CopyClaimResult) ProtoMessage() {}
 
 func (x *CopyClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3350,7 @@ func (x *CopyClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyClaimResult.ProtoReflect.Descriptor instead.
 func (*CopyClaimResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CopyClaimResult) GetError() *Error {
@@ -3313,7 +3385,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3397,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3410,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ByteRange) GetFirst() int64 {
@@ -3371,7 +3443,7 @@ type GetObject struct {
 
 func (x *GetObject) Reset() {
 	*x = GetObject{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3455,7 @@ func (x *GetObject) String() string {
 func (*GetObject) ProtoMessage() {}
 
 func (x *GetObject) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3468,7 @@ func (x *GetObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObject.ProtoReflect.Descriptor instead.
 func (*GetObject) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetObject) GetVersion() *VersionID {
@@ -3441,7 +3513,7 @@ type GetParts struct {
 
 func (x *GetParts) Reset() {
 	*x = GetParts{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3525,7 @@ func (x *GetParts) String() string {
 func (*GetParts) ProtoMessage() {}
 
 func (x *GetParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3538,7 @@ func (x *GetParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetParts.ProtoReflect.Descriptor instead.
 func (*GetParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetParts) GetContentId() []byte {
@@ -3509,7 +3581,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3593,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3606,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Upload) GetUploadId() []byte {
@@ -3581,7 +3653,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3665,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3678,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *List) GetKind() ListKind {
@@ -3674,7 +3746,7 @@ type ListEntry struct {
 
 func (x *ListEntry) Reset() {
 	*x = ListEntry{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3758,7 @@ func (x *ListEntry) String() string {
 func (*ListEntry) ProtoMessage() {}
 
 func (x *ListEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3771,7 @@ func (x *ListEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntry.ProtoReflect.Descriptor instead.
 func (*ListEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListEntry) GetKey() []byte {
@@ -3805,7 +3877,7 @@ type ListResult struct {
 
 func (x *ListResult) Reset() {
 	*x = ListResult{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +3889,7 @@ func (x *ListResult) String() string {
 func (*ListResult) ProtoMessage() {}
 
 func (x *ListResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +3902,7 @@ func (x *ListResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResult.ProtoReflect.Descriptor instead.
 func (*ListResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListResult) GetEntries() []*ListEntry {
@@ -3861,7 +3933,7 @@ type ChunkOwner struct {
 
 func (x *ChunkOwner) Reset() {
 	*x = ChunkOwner{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3873,7 +3945,7 @@ func (x *ChunkOwner) String() string {
 func (*ChunkOwner) ProtoMessage() {}
 
 func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +3958,7 @@ func (x *ChunkOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkOwner.ProtoReflect.Descriptor instead.
 func (*ChunkOwner) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ChunkOwner) GetRangeKey() []byte {
@@ -3928,7 +4000,7 @@ type ChunkReference struct {
 
 func (x *ChunkReference) Reset() {
 	*x = ChunkReference{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4012,7 @@ func (x *ChunkReference) String() string {
 func (*ChunkReference) ProtoMessage() {}
 
 func (x *ChunkReference) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4025,7 @@ func (x *ChunkReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReference.ProtoReflect.Descriptor instead.
 func (*ChunkReference) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ChunkReference) GetOwner() *ChunkOwner {
@@ -3991,7 +4063,7 @@ type CheckChunks struct {
 
 func (x *CheckChunks) Reset() {
 	*x = CheckChunks{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4075,7 @@ func (x *CheckChunks) String() string {
 func (*CheckChunks) ProtoMessage() {}
 
 func (x *CheckChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4088,7 @@ func (x *CheckChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunks.ProtoReflect.Descriptor instead.
 func (*CheckChunks) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{45}
+	return file_object_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CheckChunks) GetVolumeId() uint64 {
@@ -4050,7 +4122,7 @@ type CheckGarbage struct {
 
 func (x *CheckGarbage) Reset() {
 	*x = CheckGarbage{}
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4062,7 +4134,7 @@ func (x *CheckGarbage) String() string {
 func (*CheckGarbage) ProtoMessage() {}
 
 func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +4147,7 @@ func (x *CheckGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckGarbage.ProtoReflect.Descriptor instead.
 func (*CheckGarbage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{46}
+	return file_object_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CheckGarbage) GetRecords() []*GarbageID {
@@ -4118,7 +4190,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4130,7 +4202,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4143,7 +4215,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{47}
+	return file_object_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *QueryResult) GetError() *Error {
@@ -4350,7 +4422,7 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\t \x01(\rR\tpartCount\x12'\n" +
 	"\x0freplaces_object\x18\n" +
-	" \x01(\bR\x0ereplacesObject\"\xee\x01\n" +
+	" \x01(\bR\x0ereplacesObject\"\xa0\x02\n" +
 	"\fRequestToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x1b\n" +
@@ -4358,7 +4430,14 @@ const file_object_proto_rawDesc = "" +
 	"\x11started_uptime_us\x18\x04 \x01(\x03R\x0fstartedUptimeUs\x12!\n" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\x12\x1b\n" +
 	"\tformer_id\x18\x06 \x01(\fR\bformerId\x12#\n" +
-	"\rdeclared_body\x18\a \x01(\fR\fdeclaredBody\"M\n" +
+	"\rdeclared_body\x18\a \x01(\fR\fdeclaredBody\x120\n" +
+	"\aattempt\x18\b \x01(\v2\x16.rangestore.SDKAttemptR\aattempt\"\\\n" +
+	"\n" +
+	"SDKAttempt\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12 \n" +
+	"\fsigned_at_us\x18\x02 \x01(\x03R\n" +
+	"signedAtUs\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"M\n" +
 	"\fPrecondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x03(\tR\aifMatch\x12\"\n" +
 	"\rif_none_match\x18\x02 \x03(\tR\vifNoneMatch\"\xc1\x0f\n" +
@@ -4676,7 +4755,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_object_proto_goTypes = []any{
 	(ChecksumAlgorithm)(0),   // 0: rangestore.ChecksumAlgorithm
 	(LegalHold)(0),           // 1: rangestore.LegalHold
@@ -4692,71 +4771,72 @@ var file_object_proto_goTypes = []any{
 	(*VersionID)(nil),        // 11: rangestore.VersionID
 	(*Version)(nil),          // 12: rangestore.Version
 	(*RequestToken)(nil),     // 13: rangestore.RequestToken
-	(*Precondition)(nil),     // 14: rangestore.Precondition
-	(*Command)(nil),          // 15: rangestore.Command
-	(*PutObject)(nil),        // 16: rangestore.PutObject
-	(*ExpectedSource)(nil),   // 17: rangestore.ExpectedSource
-	(*CreateUpload)(nil),     // 18: rangestore.CreateUpload
-	(*CommitPart)(nil),       // 19: rangestore.CommitPart
-	(*PartRun)(nil),          // 20: rangestore.PartRun
-	(*CompleteUpload)(nil),   // 21: rangestore.CompleteUpload
-	(*AbortUpload)(nil),      // 22: rangestore.AbortUpload
-	(*DeleteObject)(nil),     // 23: rangestore.DeleteObject
-	(*PutRetention)(nil),     // 24: rangestore.PutRetention
-	(*PutLegalHold)(nil),     // 25: rangestore.PutLegalHold
-	(*PutTags)(nil),          // 26: rangestore.PutTags
-	(*AdvanceFloor)(nil),     // 27: rangestore.AdvanceFloor
-	(*GarbageID)(nil),        // 28: rangestore.GarbageID
-	(*RemoveGarbage)(nil),    // 29: rangestore.RemoveGarbage
-	(*MoveChunk)(nil),        // 30: rangestore.MoveChunk
-	(*ExpireRecords)(nil),    // 31: rangestore.ExpireRecords
-	(*ApplyLifecycle)(nil),   // 32: rangestore.ApplyLifecycle
-	(*Outcome)(nil),          // 33: rangestore.Outcome
-	(*LifecycleEffect)(nil),  // 34: rangestore.LifecycleEffect
-	(*TokenRecord)(nil),      // 35: rangestore.TokenRecord
-	(*TokenRecords)(nil),     // 36: rangestore.TokenRecords
-	(*ScanTokens)(nil),       // 37: rangestore.ScanTokens
-	(*TokenPage)(nil),        // 38: rangestore.TokenPage
-	(*Query)(nil),            // 39: rangestore.Query
-	(*CopyClaim)(nil),        // 40: rangestore.CopyClaim
-	(*CopyClaimResult)(nil),  // 41: rangestore.CopyClaimResult
-	(*ByteRange)(nil),        // 42: rangestore.ByteRange
-	(*GetObject)(nil),        // 43: rangestore.GetObject
-	(*GetParts)(nil),         // 44: rangestore.GetParts
-	(*Upload)(nil),           // 45: rangestore.Upload
-	(*List)(nil),             // 46: rangestore.List
-	(*ListEntry)(nil),        // 47: rangestore.ListEntry
-	(*ListResult)(nil),       // 48: rangestore.ListResult
-	(*ChunkOwner)(nil),       // 49: rangestore.ChunkOwner
-	(*ChunkReference)(nil),   // 50: rangestore.ChunkReference
-	(*CheckChunks)(nil),      // 51: rangestore.CheckChunks
-	(*CheckGarbage)(nil),     // 52: rangestore.CheckGarbage
-	(*QueryResult)(nil),      // 53: rangestore.QueryResult
-	(RetentionMode)(0),       // 54: rangestore.RetentionMode
-	(*Attribute)(nil),        // 55: rangestore.Attribute
-	(*CommandTime)(nil),      // 56: rangestore.CommandTime
-	(*Empty)(nil),            // 57: rangestore.Empty
-	(*BucketConfig)(nil),     // 58: rangestore.BucketConfig
-	(*Error)(nil),            // 59: rangestore.Error
-	(*RollBackKeys)(nil),     // 60: rangestore.RollBackKeys
-	(*ResumeRange)(nil),      // 61: rangestore.ResumeRange
-	(*MarkRecovered)(nil),    // 62: rangestore.MarkRecovered
-	(*ReconcileRange)(nil),   // 63: rangestore.ReconcileRange
-	(*CommitTime)(nil),       // 64: rangestore.CommitTime
-	(Versioning)(0),          // 65: rangestore.Versioning
-	(*RollbackOutcome)(nil),  // 66: rangestore.RollbackOutcome
-	(*GetUsage)(nil),         // 67: rangestore.GetUsage
-	(*PlanRollback)(nil),     // 68: rangestore.PlanRollback
-	(*InspectRange)(nil),     // 69: rangestore.InspectRange
-	(*UsagePage)(nil),        // 70: rangestore.UsagePage
-	(*RollbackPlan)(nil),     // 71: rangestore.RollbackPlan
-	(*RangeInspection)(nil),  // 72: rangestore.RangeInspection
+	(*SDKAttempt)(nil),       // 14: rangestore.SDKAttempt
+	(*Precondition)(nil),     // 15: rangestore.Precondition
+	(*Command)(nil),          // 16: rangestore.Command
+	(*PutObject)(nil),        // 17: rangestore.PutObject
+	(*ExpectedSource)(nil),   // 18: rangestore.ExpectedSource
+	(*CreateUpload)(nil),     // 19: rangestore.CreateUpload
+	(*CommitPart)(nil),       // 20: rangestore.CommitPart
+	(*PartRun)(nil),          // 21: rangestore.PartRun
+	(*CompleteUpload)(nil),   // 22: rangestore.CompleteUpload
+	(*AbortUpload)(nil),      // 23: rangestore.AbortUpload
+	(*DeleteObject)(nil),     // 24: rangestore.DeleteObject
+	(*PutRetention)(nil),     // 25: rangestore.PutRetention
+	(*PutLegalHold)(nil),     // 26: rangestore.PutLegalHold
+	(*PutTags)(nil),          // 27: rangestore.PutTags
+	(*AdvanceFloor)(nil),     // 28: rangestore.AdvanceFloor
+	(*GarbageID)(nil),        // 29: rangestore.GarbageID
+	(*RemoveGarbage)(nil),    // 30: rangestore.RemoveGarbage
+	(*MoveChunk)(nil),        // 31: rangestore.MoveChunk
+	(*ExpireRecords)(nil),    // 32: rangestore.ExpireRecords
+	(*ApplyLifecycle)(nil),   // 33: rangestore.ApplyLifecycle
+	(*Outcome)(nil),          // 34: rangestore.Outcome
+	(*LifecycleEffect)(nil),  // 35: rangestore.LifecycleEffect
+	(*TokenRecord)(nil),      // 36: rangestore.TokenRecord
+	(*TokenRecords)(nil),     // 37: rangestore.TokenRecords
+	(*ScanTokens)(nil),       // 38: rangestore.ScanTokens
+	(*TokenPage)(nil),        // 39: rangestore.TokenPage
+	(*Query)(nil),            // 40: rangestore.Query
+	(*CopyClaim)(nil),        // 41: rangestore.CopyClaim
+	(*CopyClaimResult)(nil),  // 42: rangestore.CopyClaimResult
+	(*ByteRange)(nil),        // 43: rangestore.ByteRange
+	(*GetObject)(nil),        // 44: rangestore.GetObject
+	(*GetParts)(nil),         // 45: rangestore.GetParts
+	(*Upload)(nil),           // 46: rangestore.Upload
+	(*List)(nil),             // 47: rangestore.List
+	(*ListEntry)(nil),        // 48: rangestore.ListEntry
+	(*ListResult)(nil),       // 49: rangestore.ListResult
+	(*ChunkOwner)(nil),       // 50: rangestore.ChunkOwner
+	(*ChunkReference)(nil),   // 51: rangestore.ChunkReference
+	(*CheckChunks)(nil),      // 52: rangestore.CheckChunks
+	(*CheckGarbage)(nil),     // 53: rangestore.CheckGarbage
+	(*QueryResult)(nil),      // 54: rangestore.QueryResult
+	(RetentionMode)(0),       // 55: rangestore.RetentionMode
+	(*Attribute)(nil),        // 56: rangestore.Attribute
+	(*CommandTime)(nil),      // 57: rangestore.CommandTime
+	(*Empty)(nil),            // 58: rangestore.Empty
+	(*BucketConfig)(nil),     // 59: rangestore.BucketConfig
+	(*Error)(nil),            // 60: rangestore.Error
+	(*RollBackKeys)(nil),     // 61: rangestore.RollBackKeys
+	(*ResumeRange)(nil),      // 62: rangestore.ResumeRange
+	(*MarkRecovered)(nil),    // 63: rangestore.MarkRecovered
+	(*ReconcileRange)(nil),   // 64: rangestore.ReconcileRange
+	(*CommitTime)(nil),       // 65: rangestore.CommitTime
+	(Versioning)(0),          // 66: rangestore.Versioning
+	(*RollbackOutcome)(nil),  // 67: rangestore.RollbackOutcome
+	(*GetUsage)(nil),         // 68: rangestore.GetUsage
+	(*PlanRollback)(nil),     // 69: rangestore.PlanRollback
+	(*InspectRange)(nil),     // 70: rangestore.InspectRange
+	(*UsagePage)(nil),        // 71: rangestore.UsagePage
+	(*RollbackPlan)(nil),     // 72: rangestore.RollbackPlan
+	(*RangeInspection)(nil),  // 73: rangestore.RangeInspection
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
-	54,  // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
-	55,  // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
-	55,  // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
+	55,  // 1: rangestore.Retention.mode:type_name -> rangestore.RetentionMode
+	56,  // 2: rangestore.ObjectAttributes.headers:type_name -> rangestore.Attribute
+	56,  // 3: rangestore.ObjectAttributes.tags:type_name -> rangestore.Attribute
 	8,   // 4: rangestore.ObjectAttributes.retention:type_name -> rangestore.Retention
 	1,   // 5: rangestore.ObjectAttributes.legal_hold:type_name -> rangestore.LegalHold
 	6,   // 6: rangestore.Part.checksum:type_name -> rangestore.Checksum
@@ -4765,102 +4845,103 @@ var file_object_proto_depIdxs = []int32{
 	7,   // 9: rangestore.Version.etag:type_name -> rangestore.ETag
 	9,   // 10: rangestore.Version.attributes:type_name -> rangestore.ObjectAttributes
 	6,   // 11: rangestore.Version.checksum:type_name -> rangestore.Checksum
-	56,  // 12: rangestore.Command.time:type_name -> rangestore.CommandTime
-	13,  // 13: rangestore.Command.token:type_name -> rangestore.RequestToken
-	14,  // 14: rangestore.Command.precondition:type_name -> rangestore.Precondition
-	16,  // 15: rangestore.Command.put_object:type_name -> rangestore.PutObject
-	18,  // 16: rangestore.Command.create_upload:type_name -> rangestore.CreateUpload
-	19,  // 17: rangestore.Command.commit_part:type_name -> rangestore.CommitPart
-	21,  // 18: rangestore.Command.complete_upload:type_name -> rangestore.CompleteUpload
-	22,  // 19: rangestore.Command.abort_upload:type_name -> rangestore.AbortUpload
-	23,  // 20: rangestore.Command.delete_object:type_name -> rangestore.DeleteObject
-	24,  // 21: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
-	25,  // 22: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
-	26,  // 23: rangestore.Command.put_tags:type_name -> rangestore.PutTags
-	57,  // 24: rangestore.Command.check_precondition:type_name -> rangestore.Empty
-	58,  // 25: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
-	27,  // 26: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
-	29,  // 27: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
-	31,  // 28: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
-	32,  // 29: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
-	59,  // 30: rangestore.Command.reject_request:type_name -> rangestore.Error
-	36,  // 31: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
-	57,  // 32: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
-	60,  // 33: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
-	61,  // 34: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
-	30,  // 35: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
-	62,  // 36: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
-	63,  // 37: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
-	64,  // 38: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
-	9,   // 39: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
-	10,  // 40: rangestore.PutObject.part:type_name -> rangestore.Part
-	17,  // 41: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
-	11,  // 42: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
-	7,   // 43: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
-	9,   // 44: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
-	6,   // 45: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
-	10,  // 46: rangestore.CommitPart.part:type_name -> rangestore.Part
-	20,  // 47: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
-	20,  // 48: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
-	6,   // 49: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
-	6,   // 50: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
-	11,  // 51: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
-	11,  // 52: rangestore.PutRetention.version:type_name -> rangestore.VersionID
-	8,   // 53: rangestore.PutRetention.retention:type_name -> rangestore.Retention
-	11,  // 54: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
-	1,   // 55: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
-	11,  // 56: rangestore.PutTags.version:type_name -> rangestore.VersionID
-	55,  // 57: rangestore.PutTags.tags:type_name -> rangestore.Attribute
-	28,  // 58: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
-	50,  // 59: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
-	59,  // 60: rangestore.Outcome.error:type_name -> rangestore.Error
-	12,  // 61: rangestore.Outcome.version:type_name -> rangestore.Version
-	65,  // 62: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
-	10,  // 63: rangestore.Outcome.part:type_name -> rangestore.Part
-	66,  // 64: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
-	34,  // 65: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
-	12,  // 66: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
-	35,  // 67: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
-	35,  // 68: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
-	43,  // 69: rangestore.Query.get_object:type_name -> rangestore.GetObject
-	44,  // 70: rangestore.Query.get_parts:type_name -> rangestore.GetParts
-	46,  // 71: rangestore.Query.list:type_name -> rangestore.List
-	51,  // 72: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
-	37,  // 73: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
-	67,  // 74: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
-	68,  // 75: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
-	69,  // 76: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
-	52,  // 77: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
-	13,  // 78: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
-	59,  // 79: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
-	11,  // 80: rangestore.GetObject.version:type_name -> rangestore.VersionID
-	42,  // 81: rangestore.GetObject.range:type_name -> rangestore.ByteRange
-	6,   // 82: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	3,   // 83: rangestore.List.kind:type_name -> rangestore.ListKind
-	11,  // 84: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 85: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	47,  // 86: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	49,  // 87: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	50,  // 88: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	28,  // 89: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	59,  // 90: rangestore.QueryResult.error:type_name -> rangestore.Error
-	12,  // 91: rangestore.QueryResult.version:type_name -> rangestore.Version
-	65,  // 92: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	10,  // 93: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	5,   // 94: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	45,  // 95: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	48,  // 96: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,   // 97: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	38,  // 98: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	70,  // 99: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	71,  // 100: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	72,  // 101: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	33,  // 102: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	14,  // 12: rangestore.RequestToken.attempt:type_name -> rangestore.SDKAttempt
+	57,  // 13: rangestore.Command.time:type_name -> rangestore.CommandTime
+	13,  // 14: rangestore.Command.token:type_name -> rangestore.RequestToken
+	15,  // 15: rangestore.Command.precondition:type_name -> rangestore.Precondition
+	17,  // 16: rangestore.Command.put_object:type_name -> rangestore.PutObject
+	19,  // 17: rangestore.Command.create_upload:type_name -> rangestore.CreateUpload
+	20,  // 18: rangestore.Command.commit_part:type_name -> rangestore.CommitPart
+	22,  // 19: rangestore.Command.complete_upload:type_name -> rangestore.CompleteUpload
+	23,  // 20: rangestore.Command.abort_upload:type_name -> rangestore.AbortUpload
+	24,  // 21: rangestore.Command.delete_object:type_name -> rangestore.DeleteObject
+	25,  // 22: rangestore.Command.put_retention:type_name -> rangestore.PutRetention
+	26,  // 23: rangestore.Command.put_legal_hold:type_name -> rangestore.PutLegalHold
+	27,  // 24: rangestore.Command.put_tags:type_name -> rangestore.PutTags
+	58,  // 25: rangestore.Command.check_precondition:type_name -> rangestore.Empty
+	59,  // 26: rangestore.Command.configure_bucket:type_name -> rangestore.BucketConfig
+	28,  // 27: rangestore.Command.advance_floor:type_name -> rangestore.AdvanceFloor
+	30,  // 28: rangestore.Command.remove_garbage:type_name -> rangestore.RemoveGarbage
+	32,  // 29: rangestore.Command.expire_records:type_name -> rangestore.ExpireRecords
+	33,  // 30: rangestore.Command.apply_lifecycle:type_name -> rangestore.ApplyLifecycle
+	60,  // 31: rangestore.Command.reject_request:type_name -> rangestore.Error
+	37,  // 32: rangestore.Command.inherit_tokens:type_name -> rangestore.TokenRecords
+	58,  // 33: rangestore.Command.backfill_usage:type_name -> rangestore.Empty
+	61,  // 34: rangestore.Command.roll_back_keys:type_name -> rangestore.RollBackKeys
+	62,  // 35: rangestore.Command.resume_range:type_name -> rangestore.ResumeRange
+	31,  // 36: rangestore.Command.move_chunk:type_name -> rangestore.MoveChunk
+	63,  // 37: rangestore.Command.mark_recovered:type_name -> rangestore.MarkRecovered
+	64,  // 38: rangestore.Command.reconcile_range:type_name -> rangestore.ReconcileRange
+	65,  // 39: rangestore.Command.commit_time:type_name -> rangestore.CommitTime
+	9,   // 40: rangestore.PutObject.attributes:type_name -> rangestore.ObjectAttributes
+	10,  // 41: rangestore.PutObject.part:type_name -> rangestore.Part
+	18,  // 42: rangestore.PutObject.expected_source:type_name -> rangestore.ExpectedSource
+	11,  // 43: rangestore.ExpectedSource.selector:type_name -> rangestore.VersionID
+	7,   // 44: rangestore.ExpectedSource.etag:type_name -> rangestore.ETag
+	9,   // 45: rangestore.CreateUpload.attributes:type_name -> rangestore.ObjectAttributes
+	6,   // 46: rangestore.CreateUpload.checksum:type_name -> rangestore.Checksum
+	10,  // 47: rangestore.CommitPart.part:type_name -> rangestore.Part
+	21,  // 48: rangestore.CompleteUpload.parts:type_name -> rangestore.PartRun
+	21,  // 49: rangestore.CompleteUpload.checksum_parts:type_name -> rangestore.PartRun
+	6,   // 50: rangestore.CompleteUpload.expected_checksum:type_name -> rangestore.Checksum
+	6,   // 51: rangestore.CompleteUpload.masked_checksum:type_name -> rangestore.Checksum
+	11,  // 52: rangestore.DeleteObject.version:type_name -> rangestore.VersionID
+	11,  // 53: rangestore.PutRetention.version:type_name -> rangestore.VersionID
+	8,   // 54: rangestore.PutRetention.retention:type_name -> rangestore.Retention
+	11,  // 55: rangestore.PutLegalHold.version:type_name -> rangestore.VersionID
+	1,   // 56: rangestore.PutLegalHold.legal_hold:type_name -> rangestore.LegalHold
+	11,  // 57: rangestore.PutTags.version:type_name -> rangestore.VersionID
+	56,  // 58: rangestore.PutTags.tags:type_name -> rangestore.Attribute
+	29,  // 59: rangestore.RemoveGarbage.records:type_name -> rangestore.GarbageID
+	51,  // 60: rangestore.MoveChunk.chunk:type_name -> rangestore.ChunkReference
+	60,  // 61: rangestore.Outcome.error:type_name -> rangestore.Error
+	12,  // 62: rangestore.Outcome.version:type_name -> rangestore.Version
+	66,  // 63: rangestore.Outcome.versioning:type_name -> rangestore.Versioning
+	10,  // 64: rangestore.Outcome.part:type_name -> rangestore.Part
+	67,  // 65: rangestore.Outcome.rollback:type_name -> rangestore.RollbackOutcome
+	35,  // 66: rangestore.Outcome.lifecycle_effects:type_name -> rangestore.LifecycleEffect
+	12,  // 67: rangestore.LifecycleEffect.version:type_name -> rangestore.Version
+	36,  // 68: rangestore.TokenRecords.records:type_name -> rangestore.TokenRecord
+	36,  // 69: rangestore.TokenPage.records:type_name -> rangestore.TokenRecord
+	44,  // 70: rangestore.Query.get_object:type_name -> rangestore.GetObject
+	45,  // 71: rangestore.Query.get_parts:type_name -> rangestore.GetParts
+	47,  // 72: rangestore.Query.list:type_name -> rangestore.List
+	52,  // 73: rangestore.Query.check_chunks:type_name -> rangestore.CheckChunks
+	38,  // 74: rangestore.Query.scan_tokens:type_name -> rangestore.ScanTokens
+	68,  // 75: rangestore.Query.get_usage:type_name -> rangestore.GetUsage
+	69,  // 76: rangestore.Query.plan_rollback:type_name -> rangestore.PlanRollback
+	70,  // 77: rangestore.Query.inspect_range:type_name -> rangestore.InspectRange
+	53,  // 78: rangestore.Query.check_garbage:type_name -> rangestore.CheckGarbage
+	13,  // 79: rangestore.Query.find_outcome:type_name -> rangestore.RequestToken
+	60,  // 80: rangestore.CopyClaimResult.error:type_name -> rangestore.Error
+	11,  // 81: rangestore.GetObject.version:type_name -> rangestore.VersionID
+	43,  // 82: rangestore.GetObject.range:type_name -> rangestore.ByteRange
+	6,   // 83: rangestore.Upload.checksum:type_name -> rangestore.Checksum
+	3,   // 84: rangestore.List.kind:type_name -> rangestore.ListKind
+	11,  // 85: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 86: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	48,  // 87: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	50,  // 88: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	51,  // 89: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	29,  // 90: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	60,  // 91: rangestore.QueryResult.error:type_name -> rangestore.Error
+	12,  // 92: rangestore.QueryResult.version:type_name -> rangestore.Version
+	66,  // 93: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	10,  // 94: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	5,   // 95: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	46,  // 96: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	49,  // 97: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,   // 98: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	39,  // 99: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	71,  // 100: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	72,  // 101: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	73,  // 102: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	34,  // 103: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -4874,7 +4955,7 @@ func file_object_proto_init() {
 	file_rollback_proto_init()
 	file_usage_proto_init()
 	file_witness_proto_init()
-	file_object_proto_msgTypes[9].OneofWrappers = []any{
+	file_object_proto_msgTypes[10].OneofWrappers = []any{
 		(*Command_PutObject)(nil),
 		(*Command_CreateUpload)(nil),
 		(*Command_CommitPart)(nil),
@@ -4901,8 +4982,8 @@ func file_object_proto_init() {
 		(*Command_ResumeDeletions)(nil),
 		(*Command_RecountUsage)(nil),
 	}
-	file_object_proto_msgTypes[15].OneofWrappers = []any{}
-	file_object_proto_msgTypes[33].OneofWrappers = []any{
+	file_object_proto_msgTypes[16].OneofWrappers = []any{}
+	file_object_proto_msgTypes[34].OneofWrappers = []any{
 		(*Query_GetObject)(nil),
 		(*Query_GetParts)(nil),
 		(*Query_List)(nil),
@@ -4914,14 +4995,14 @@ func file_object_proto_init() {
 		(*Query_CheckGarbage)(nil),
 		(*Query_FindOutcome)(nil),
 	}
-	file_object_proto_msgTypes[36].OneofWrappers = []any{}
+	file_object_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

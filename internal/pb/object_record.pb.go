@@ -439,8 +439,9 @@ type OutcomeRecord struct {
 	Fingerprint    []byte   `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	BodyMd5        []byte   `protobuf:"bytes,3,opt,name=body_md5,json=bodyMd5,proto3" json:"body_md5,omitempty"`
 	Outcome        *Outcome `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// That of the RequestToken.
-	DeclaredBody  []byte `protobuf:"bytes,5,opt,name=declared_body,json=declaredBody,proto3" json:"declared_body,omitempty"`
+	// Those of the RequestToken that has created the record.
+	DeclaredBody  []byte      `protobuf:"bytes,5,opt,name=declared_body,json=declaredBody,proto3" json:"declared_body,omitempty"`
+	Attempt       *SDKAttempt `protobuf:"bytes,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +507,13 @@ func (x *OutcomeRecord) GetOutcome() *Outcome {
 func (x *OutcomeRecord) GetDeclaredBody() []byte {
 	if x != nil {
 		return x.DeclaredBody
+	}
+	return nil
+}
+
+func (x *OutcomeRecord) GetAttempt() *SDKAttempt {
+	if x != nil {
+		return x.Attempt
 	}
 	return nil
 }
@@ -681,13 +689,14 @@ const file_object_record_proto_rawDesc = "" +
 	"\x14is_retention_bounded\x18\b \x01(\bR\x12isRetentionBounded\x12(\n" +
 	"\x10has_packed_parts\x18\t \x01(\bR\x0ehasPackedParts\x12<\n" +
 	"\fprecondition\x18\n" +
-	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\"\xca\x01\n" +
+	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\"\xfc\x01\n" +
 	"\rOutcomeRecord\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x19\n" +
 	"\bbody_md5\x18\x03 \x01(\fR\abodyMd5\x12-\n" +
 	"\aoutcome\x18\x04 \x01(\v2\x13.rangestore.OutcomeR\aoutcome\x12#\n" +
-	"\rdeclared_body\x18\x05 \x01(\fR\fdeclaredBody\"\x88\x01\n" +
+	"\rdeclared_body\x18\x05 \x01(\fR\fdeclaredBody\x120\n" +
+	"\aattempt\x18\x06 \x01(\v2\x16.rangestore.SDKAttemptR\aattempt\"\x88\x01\n" +
 	"\rGarbageRecord\x12*\n" +
 	"\x11created_uptime_us\x18\x01 \x01(\x03R\x0fcreatedUptimeUs\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\fR\x04part\x127\n" +
@@ -726,6 +735,7 @@ var file_object_record_proto_goTypes = []any{
 	(*Retention)(nil),        // 10: rangestore.Retention
 	(*Precondition)(nil),     // 11: rangestore.Precondition
 	(*Outcome)(nil),          // 12: rangestore.Outcome
+	(*SDKAttempt)(nil),       // 13: rangestore.SDKAttempt
 }
 var file_object_record_proto_depIdxs = []int32{
 	6,  // 0: rangestore.ObjectRangeState.quarantines:type_name -> rangestore.UptimeInterval
@@ -736,12 +746,13 @@ var file_object_record_proto_depIdxs = []int32{
 	1,  // 5: rangestore.UploadRecord.details:type_name -> rangestore.VersionDetails
 	11, // 6: rangestore.UploadRecord.precondition:type_name -> rangestore.Precondition
 	12, // 7: rangestore.OutcomeRecord.outcome:type_name -> rangestore.Outcome
-	5,  // 8: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 8: rangestore.OutcomeRecord.attempt:type_name -> rangestore.SDKAttempt
+	5,  // 9: rangestore.GarbageRecord.moved_chunk:type_name -> rangestore.MovedChunk
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_object_record_proto_init() }

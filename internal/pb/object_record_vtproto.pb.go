@@ -118,6 +118,7 @@ func (m *OutcomeRecord) CloneVT() *OutcomeRecord {
 	r := new(OutcomeRecord)
 	r.ExpiryUptimeUs = m.ExpiryUptimeUs
 	r.Outcome = m.Outcome.CloneVT()
+	r.Attempt = m.Attempt.CloneVT()
 	if rhs := m.Fingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -373,6 +374,9 @@ func (this *OutcomeRecord) EqualVT(that *OutcomeRecord) bool {
 		return false
 	}
 	if string(this.DeclaredBody) != string(that.DeclaredBody) {
+		return false
+	}
+	if !this.Attempt.EqualVT(that.Attempt) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -826,6 +830,16 @@ func (m *OutcomeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Attempt != nil {
+		size, err := m.Attempt.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.DeclaredBody) > 0 {
 		i -= len(m.DeclaredBody)
 		copy(dAtA[i:], m.DeclaredBody)
@@ -1135,6 +1149,10 @@ func (m *OutcomeRecord) SizeVT() (n int) {
 	}
 	l = len(m.DeclaredBody)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Attempt != nil {
+		l = m.Attempt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2304,6 +2322,42 @@ func (m *OutcomeRecord) UnmarshalVT(dAtA []byte) error {
 			m.DeclaredBody = append(m.DeclaredBody[:0], dAtA[iNdEx:postIndex]...)
 			if m.DeclaredBody == nil {
 				m.DeclaredBody = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attempt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Attempt == nil {
+				m.Attempt = &SDKAttempt{}
+			}
+			if err := m.Attempt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

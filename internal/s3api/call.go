@@ -124,6 +124,7 @@ func (c *call) getCaller() gateway.Caller {
 	return gateway.Caller{
 		AccessKeyID: c.identity.AccessKey.Id, SignedAt: c.identity.SignedAt.UnixMicro(),
 		ClientToken: c.Header.Get("x-amz-client-token"), InvocationID: c.Header.Get("amz-sdk-invocation-id"),
+		AttemptNumber:    parseAttemptNumber(c.Header),
 		MayConfigureLock: c.mayConfigureLock, CustomerKey: c.customerKey,
 	}
 }
