@@ -46,7 +46,7 @@ func (a *copyAttempt) reportStart(openedVersionID string) {
 func (a *copyAttempt) transferBytes(
 	ctx context.Context, source *ObjectResult, store func(context.Context, Body) (*pb.Outcome, error),
 ) (*pb.Outcome, error) {
-	reader := &copySourceReader{ObjectReader: source.Body, onChunk: func() {}}
+	reader := &copySourceReader{ObjectReader: source.Body, onChunk: func() {}, beforeCommit: func() error { return nil }}
 	body := Body{Reader: reader, Size: source.Length}
 	if source.Length <= object.ChunkSize {
 		return store(ctx, body)
@@ -63,7 +63,7 @@ func (a *copyAttempt) transferBytes(
 	if outcome, err := a.gateway.findOutcome(ctx, a.target, a.token); outcome != nil || err != nil {
 		return outcome, err
 	}
-	reader.ctx = copyContext
+	reader.ctx, reader.beforeCommit = copyContext, func() error { return a.waitForClient(copyContext, ctx) }
 	return store(copyContext, body)
 }
 
@@ -104,11 +104,28 @@ func (a *copyAttempt) holdClaim(copyContext, requestContext context.Context, can
 	_, _ = a.updateClaim(ctx, true)
 }
 
+// waitForClient returns nil once the request's client or a retry waits for the copy. A commit without one could replace a write
+// that the client has made after giving up.
+func (a *copyAttempt) waitForClient(copyContext, requestContext context.Context) error {
+	// The first answer may report a waiter that has gone since.
+	for isCurrent := false; requestContext.Err() != nil; isCurrent = true {
+		if result, _ := a.updateClaim(copyContext, false); isCurrent && result.GetHasWaiter() {
+			break
+		}
+		if err := clock.WaitForDuration(copyContext, claimPollInterval); err != nil {
+			return convertMetadataError(err)
+		}
+	}
+	return nil
+}
+
 // copySourceReader is the body of a copy. It fetches only bytes of the chunk whose buffer the copy holds, so a copy that
 // waits for a write buffer holds no read buffer.
 type copySourceReader struct {
 	*ObjectReader
 	onChunk func()
+	// beforeCommit fails if the stored bytes must not be committed.
+	beforeCommit func() error
 }
 
 // startChunk allows the next size bytes to be fetched.

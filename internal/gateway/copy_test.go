@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -97,4 +99,17 @@ func TestSelfCopyBeforeVersion4NeedsANumberedSource(t *testing.T) {
 	require.ErrorIs(t, err, object.NotImplemented)
 	_, err = g.CopyObject(t.Context(), makeSelfCopy(Caller{}, source.VersionID))
 	require.NoError(t, err)
+}
+
+func TestCanceledCopyIsNotCommitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, g := newFakeCluster(t)
+		source := VersionName{ObjectName: ObjectName{Bucket: testBucket, Key: "source"}}
+		putBytes(t, g, source.Key, generateBytes(object.ChunkSize+1))
+		ctx, cancel := context.WithCancel(t.Context())
+		cluster.beforeWrite = func(int) { cancel() }
+		_, err := g.CopyObject(ctx, &CopyObjectRequest{Caller: testCaller, ObjectName: testName, Source: CopySource{VersionName: source}})
+		require.ErrorIs(t, err, object.ServiceUnavailable)
+		require.Equal(t, 1, countVersions(t, g))
+	})
 }
