@@ -79,8 +79,15 @@ const (
 // newBodyToken is newToken for a request with a body, which an attempt that gets a recorded rejection does not read.
 func (g *Gateway) newBodyToken(caller *Caller, itemIndex int, command *pb.Command, description string, body *Body) (*pb.RequestToken, error) {
 	token, err := g.newToken(caller, itemIndex, command, description)
-	if err != nil || token.IsGenerated || body.Size == UnknownSize || g.cluster.GetClusterVersion() < clusterversion.Fourth {
+	if err != nil || token.IsGenerated || g.cluster.GetClusterVersion() < clusterversion.Fourth {
 		return token, err
+	}
+	if body.Size == UnknownSize || body.Size > maxGroupedChunkSize {
+		// The window also bounds how long an attempt may take.
+		token.WindowUs += g.cluster.GetSettings().GetCommitFloorUs()
+	}
+	if body.Size == UnknownSize {
+		return token, nil
 	}
 	kind, digest := declaresSize, ""
 	switch {

@@ -241,3 +241,15 @@ func TestRetryGetsItsOutcomeWhileNoBucketHasTheName(t *testing.T) {
 		require.ErrorIs(t, err, object.NoSuchBucket)
 	}
 }
+
+func TestLargeBodyMayTakeLongerThanTheRetryWindow(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	// The second request is a retry that starts at the end of the window, and is as slow.
+	for range 2 {
+		body := cluster.makeSlowBody(maxGroupedChunkSize+1, testCommitFloor-time.Minute)
+		_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: body})
+		require.NoError(t, err)
+		cluster.uptime.Add(invocationIDWindow.Microseconds())
+	}
+	require.Equal(t, 1, countVersions(t, g))
+}
