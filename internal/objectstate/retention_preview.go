@@ -1,0 +1,50 @@
+package objectstate
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/statemachine"
+)
+
+// Below cluster version 3, apply raises a bounded PutRetention to the COMPLIANCE default, which nobody can undo. A logged
+// command keeps that effect, so the leader keeps the command of an old gateway out of the log.
+
+var putRetentionFieldNumber = (&pb.Command{}).ProtoReflect().Descriptor().Fields().ByName("put_retention").Number()
+
+// DecodeOldRetentionChange returns nil unless encoded is a bounded PutRetention below cluster version 3. It decodes no other operation.
+func DecodeOldRetentionChange(encoded []byte) *pb.Command {
+	for remaining := encoded; ; {
+		number, _, size := protowire.ConsumeField(remaining)
+		if size < 0 {
+			return nil
+		} else if number == putRetentionFieldNumber {
+			break
+		}
+		remaining = remaining[size:]
+	}
+	command := &pb.Command{}
+	if command.UnmarshalVT(encoded) != nil || !command.IsRetentionBounded || command.RequiredVersion >= clusterversion.Third {
+		return nil
+	}
+	return command
+}
+
+// WouldRaiseRetention reports whether a result of DecodeOldRetentionChange may store more than it asks for in the state
+// of view. It does not close the view.
+func WouldRaiseRetention(view statemachine.View, key keys.RangeKey, command *pb.Command) (bool, error) {
+	r, err := newViewReader(view)
+	if err != nil {
+		return false, err
+	}
+	wouldRaise, bucket, requested := false, r.readBucket(key), command.GetPutRetention().GetRetention()
+	if v, _ := r.findVersion(key, command.GetPutRetention().GetVersion()); v != nil && requested != nil && bucket != nil && hasComplianceDefault(bucket) {
+		now := observeTime(r.state, command.Time)
+		minRetainUntil := object.AddPeriod(min(v.getCommitWall(), now.latestWall), object.GetDefaultPeriod(bucket))
+		wouldRaise = minRetainUntil > now.wall && !requested.EqualVT(raiseRetention(requested, minRetainUntil))
+	}
+	return wouldRaise, r.releaseView()
+}
