@@ -35,8 +35,10 @@ type overview struct {
 	// RangeRedundancy and VolumeRedundancy are nil if they are unknown.
 	RangeRedundancy  *pb.Redundancy `json:"range_redundancy"`
 	VolumeRedundancy *pb.Redundancy `json:"volume_redundancy"`
-	// SlowNodes are the names of the nodes that are avoided.
-	SlowNodes []string `json:"slow_nodes"`
+	AreVolumesLoaded bool           `json:"volumes_loaded"`
+	// SlowNodes are the names of the nodes that are avoided. UnreportedNodes count as live only because the controller is new.
+	SlowNodes       []string `json:"slow_nodes"`
+	UnreportedNodes []string `json:"unreported_nodes"`
 	// Traffic holds the counters of each live gateway, by its boot, because a restart resets them.
 	Traffic        map[string]trafficSample `json:"traffic"`
 	DurationBounds []float64                `json:"duration_bounds"`
@@ -78,11 +80,15 @@ func (c *Client) getOverview(ctx context.Context) overview {
 		}
 		return overview{Status: status, IsPartial: true}
 	}
-	result := overview{Status: status, Disks: status.ListDisks(), SlowNodes: []string{},
-		RangeRedundancy: status.Cluster.RangeRedundancy, VolumeRedundancy: status.Cluster.Volumes.GetRedundancy(),
+	result := overview{Status: status, Disks: status.ListDisks(), SlowNodes: []string{}, UnreportedNodes: []string{},
+		AreVolumesLoaded: status.Cluster.Volumes.GetIsLoaded(),
+		RangeRedundancy:  status.Cluster.RangeRedundancy, VolumeRedundancy: status.Cluster.Volumes.GetRedundancy(),
 		Traffic: map[string]trafficSample{}, DurationBounds: s3api.GetDurationBounds(), ErrorStatuses: map[string]int{}}
 	for _, node := range status.Cluster.Nodes {
 		report := node.Report
+		if node.IsLive && !node.HasReported {
+			result.UnreportedNodes = append(result.UnreportedNodes, report.Name)
+		}
 		if len(node.Exclusions) > 0 {
 			result.SlowNodes = append(result.SlowNodes, report.Name)
 		}

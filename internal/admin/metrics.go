@@ -38,7 +38,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("cluster_repairs_running", "Volume repairs and moves in progress.", float64(status.Volumes.RunningRepairCount), nil)
 	addGauge("cluster_quarantined_bytes", "Unreferenced bytes that are not swept.", float64(status.Volumes.QuarantinedBytes), nil)
 	addGauge("cluster_repaired_bytes", "Bytes rebuilt under the current controller.", float64(status.Volumes.RepairedBytes), nil)
-	addGauge("cluster_used_bytes", "Bytes of all shards.", float64(status.Capacity.UsedBytes), nil)
+	addGauge("cluster_used_bytes", "Bytes of the shards on live nodes.", float64(status.Capacity.UsedBytes), nil)
 	addGauge("cluster_free_bytes", "Free space of the storage disks of live nodes.", float64(status.Capacity.FreeBytes), nil)
 	if usages, err := ListBucketUsage(ctx, c.options.Metadata); err == nil {
 		addBucketGauges(usages, addGauge)

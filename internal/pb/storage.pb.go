@@ -1170,6 +1170,8 @@ type DiskReport struct {
 	BootId uint64 `protobuf:"fixed64,140,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// Absent on the root file system, and in a registration before cluster version 4.
 	MountPosition *MountPosition `protobuf:"bytes,141,opt,name=mount_position,json=mountPosition,proto3" json:"mount_position,omitempty"`
+	// The device number of the file system, which disks of one host may share; 0 if unknown.
+	Device        uint64 `protobuf:"varint,150,opt,name=device,proto3" json:"device,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1286,6 +1288,13 @@ func (x *DiskReport) GetMountPosition() *MountPosition {
 		return x.MountPosition
 	}
 	return nil
+}
+
+func (x *DiskReport) GetDevice() uint64 {
+	if x != nil {
+		return x.Device
+	}
+	return 0
 }
 
 // MountPosition locates a data directory in the mount table; see package mountpoint.
@@ -1492,7 +1501,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"b\n" +
 	"\x13ListMembersResponse\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.rangestore.MemberInfoR\amembers\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xd0\x03\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xe9\x03\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x12\n" +
@@ -1506,7 +1515,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x12damaged_volume_ids\x18\b \x03(\x04R\x10damagedVolumeIds\x12-\n" +
 	"\x05syncs\x18\x82\x01 \x01(\v2\x16.rangestore.SyncTotalsR\x05syncs\x12\x18\n" +
 	"\aboot_id\x18\x8c\x01 \x01(\x06R\x06bootId\x12A\n" +
-	"\x0emount_position\x18\x8d\x01 \x01(\v2\x19.rangestore.MountPositionR\rmountPosition\"A\n" +
+	"\x0emount_position\x18\x8d\x01 \x01(\v2\x19.rangestore.MountPositionR\rmountPosition\x12\x17\n" +
+	"\x06device\x18\x96\x01 \x01(\x04R\x06device\"A\n" +
 	"\rMountPosition\x12\x1a\n" +
 	"\bdistance\x18\x01 \x01(\x05R\bdistance\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\x05R\x05depth\"b\n" +

@@ -392,6 +392,7 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	r.Syncs = m.Syncs.CloneVT()
 	r.BootId = m.BootId
 	r.MountPosition = m.MountPosition.CloneVT()
+	r.Device = m.Device
 	if rhs := m.OpenVolumeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1019,6 +1020,9 @@ func (this *DiskReport) EqualVT(that *DiskReport) bool {
 		return false
 	}
 	if !this.MountPosition.EqualVT(that.MountPosition) {
+		return false
+	}
+	if this.Device != that.Device {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2161,6 +2165,13 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Device != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Device))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.MountPosition != nil {
 		size, err := m.MountPosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2803,6 +2814,9 @@ func (m *DiskReport) SizeVT() (n int) {
 	if m.MountPosition != nil {
 		l = m.MountPosition.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Device != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Device))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5567,6 +5581,25 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Device", wireType)
+			}
+			m.Device = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Device |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,7 +27,7 @@ const (
 
 // GetDurationBounds returns the upper bounds, in seconds, of the buckets of DurationMetric and TransferMetric.
 func GetDurationBounds() []float64 {
-	return []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10, 60}
+	return []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 7.5, 10, 15, 20, 30, 45, 60, 90, 150, 300, 600}
 }
 
 // GetErrorStatus returns the HTTP status of the error code in a result label of RequestsMetric.

@@ -44,6 +44,7 @@ type disk struct {
 	// These two may be called more than once.
 	unlockDirectory, closeDisk func() error
 
+	device        uint64
 	mountDistance int
 	// mountPosition is pb.DiskReport.MountPosition.
 	mountPosition *pb.MountPosition
@@ -126,6 +127,9 @@ func (s *Service) openDisk(directory string, policy openPolicy) (_ *disk, err er
 	if d.mountDistance, err = options.FS.GetMountDistance(directory); err != nil {
 		return nil, err
 	}
+	if d.device, err = options.FS.GetDevice(directory); err != nil {
+		return nil, err
+	}
 	if d.mountPosition, err = s.getMountPosition(directory); err != nil {
 		return nil, err
 	}
@@ -174,7 +178,8 @@ func (d *disk) checkSpace(volumeID uint64, isRepair bool) error {
 }
 
 func (d *disk) getReport() *pb.DiskReport {
-	report := &pb.DiskReport{DiskId: d.id, Path: d.directory, BootId: d.bootID, IsFailed: d.store.GetFailure() != nil, MountPosition: d.mountPosition}
+	report := &pb.DiskReport{DiskId: d.id, Path: d.directory, BootId: d.bootID, IsFailed: d.store.GetFailure() != nil, MountPosition: d.mountPosition,
+		Device: d.device}
 	report.CapacityBytes, report.AvailableBytes = d.getSpace()
 	if !report.IsFailed {
 		report.Syncs = d.store.GetSyncTotals()

@@ -36,6 +36,8 @@ type FS interface {
 	GetSpace(path string) (capacity, available int64, err error)
 	// GetMountDistance returns how many levels path, which need not exist, is below its mount point.
 	GetMountDistance(path string) (int, error)
+	// GetDevice returns the number that all paths of one file system share on this host, or 0 if it has none.
+	GetDevice(path string) (uint64, error)
 }
 
 // File is an open file. Its methods may be called concurrently.
@@ -133,6 +135,15 @@ func (OSFS) RenameFile(oldPath, newPath string) error { return os.Rename(oldPath
 
 // RemoveFile implements FS.
 func (OSFS) RemoveFile(path string) error { return os.Remove(path) }
+
+// GetDevice implements FS.
+func (OSFS) GetDevice(path string) (uint64, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return 0, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return status.Dev, nil
+}
 
 // GetSpace implements FS.
 func (OSFS) GetSpace(path string) (capacity, available int64, err error) {

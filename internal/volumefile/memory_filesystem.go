@@ -264,6 +264,9 @@ func (m *MemoryFS) RemoveFile(path string) error {
 	})
 }
 
+// GetDevice implements FS.
+func (*MemoryFS) GetDevice(string) (uint64, error) { return 0, nil }
+
 // GetSpace implements FS.
 func (m *MemoryFS) GetSpace(path string) (capacity, available int64, err error) {
 	err = m.runOperation(OperationRead, path, func() error {

@@ -1,13 +1,15 @@
 // The console's polling. Each list has its own loop, so that an unavailable range does not delay the overview.
 
 import { renderInto } from "./dom.js";
-import { renderOverview, renderUnreachable } from "./health.js";
+import { renderOverdue, renderOverview, renderUnreachable } from "./health.js";
 import { setClusterTime, showBuckets, showRanges } from "./tables.js";
 import { recordTraffic, renderTraffic } from "./traffic.js";
 
 const refreshMilliseconds = 2000;
 // The node answers within 11 s even without a controller, so a longer silence is its own.
 const timeoutMilliseconds = 12_000;
+// A status is marked as old once the request for its successor has taken this long.
+const overdueMilliseconds = 2 * refreshMilliseconds;
 let rangeCount = 0;
 
 // ResponseError means that the node answered with an error.
@@ -23,6 +25,7 @@ async function fetchJSON(path) {
 const describeError = (error) => (error instanceof ResponseError ? error.message : "No answer from this node");
 
 async function pollOverview() {
+  const overdueTimer = setTimeout(renderOverdue, overdueMilliseconds);
   try {
     const overview = await fetchJSON("/api/overview");
     renderOverview(overview);
@@ -36,6 +39,7 @@ async function pollOverview() {
     renderUnreachable(describeError(error));
     recordTraffic();
   }
+  clearTimeout(overdueTimer);
   setTimeout(pollOverview, refreshMilliseconds);
   renderTraffic();
 }

@@ -45,17 +45,19 @@ function createCheck(check) {
     createParagraph("", createElement("strong", {}, "Remedy: "), ...formatRemedy(check.remedy)));
 }
 
-function renderCapacity({ capacity: { used_bytes: used, free_bytes: free }, disks }) {
+function renderCapacity({ capacity: { used_bytes: used, free_bytes: free }, disks, nodes }) {
+  const hasLiveStorage = nodes.some((node) => node.role === "storage" && node.live);
   const getFill = (disk) => 1 - disk.available_bytes / disk.capacity_bytes;
   const fullest = disks.filter((disk) => disk.state === "active" && disk.capacity_bytes > 0).sort((left, right) => getFill(right) - getFill(left))[0];
   renderInto("capacity",
-    createParagraph("figure", `${formatBytes(free)} free`),
+    createParagraph("figure", hasLiveStorage ? `${formatBytes(free)} free` : "Unknown"),
     createBar(["primary", used / (used + free)]),
-    createParagraph("muted", `${formatBytes(used)} used, including redundancy.`),
+    createParagraph("muted", hasLiveStorage ? `${formatBytes(used)} used, including redundancy.` : "No storage node is live."),
     fullest && createParagraph(getFillTone(getFill(fullest)) || "muted", `Fullest storage disk: ${formatPercent(getFill(fullest))}, on ${fullest.node}.`));
 }
 
-function renderRedundancy(id, { role, noun, count, degradedCount, unavailableCount, redundancy }, ...notes) {
+function renderRedundancy(id, { role, noun, count, degradedCount, unavailableCount, redundancy, isUnknown }, ...notes) {
+  if (isUnknown) return renderInto(id, createParagraph("figure muted", "Unknown"), createParagraph("muted", `The controller cannot read the ${noun}s.`));
   const toleratedCount = redundancy?.tolerated_failure_count ?? 0;
   let figure = createParagraph(degradedCount > 0 ? "figure warning" : "figure", `Can lose ${formatQuantity(toleratedCount, `${role} node`)}`);
   if (unavailableCount > 0) figure = createParagraph("figure critical", `${formatQuantity(unavailableCount, noun)} unavailable`);
@@ -66,39 +68,42 @@ function renderRedundancy(id, { role, noun, count, degradedCount, unavailableCou
     createParagraph("muted", `${formatCount(count - degradedCount)} of ${formatQuantity(count, noun)} with full redundancy.`), ...notes);
 }
 
-function renderRepair({ volumes, progress, checks, range_count: rangeCount, range_redundancy: ranges, volume_redundancy: redundancy }) {
+function renderRepair({ volumes, progress, checks, range_count: rangeCount, range_redundancy: ranges, volume_redundancy: redundancy,
+  volumes_loaded: areVolumesLoaded }) {
   const countFindings = (...codes) => checks.filter((check) => codes.includes(check.code)).reduce((sum, check) => sum + check.count, 0);
   const unavailableCount = countFindings("ranges_unavailable", "ranges_rolled_back", "ranges_unconfirmed", "ranges_awaiting_witnesses");
   renderRedundancy("range-redundancy", { role: "metadata", noun: "range", count: rangeCount, unavailableCount, redundancy: ranges,
     degradedCount: ranges?.degraded_count ?? unavailableCount + countFindings("ranges_under_replicated") });
-  renderRedundancy("volume-redundancy", { role: "storage", noun: "volume", count: volumes.count, redundancy,
+  renderRedundancy("volume-redundancy", { role: "storage", noun: "volume", count: volumes.count, redundancy, isUnknown: !areVolumesLoaded,
     degradedCount: volumes.degraded_count, unavailableCount: volumes.unavailable_count },
   redundancy?.degraded_bytes > 0 && createParagraph("warning", `About ${formatBytes(redundancy.degraded_bytes)} at risk.`));
   const describeCause = (cause) => (cause ? ` Waiting: ${nameNodes(cause)}.` : "");
   const lines = [
     volumes.degraded_count + volumes.running_repair_count > 0 && `${formatQuantity(volumes.running_repair_count, "volume repair")} running; ` +
-      `${formatBytes(volumes.repaired_bytes)} rebuilt.${describeCause(volumes.blocking_cause)}`,
+      `${formatQuantity(volumes.degraded_count, "volume")} to repair.${describeCause(volumes.blocking_cause)}`,
     volumes.reencoding_count > 0 &&
-      `${formatQuantity(volumes.reencoding_count, "volume")} with copies to re-encode; ${formatBytes(volumes.reencoded_bytes)} re-encoded.`,
+      `${formatQuantity(volumes.reencoding_count, "volume")} with copies to re-encode; ${formatBytes(volumes.reencoded_bytes)} re-encoded by this controller.`,
     ...progress.map((node) => `${node.name} is ${node.state}: ${node.remaining_leader_count} leaders, ${node.remaining_replica_count} replicas ` +
       `and ${node.remaining_member_count} volume members remain.${describeCause(node.blocking_cause)}`),
   ].filter(Boolean);
   renderInto("repair", lines.length > 0 && createElement("h2", {}, "Repair"), ...lines.map((line) => createParagraph("", line)));
 }
 
-function renderNodes({ nodes, disks, slow_nodes: slowNodes, partial: isPartial }) {
+function renderNodes({ nodes, disks, slow_nodes: slowNodes, unreported_nodes: unreportedNodes, partial: isPartial }) {
   const failedDisks = Map.groupBy((disks ?? []).filter((disk) => disk.state === "failed"), (disk) => disk.node);
   const getState = (node) => {
     if (node.state === "decommissioned") return ["muted", node.state];
     if (!node.live) return ["critical", "down"];
     if (isPartial) return ["muted", "answers"];
+    if (unreportedNodes.includes(node.name)) return ["warning", "not reported"];
     if (failedDisks.has(node.name)) return ["warning", formatQuantity(failedDisks.get(node.name).length, "failed disk")];
     if (node.disk_fill >= fullFraction) return ["critical", "disk full"];
     if (slowNodes.includes(node.name)) return ["warning", "slow"];
     return [node.state === "active" ? "ok" : "warning", node.state];
   };
-  const getMetadataCell = (property) => (node) => (node.role !== "metadata" ? "" : node.live ? formatCount(node[property]) : createUnknown());
-  const getDiskCell = (getCell) => (node) => (node.role === "gateway" ? "" : node.live && !isPartial ? getCell(node) : createUnknown());
+  const hasFigures = (node) => node.live && !unreportedNodes?.includes(node.name);
+  const getMetadataCell = (property) => (node) => (node.role !== "metadata" ? "" : hasFigures(node) ? formatCount(node[property]) : createUnknown());
+  const getDiskCell = (getCell) => (node) => (node.role === "gateway" ? "" : hasFigures(node) && !isPartial ? getCell(node) : createUnknown());
   const hasProblem = (node) => ["critical", "warning"].includes(getState(node)[0]);
   renderInto("nodes", ...createRows([
     ["Name", "", (node) => node.name || findNodeName(node.address) || createUnknown()],
@@ -121,13 +126,20 @@ export function renderOverview(overview) {
     localStorage.setItem(storageKey, JSON.stringify(knownNodes));
     answeredAt = Date.now();
     renderHeadline(overview.severity, overview.description,
-      `${formatCount(overview.nodes.filter((node) => node.live).length)} of ${formatQuantity(overview.nodes.length, "node")} live, ` +
+      `${formatCount(overview.nodes.filter((node) => node.live).length - overview.unreported_nodes.length)} of ${formatQuantity(overview.nodes.length, "node")} live, ` +
       `controller on ${overview.controller}. `, `Updated ${formatClockTime(answeredAt)}.`);
     renderCapacity(overview);
     renderRepair(overview);
   }
   renderInto("checks", ...overview.checks.map(createCheck));
   renderNodes(overview);
+}
+
+// renderOverdue replaces a headline that may no longer be true. One that is already marked as stale stays.
+export function renderOverdue() {
+  if (document.body.className) return;
+  document.body.className = "stale";
+  renderHeadline("warning", "Waiting for this node", `The state of the cluster is unknown. ${describeStaleness()}`);
 }
 
 // renderUnreachable reports that the node which served the page has no overview.

@@ -12,7 +12,7 @@ let clockOffset = 0;
 
 const getWriteTime = (bucket) => Date.parse(bucket.last_write) || 0;
 const bucketOrders = {
-  size: (left, right) => right.version_bytes + right.upload_bytes - left.version_bytes - left.upload_bytes,
+  size: (left, right) => right.version_bytes - left.version_bytes || right.upload_bytes - left.upload_bytes,
   lastWrite: (left, right) => getWriteTime(left) - getWriteTime(right),
   // The list arrives in name order.
   name: () => 0,

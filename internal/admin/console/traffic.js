@@ -1,7 +1,7 @@
 // Rates, latencies and errors, from the differences between the gateways' counters. The browser stores the history.
 
 import { createElement, createParagraph, createRows, renderInto } from "./dom.js";
-import { formatBytes, formatCount, formatPercent, formatQuantity, formatRate, formatSeconds } from "./format.js";
+import { formatBytes, formatClockTime, formatCount, formatPercent, formatQuantity, formatRate, formatSeconds } from "./format.js";
 import { drawPlot } from "./plot.js";
 
 const storageKey = "traffic-1";
@@ -9,12 +9,18 @@ const historyMilliseconds = 30 * 60_000;
 const errorWindowMilliseconds = 60_000;
 // Polls that are further apart are not joined by a line.
 const maxIntervalMilliseconds = 8000;
+// The counters of a longer gap cannot be attributed to the last minute.
+const maxGapMilliseconds = 2 * errorWindowMilliseconds;
 const maxErrorRowCount = 5;
 const minAlertCount = 10, minAlertFraction = 0.05;
 
 let samples = JSON.parse(localStorage.getItem(storageKey)) ?? [];
-// previous is the last poll, and current its sample. Neither exists after a gap.
-let previous, current;
+// current is the sample of the last poll, if that had counters.
+let current;
+// latestCounters has the last counters of each gateway's boot, so that the errors of an outage count once it has ended.
+const latestCounters = new Map();
+// Every request since countedSince is in samples. countedAt is the time of the last poll with counters.
+let countedSince, countedAt;
 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 const classifyStatus = (status) => (status >= 500 ? "failed" : status === 403 ? "denied" : "invalid");
@@ -30,14 +36,17 @@ function estimateQuantile(counts, bounds, quantile) {
   return null;
 }
 
-function computeSample(earlierTraffic, { traffic, duration_bounds: bounds, error_statuses: statuses }) {
+function computeSample({ traffic, duration_bounds: bounds, error_statuses: statuses }) {
   const sample = { requests: 0, received: 0, sent: 0, failed: 0, denied: 0, invalid: 0, requestCount: 0, errors: [] };
   const latencyCounts = [], transferCounts = [], errorCounts = new Map();
   const subtract = (after = 0, before = 0) => Math.max(0, after - before);
-  const addCounts = (sums, after = [], before = []) => after.forEach((count, index) => (sums[index] = (sums[index] ?? 0) + subtract(count, before[index])));
+  // A gateway of another release may have other bounds.
+  const addCounts = (sums, after = [], before = []) => after.length === bounds.length + 1 &&
+    after.forEach((count, index) => (sums[index] = (sums[index] ?? 0) + subtract(count, before[index])));
   for (const [boot, after] of Object.entries(traffic)) {
-    const before = earlierTraffic[boot], seconds = (after.wall_us - before?.wall_us) / 1e6;
-    if (!(seconds > 0)) continue;
+    const before = latestCounters.get(boot), seconds = (after.wall_us - before?.wall_us) / 1e6;
+    latestCounters.set(boot, after);
+    if (!(seconds > 0 && seconds <= maxGapMilliseconds / 1000)) continue;
     const requestCount = subtract(sumValues(after.request_counts), sumValues(before.request_counts));
     sample.requestCount += requestCount;
     sample.requests += requestCount / seconds;
@@ -59,9 +68,10 @@ function computeSample(earlierTraffic, { traffic, duration_bounds: bounds, error
 
 // recordTraffic takes each overview, or nothing if the poll got no counters.
 export function recordTraffic(overview) {
-  const time = Date.now(), isContinuous = overview && time - previous?.time <= maxIntervalMilliseconds;
-  current = isContinuous ? { time, followsGap: !current, ...computeSample(previous.traffic, overview) } : undefined;
-  previous = overview && { time, traffic: overview.traffic };
+  const time = Date.now(), interval = time - countedAt, hasBaseline = interval <= maxGapMilliseconds;
+  const sample = overview && { time, followsGap: !current || interval > maxIntervalMilliseconds, ...computeSample(overview) };
+  current = hasBaseline ? sample : undefined;
+  if (overview) [countedSince, countedAt] = [hasBaseline ? countedSince : time, time];
   samples = [...samples, current].filter((sample) => sample?.time > time - historyMilliseconds && sample.time <= time);
   localStorage.setItem(storageKey, JSON.stringify(samples));
 }
@@ -73,8 +83,9 @@ function renderErrors() {
     .sort((left, right) => right.count - left.count);
   const countErrors = (list) => sumValues(list.map((error) => error.count));
   const requestCount = Math.max(sumValues(recent.map((sample) => sample.requestCount)), countErrors(errors));
+  const period = Date.now() - countedSince < errorWindowMilliseconds ? ` since ${formatClockTime(countedSince)}; earlier ones are unknown` : "";
   renderInto("errors", errors.length === 0
-    ? createParagraph("muted", current ? `None in ${formatQuantity(requestCount, "request")}` : "Unknown")
+    ? createParagraph("muted", current ? `None in ${formatQuantity(requestCount, "request")}${period}` : "Unknown")
     : createElement("table", {}, ...createRows([
       ["Code", "", (error) => error.code], ["Count", "number", (error) => formatCount(error.count)],
     ], errors.slice(0, maxErrorRowCount))));
