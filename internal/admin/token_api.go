@@ -42,7 +42,8 @@ func isReadOnlyRequest(request *pb.ControlRequest) bool {
 func isPublicQuery(query *pb.SystemQuery) bool {
 	switch query.Operation.(type) {
 	case *pb.SystemQuery_GetBucket, *pb.SystemQuery_ListBuckets:
-		return len(query.ProtoReflect().GetUnknown()) == 0
+		// The token reads only what the listing commands show, so every option of a query is refused.
+		return query.EqualVT(&pb.SystemQuery{Operation: query.Operation})
 	default:
 		return false
 	}

@@ -48,6 +48,9 @@ func TestAdminTokenReadsButChangesNothing(t *testing.T) {
 	_, err = client.QuerySystem(t.Context(), nil, &pb.SystemQuery{Operation: &pb.SystemQuery_GetWrappedClusterKey{GetWrappedClusterKey: &pb.Empty{}}})
 	require.ErrorContains(t, err, "403")
 
+	_, err = client.QuerySystem(t.Context(), nil, &pb.SystemQuery{IncludesTags: true, Operation: &pb.SystemQuery_GetBucket{GetBucket: bucket}})
+	require.ErrorContains(t, err, "403")
+
 	cluster.GetNode("metadata-0").Kill()
 	require.Contains(t, string(requireFailure(t, "503", addFlags("status")...)), "controller_unavailable")
 	require.NoError(t, os.WriteFile(tokenFile, []byte("wrong"), 0o600))
