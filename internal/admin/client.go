@@ -126,8 +126,8 @@ func (c *Client) SetNodeState(ctx context.Context, name string, state pb.NodeSta
 
 // ConfirmClock states that now is the correct time, and sets the cluster time to the clocks of the
 // metadata nodes if they agree with it.
-func (c *Client) ConfirmClock(ctx context.Context, now time.Time) (*pb.ClockConfirmation, error) {
-	request := &pb.ControlRequest_ConfirmClock{ConfirmClock: &pb.ConfirmClock{WallUs: now.UnixMicro()}}
+func (c *Client) ConfirmClock(ctx context.Context, now time.Time, clearsUnverifiedOffset bool) (*pb.ClockConfirmation, error) {
+	request := &pb.ControlRequest_ConfirmClock{ConfirmClock: &pb.ConfirmClock{WallUs: now.UnixMicro(), ClearsUnverifiedOffset: clearsUnverifiedOffset}}
 	response, err := c.Metadata.CallController(ctx, &pb.ControlRequest{Operation: request})
 	return response.GetClockConfirmation(), err
 }

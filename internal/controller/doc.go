@@ -62,9 +62,9 @@
 //   - The clocks differ by up to 15 minutes: Slews toward them, at 500 ppm (43 s per day) at most.
 //   - The clocks differ by more: Ignores them.
 //   - All nodes were stopped or suspended: Resumes from the clocks, but not from before the verified time.
-//   - init, clock confirm: Is set to the clocks.
+//   - init, clock confirm: Is set to the clocks. A confirmation raises the verified time only if it clears the offset.
 //
-// Slews and the gaps across stops add up to the unverified offset, as does a lead of over a minute on the host that runs init.
+// Slews, confirmed steps and the gaps across stops add up to the unverified offset, as does a lead of over a minute on the host that runs init.
 // The cluster time minus that offset is the verified time. New locks and lifecycle dates count from it, so a positive offset
 // lengthens them. After an upgrade it is at most the earliest creation date of a key or bucket, plus the uptime unless the
 // upgrade is from format 1. See Clocks.

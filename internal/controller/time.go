@@ -106,7 +106,7 @@ func (t *term) runSampler() {
 // commitSample requires the timeline's mutex. The system range ignores a sample that adds no uptime.
 func (t *term) commitSample(sample *pb.TimeSample) error {
 	command := &pb.SystemCommand{Operation: &pb.SystemCommand_PutSample{PutSample: sample}}
-	if slices.ContainsFunc(sample.PastPeriods, (*pb.DatePeriod).GetWasCorrected) {
+	if sample.AcceptedOffsetUs != 0 || slices.ContainsFunc(sample.PastPeriods, (*pb.DatePeriod).GetWasCorrected) {
 		command.RequiredVersion = clusterversion.Fourth
 	} else if len(sample.PastPeriods) > 0 {
 		command.RequiredVersion = clusterversion.Third
@@ -134,8 +134,8 @@ func (t *term) commitFirstSample() (isCommitted bool) {
 	if isAfterStop {
 		logger.Info("cluster time resumed from the wall clocks")
 	}
-	if offset > maxUnreportedOffset {
-		logger.Warn("new locks are lengthened by the unverified offset until `rangestore clock confirm`")
+	if isOffsetReported(sample) {
+		logger.Warn("new locks are lengthened by the unverified offset: check the clocks, and run `rangestore clock confirm`")
 	}
 	close(t.sampled)
 	return true
@@ -245,21 +245,23 @@ func (t *term) compareInitialTime(callerWall int64) error {
 	return t.commitSample(sample)
 }
 
-// confirmClock sets the cluster time to the voters' clocks and clears the unverified offset. It leaves
-// the uptime as it is, and so the end of every existing lock.
+// confirmClock sets the cluster time to the voters' clocks. It leaves the uptime as it is,
+// and so the end of every existing lock.
 func (t *term) confirmClock(ctx context.Context, request *pb.ConfirmClock) (*pb.ClockConfirmation, error) {
-	confirmation, err := t.commitConfirmedSample(request.GetWallUs())
+	confirmation, err := t.commitConfirmedSample(request)
 	if err != nil {
 		return nil, err
 	}
 	t.logAudit("clock confirmed", "wall", formatWall(confirmation.WallUs), "step", clock.ConvertMicroseconds(confirmation.StepUs).String(),
-		"previous_unverified_offset", clock.ConvertMicroseconds(confirmation.PreviousUnverifiedOffsetUs).String())
+		"previous_unverified_offset", clock.ConvertMicroseconds(confirmation.PreviousUnverifiedOffsetUs).String(),
+		"unverified_offset", clock.ConvertMicroseconds(confirmation.UnverifiedOffsetUs).String())
 	// Every node that sends heartbeats has the new time after this.
 	_ = clock.WaitForDuration(ctx, distributionTimeout)
 	return confirmation, nil
 }
 
-func (t *term) commitConfirmedSample(statedWall int64) (*pb.ClockConfirmation, error) {
+func (t *term) commitConfirmedSample(request *pb.ConfirmClock) (*pb.ClockConfirmation, error) {
+	statedWall := request.GetWallUs()
 	t.timeline.mutex.Lock()
 	defer t.timeline.mutex.Unlock()
 	previous := extrapolateSample(t.timeline.latest, t.getUptime())
@@ -277,18 +279,22 @@ func (t *term) commitConfirmedSample(statedWall int64) (*pb.ClockConfirmation, e
 			formatWall(slices.Min(readings)), formatWall(slices.Max(readings)), maxConfirmationError, formatWall(statedWall))
 	}
 	sample := previous.CloneVT()
-	confirmSample(sample, clockWall)
+	confirmSample(sample, clockWall, request.GetClearsUnverifiedOffset())
 	version := t.confirmed.Load().config.GetClusterVersion()
+	if version >= clusterversion.Fourth {
+		sample.AcceptedOffsetUs = sample.UnverifiedOffsetUs
+	}
 	recordStep(sample, previous.WallUs, version)
 	markCorrection(sample, version)
 	if err := t.commitSample(sample); err != nil {
 		return nil, err
 	}
-	return &pb.ClockConfirmation{WallUs: clockWall, StepUs: clockWall - previous.WallUs, PreviousUnverifiedOffsetUs: previous.UnverifiedOffsetUs}, nil
+	return &pb.ClockConfirmation{WallUs: clockWall, StepUs: clockWall - previous.WallUs,
+		PreviousUnverifiedOffsetUs: previous.UnverifiedOffsetUs, UnverifiedOffsetUs: sample.UnverifiedOffsetUs}, nil
 }
 
-func (l *checkList) checkClusterTime(now *pb.CommandTime) {
-	if clock.ConvertMicroseconds(now.UnverifiedOffsetUs) > maxUnreportedOffset {
+func (l *checkList) checkClusterTime(now *pb.TimeSample) {
+	if isOffsetReported(now) {
 		l.addFinding(checkClockUnverified, 1, "the cluster time is %s; new locks last %v longer",
 			formatWall(now.WallUs), clock.ConvertMicroseconds(now.UnverifiedOffsetUs).Round(time.Second))
 	}

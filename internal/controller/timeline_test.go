@@ -42,8 +42,14 @@ func (c *testCluster) restartNodes(duration time.Duration, gateways ...*testNode
 	time.Sleep(settleDuration)
 }
 
+// confirmClock also clears the unverified offset.
 func (c *testCluster) confirmClock(offset time.Duration) error {
-	request := &pb.ControlRequest_ConfirmClock{ConfirmClock: &pb.ConfirmClock{WallUs: time.Now().Add(offset).UnixMicro()}}
+	return c.sendConfirmation(offset, true)
+}
+
+func (c *testCluster) sendConfirmation(offset time.Duration, clearsOffset bool) error {
+	confirmation := &pb.ConfirmClock{WallUs: time.Now().Add(offset).UnixMicro(), ClearsUnverifiedOffset: clearsOffset}
+	request := &pb.ControlRequest_ConfirmClock{ConfirmClock: confirmation}
 	_, err := c.sendControlRequest(c.ctx, &pb.ControlRequest{Operation: request})
 	return err
 }
@@ -94,6 +100,27 @@ func TestRestartWithClocksAheadIsUnverifiedUntilConfirmed(t *testing.T) {
 		c.stopAll()
 		require.Regexp(t, `msg="clock confirmed" log=audit`, c.log.String())
 	})
+}
+
+func TestConfirmedTimeThatIsAheadShortensNoLaterLock(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			for _, offset := range []time.Duration{tenYears, tenYears, 0} {
+				if c.setMetadataClocks(offset); isRestarted {
+					c.restartNodes(0)
+				}
+				time.Sleep(3 * time.Second)
+				require.NoError(t, c.sendConfirmation(offset, false))
+				requireWallOffset(t, c.nodes[1], offset)
+				require.LessOrEqual(t, clock.GetEarliestWall(c.nodes[1].GetTime()), time.Now().UnixMicro())
+				requireLockExtension(t, c.nodes[1], offset)
+				require.Empty(t, c.getStatus().Checks)
+			}
+			c.restartNodes(time.Hour)
+			require.Equal(t, []string{checkClockUnverified}, listCodes(c.getStatus().Checks))
+		})
+	}
 }
 
 func TestRestartsWithWrongAndCorrectedClocks(t *testing.T) {
@@ -368,7 +395,7 @@ func TestIssuedDatesSurviveMergesOfPeriods(t *testing.T) {
 		sample = extrapolateSample(sample, sample.UptimeUs+time.Hour.Microseconds())
 		issuedDates = append(issuedDates, sample.WallUs-time.Hour.Microseconds(), sample.WallUs)
 		previousWall := sample.WallUs
-		confirmSample(sample, previousWall+(random.Int64N(20)-10)*time.Hour.Microseconds()+time.Hour.Microseconds()/2)
+		confirmSample(sample, previousWall+(random.Int64N(20)-10)*time.Hour.Microseconds()+time.Hour.Microseconds()/2, true)
 		recordStep(sample, previousWall, clusterversion.Third)
 		require.LessOrEqual(t, len(sample.PastPeriods), maxPastPeriodCount)
 		for _, date := range issuedDates {

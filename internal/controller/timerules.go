@@ -12,14 +12,14 @@ import (
 
 // The rules by which one time sample follows from the previous one. A sample's verified wall time is
 // its wall time minus its unverified offset. It advances only by measured raw monotonic time, so it
-// does not pass the true time, whatever wall clocks do. Only a confirmation sets it.
+// does not pass the true time, whatever wall clocks do. Only an operator who clears the offset advances it further.
 
 const (
 	// slewDivisor limits slewing to 500 ppm, or 43 s per day.
 	slewDivisor = 2000
 	// maxSlewedDifference is the largest difference from the voters' clocks that slewing reduces. SigV4 accepts the same skew.
 	maxSlewedDifference = 15 * time.Minute
-	// maxUnreportedOffset is the largest unverified offset of which status does not warn.
+	// maxUnreportedOffset is the largest growth of the unverified offset since a confirmation of which status does not warn.
 	maxUnreportedOffset = 15 * time.Minute
 	// firstBoundedEpoch is the lowest epoch whose verified time has passed boundInheritedTime or began at init. The
 	// second release preserves this mark, so that a confirmation during a rolling upgrade lasts.
@@ -37,6 +37,11 @@ type wallTime interface {
 
 func getVerifiedWall(sample wallTime) int64 {
 	return sample.GetWallUs() - sample.GetUnverifiedOffsetUs()
+}
+
+// isOffsetReported reports whether status warns of the unverified offset of sample.
+func isOffsetReported(sample *pb.TimeSample) bool {
+	return clock.ConvertMicroseconds(sample.GetUnverifiedOffsetUs()-sample.GetAcceptedOffsetUs()) > maxUnreportedOffset
 }
 
 // extrapolateSample advances previous to uptime.
@@ -110,9 +115,12 @@ func boundInheritedTime(sample *pb.TimeSample, latestVerifiedWall int64) {
 	sample.Epoch += firstBoundedEpoch
 }
 
-// confirmSample sets the wall time and the verified wall time to clockWall.
-func confirmSample(sample *pb.TimeSample, clockWall int64) {
-	sample.WallUs, sample.UnverifiedOffsetUs = clockWall, 0
+// confirmSample sets the wall time to clockWall. The verified wall time follows it back, but forward only with clearsOffset:
+// clocks that are all ahead look exactly like a long stop.
+func confirmSample(sample *pb.TimeSample, clockWall int64, clearsOffset bool) {
+	if moveWall(sample, clockWall); clearsOffset || sample.UnverifiedOffsetUs < 0 {
+		sample.UnverifiedOffsetUs = 0
+	}
 	sample.Epoch++
 }
 

@@ -97,9 +97,11 @@ func (x *CarriedTime) GetUptimeUs() int64 {
 type ConfirmClock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The correct time. The request is refused unless those clocks agree with it.
-	WallUs        int64 `protobuf:"varint,1,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallUs int64 `protobuf:"varint,1,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
+	// Take the clocks for the verified time too, even where no monotonic clock has measured it.
+	ClearsUnverifiedOffset bool `protobuf:"varint,2,opt,name=clears_unverified_offset,json=clearsUnverifiedOffset,proto3" json:"clears_unverified_offset,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ConfirmClock) Reset() {
@@ -139,12 +141,20 @@ func (x *ConfirmClock) GetWallUs() int64 {
 	return 0
 }
 
+func (x *ConfirmClock) GetClearsUnverifiedOffset() bool {
+	if x != nil {
+		return x.ClearsUnverifiedOffset
+	}
+	return false
+}
+
 type ClockConfirmation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	WallUs int64                  `protobuf:"varint,1,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
 	// What the confirmation has added to the cluster time.
 	StepUs                     int64 `protobuf:"varint,2,opt,name=step_us,json=stepUs,proto3" json:"step_us,omitempty"`
 	PreviousUnverifiedOffsetUs int64 `protobuf:"varint,3,opt,name=previous_unverified_offset_us,json=previousUnverifiedOffsetUs,proto3" json:"previous_unverified_offset_us,omitempty"`
+	UnverifiedOffsetUs         int64 `protobuf:"varint,4,opt,name=unverified_offset_us,json=unverifiedOffsetUs,proto3" json:"unverified_offset_us,omitempty"`
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -200,6 +210,13 @@ func (x *ClockConfirmation) GetPreviousUnverifiedOffsetUs() int64 {
 	return 0
 }
 
+func (x *ClockConfirmation) GetUnverifiedOffsetUs() int64 {
+	if x != nil {
+		return x.UnverifiedOffsetUs
+	}
+	return 0
+}
+
 var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
@@ -210,13 +227,15 @@ const file_clock_proto_rawDesc = "" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x120\n" +
 	"\x14unverified_offset_us\x18\x02 \x01(\x03R\x12unverifiedOffsetUs\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tuptime_us\x18\x04 \x01(\x03R\buptimeUs\"'\n" +
+	"\tuptime_us\x18\x04 \x01(\x03R\buptimeUs\"a\n" +
 	"\fConfirmClock\x12\x17\n" +
-	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\"\x88\x01\n" +
+	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x128\n" +
+	"\x18clears_unverified_offset\x18\x02 \x01(\bR\x16clearsUnverifiedOffset\"\xba\x01\n" +
 	"\x11ClockConfirmation\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x17\n" +
 	"\astep_us\x18\x02 \x01(\x03R\x06stepUs\x12A\n" +
-	"\x1dprevious_unverified_offset_us\x18\x03 \x01(\x03R\x1apreviousUnverifiedOffsetUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x1dprevious_unverified_offset_us\x18\x03 \x01(\x03R\x1apreviousUnverifiedOffsetUs\x120\n" +
+	"\x14unverified_offset_us\x18\x04 \x01(\x03R\x12unverifiedOffsetUsB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_clock_proto_rawDescOnce sync.Once

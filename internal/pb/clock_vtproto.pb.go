@@ -45,6 +45,7 @@ func (m *ConfirmClock) CloneVT() *ConfirmClock {
 	}
 	r := new(ConfirmClock)
 	r.WallUs = m.WallUs
+	r.ClearsUnverifiedOffset = m.ClearsUnverifiedOffset
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -64,6 +65,7 @@ func (m *ClockConfirmation) CloneVT() *ClockConfirmation {
 	r.WallUs = m.WallUs
 	r.StepUs = m.StepUs
 	r.PreviousUnverifiedOffsetUs = m.PreviousUnverifiedOffsetUs
+	r.UnverifiedOffsetUs = m.UnverifiedOffsetUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -112,6 +114,9 @@ func (this *ConfirmClock) EqualVT(that *ConfirmClock) bool {
 	if this.WallUs != that.WallUs {
 		return false
 	}
+	if this.ClearsUnverifiedOffset != that.ClearsUnverifiedOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -135,6 +140,9 @@ func (this *ClockConfirmation) EqualVT(that *ClockConfirmation) bool {
 		return false
 	}
 	if this.PreviousUnverifiedOffsetUs != that.PreviousUnverifiedOffsetUs {
+		return false
+	}
+	if this.UnverifiedOffsetUs != that.UnverifiedOffsetUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -230,6 +238,16 @@ func (m *ConfirmClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClearsUnverifiedOffset {
+		i--
+		if m.ClearsUnverifiedOffset {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.WallUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallUs))
 		i--
@@ -267,6 +285,11 @@ func (m *ClockConfirmation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnverifiedOffsetUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedOffsetUs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.PreviousUnverifiedOffsetUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousUnverifiedOffsetUs))
@@ -317,6 +340,9 @@ func (m *ConfirmClock) SizeVT() (n int) {
 	if m.WallUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallUs))
 	}
+	if m.ClearsUnverifiedOffset {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -335,6 +361,9 @@ func (m *ClockConfirmation) SizeVT() (n int) {
 	}
 	if m.PreviousUnverifiedOffsetUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousUnverifiedOffsetUs))
+	}
+	if m.UnverifiedOffsetUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedOffsetUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -515,6 +544,26 @@ func (m *ConfirmClock) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearsUnverifiedOffset", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClearsUnverifiedOffset = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -619,6 +668,25 @@ func (m *ClockConfirmation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousUnverifiedOffsetUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsetUs", wireType)
+			}
+			m.UnverifiedOffsetUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedOffsetUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -127,6 +127,8 @@ type TimeSample struct {
 	// From cluster version 3: the wall_us at which the current period began (0 if unknown), and the periods before it, oldest first.
 	PeriodStartWallUs int64         `protobuf:"varint,6,opt,name=period_start_wall_us,json=periodStartWallUs,proto3" json:"period_start_wall_us,omitempty"`
 	PastPeriods       []*DatePeriod `protobuf:"bytes,7,rep,name=past_periods,json=pastPeriods,proto3" json:"past_periods,omitempty"`
+	// The unverified offset that the last confirmation has left, of which status does not warn. From cluster version 4.
+	AcceptedOffsetUs int64 `protobuf:"varint,8,opt,name=accepted_offset_us,json=acceptedOffsetUs,proto3" json:"accepted_offset_us,omitempty"`
 	// Every write that began before this uptime has ended, and its range has had time to tell the witnesses.
 	SettledUptimeUs int64 `protobuf:"varint,50,opt,name=settled_uptime_us,json=settledUptimeUs,proto3" json:"settled_uptime_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -210,6 +212,13 @@ func (x *TimeSample) GetPastPeriods() []*DatePeriod {
 		return x.PastPeriods
 	}
 	return nil
+}
+
+func (x *TimeSample) GetAcceptedOffsetUs() int64 {
+	if x != nil {
+		return x.AcceptedOffsetUs
+	}
+	return 0
 }
 
 func (x *TimeSample) GetSettledUptimeUs() int64 {
@@ -718,7 +727,7 @@ const file_common_proto_rawDesc = "" +
 	"\x05Empty\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xce\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xfc\x02\n" +
 	"\n" +
 	"TimeSample\x12\x17\n" +
 	"\awall_us\x18\x01 \x01(\x03R\x06wallUs\x12\x1b\n" +
@@ -727,7 +736,8 @@ const file_common_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12*\n" +
 	"\x11retracted_wall_us\x18\x05 \x01(\x03R\x0fretractedWallUs\x12/\n" +
 	"\x14period_start_wall_us\x18\x06 \x01(\x03R\x11periodStartWallUs\x129\n" +
-	"\fpast_periods\x18\a \x03(\v2\x16.rangestore.DatePeriodR\vpastPeriods\x12*\n" +
+	"\fpast_periods\x18\a \x03(\v2\x16.rangestore.DatePeriodR\vpastPeriods\x12,\n" +
+	"\x12accepted_offset_us\x18\b \x01(\x03R\x10acceptedOffsetUs\x12*\n" +
 	"\x11settled_uptime_us\x182 \x01(\x03R\x0fsettledUptimeUs\"\x9b\x01\n" +
 	"\n" +
 	"DatePeriod\x12\"\n" +

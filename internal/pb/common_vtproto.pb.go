@@ -64,6 +64,7 @@ func (m *TimeSample) CloneVT() *TimeSample {
 	r.Epoch = m.Epoch
 	r.RetractedWallUs = m.RetractedWallUs
 	r.PeriodStartWallUs = m.PeriodStartWallUs
+	r.AcceptedOffsetUs = m.AcceptedOffsetUs
 	r.SettledUptimeUs = m.SettledUptimeUs
 	if rhs := m.PastPeriods; rhs != nil {
 		tmpContainer := make([]*DatePeriod, len(rhs))
@@ -289,6 +290,9 @@ func (this *TimeSample) EqualVT(that *TimeSample) bool {
 				return false
 			}
 		}
+	}
+	if this.AcceptedOffsetUs != that.AcceptedOffsetUs {
+		return false
 	}
 	if this.SettledUptimeUs != that.SettledUptimeUs {
 		return false
@@ -611,6 +615,11 @@ func (m *TimeSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.AcceptedOffsetUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedOffsetUs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.PastPeriods) > 0 {
 		for iNdEx := len(m.PastPeriods) - 1; iNdEx >= 0; iNdEx-- {
@@ -1084,6 +1093,9 @@ func (m *TimeSample) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AcceptedOffsetUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcceptedOffsetUs))
 	}
 	if m.SettledUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledUptimeUs))
@@ -1593,6 +1605,25 @@ func (m *TimeSample) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedOffsetUs", wireType)
+			}
+			m.AcceptedOffsetUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptedOffsetUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettledUptimeUs", wireType)

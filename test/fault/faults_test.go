@@ -160,10 +160,10 @@ func (s *scenario) setClockOffset(offset time.Duration, nodes ...*cluster.Node) 
 	}
 }
 
-// confirmClock sets the cluster time to the nodes' clocks, which have offset.
+// confirmClock sets the cluster time and the verified time to the nodes' clocks, which have offset.
 func (s *scenario) confirmClock(offset time.Duration) {
 	require.NoError(s, s.cluster.WaitUntil(func() error {
-		_, err := s.cluster.RunCommand(s.Context(), "clock", "confirm", "--time", time.Now().Add(offset).Format(time.RFC3339))
+		_, err := s.cluster.RunCommand(s.Context(), "clock", "confirm", "--clear-unverified-offset", "--time", time.Now().Add(offset).Format(time.RFC3339))
 		return err
 	}))
 }

@@ -59,7 +59,8 @@ func TestBucketRollback(t *testing.T) {
 	runRollback := func(flag string) admin.Rollback {
 		return decodeJSON[admin.Rollback](t, requireFailure(t, `lost: "in/lost"`, append(command, timeText, flag)...))
 	}
-	expected := admin.Rollback{ScannedKeyCount: 5, RestoredCount: 2, DeletedCount: 1, LostCount: 1, LostKeys: []string{"in/lost"}}
+	expected := admin.Rollback{ScannedKeyCount: 5, RestoredCount: 2, DeletedCount: 1, LostCount: 1, LostKeys: []string{"in/lost"},
+		UncertainKeys: []string{}}
 	require.Equal(t, expected, runRollback("--dry-run"))
 	requireObject(t, client, "in/encrypted", "bad")
 	require.Equal(t, expected, runRollback("--yes"))

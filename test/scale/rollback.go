@@ -53,6 +53,7 @@ func AttackAndRollBack(ctx context.Context, client *admin.Client, dataset Datase
 	result.Rollback, err = client.RollBackBucket(ctx, admin.RollbackOptions{
 		Bucket: dataset.Bucket, Time: rollbackTime, AcceptsIncompleteHistory: true,
 		OnProgress: func(admin.Rollback) {}, OnLostKey: func(key string) { fmt.Fprintln(progress, "lost:", key) },
+		OnUncertainKey: func(key string) { fmt.Fprintln(progress, "uncertain:", key) },
 	})
 	if result.RollbackSeconds = time.Since(start).Seconds(); err != nil {
 		return result, err

@@ -108,7 +108,7 @@ func (s *simulation) confirmClocks(offset time.Duration) {
 	}
 	s.logEvent("confirm the clock offset %v", offset)
 	s.waitUntil(func() error {
-		_, err := s.admin.ConfirmClock(s.Context(), time.Now().Add(offset))
+		_, err := s.admin.ConfirmClock(s.Context(), time.Now().Add(offset), true)
 		return err
 	})
 }
