@@ -18,6 +18,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/knownissue"
 )
 
 // limitReceiveBuffer fixes the buffer at 64 KiB. The kernel may acknowledge nothing until the client has emptied it.
@@ -53,6 +55,25 @@ func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, sendGet func(Opt
 			})
 		})
 	}
+}
+
+// The kernel acknowledges nothing until the client has read much of its receive buffer, so this client looks stopped.
+func TestKnownIssueVerySlowDownloadIsCut(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, sendGet func(Options) *testClient) {
+		content, results := make([]byte, 16<<20), make(chan error, 1)
+		client := sendGet(Options{Timeouts: Timeouts{Download: time.Second}, Handler: func(response ResponseWriter, _ *Request) {
+			response.WriteHeader(http.StatusOK, int64(len(content)))
+			_, err := response.Write(content)
+			results <- err
+		}})
+		for deadline := time.Now().Add(testTimeout); len(results) == 0 && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			if _, err := client.reader.ReadByte(); err != nil {
+				break
+			}
+		}
+		_ = client.socket.Close()
+		knownissue.RequireSymptom(t, isTimeout(<-results), "a download is cut although its client reads")
+	})
 }
 
 // At the rate of this client, the kernel does not wake the writer within a timeout.

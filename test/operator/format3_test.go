@@ -22,6 +22,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clusterkey"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/devcluster"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -30,9 +31,7 @@ import (
 )
 
 const (
-	format3FixturePath       = "testdata/format-3.zip"
-	format3FixtureRecordPath = "testdata/format-3.json"
-	fixtureStorageCount      = 8
+	fixtureStorageCount = 8
 	// Objects with this prefix are encrypted with fixtureCustomerKey.
 	customerKeyPrefix = "sse-c"
 	// A rollback has given two versions of sharedKey one content. The first version of tracedKey has left only its trace.
@@ -40,9 +39,14 @@ const (
 )
 
 var (
-	updatesFixture     = flag.Bool("update-fixture", false, "replace the fixture of format 3 with one that this build writes")
+	updatesFixture     = flag.Bool("update-fixture", false, "replace the fixture of the latest format with one that this build writes")
 	fixtureCustomerKey = bytes.Repeat([]byte{3}, 32)
 )
+
+// getFixturePaths returns the files of a fixture that writeFixture has written, which it has since format 3.
+func getFixturePaths(version clusterversion.Version) (path, recordPath string) {
+	return fmt.Sprintf("testdata/format-%d.zip", version), fmt.Sprintf("testdata/format-%d.json", version)
+}
 
 // format3FixtureRecord is what the clients of the fixture's cluster were told.
 type format3FixtureRecord struct {
@@ -149,41 +153,52 @@ func writeFixture(t *testing.T) {
 	writer := zip.NewWriter(&archive)
 	require.NoError(t, writer.AddFS(os.DirFS(options.Directory)))
 	require.NoError(t, writer.Close())
-	require.NoError(t, os.WriteFile(format3FixturePath, archive.Bytes(), 0o644))
-	require.NoError(t, os.WriteFile(format3FixtureRecordPath, append(encodedRecord, '\n'), 0o644))
+	path, recordPath := getFixturePaths(clusterversion.Latest)
+	require.NoError(t, os.WriteFile(path, archive.Bytes(), 0o644))
+	require.NoError(t, os.WriteFile(recordPath, append(encodedRecord, '\n'), 0o644))
 }
 
-func testFormat3Fixture(t *testing.T) {
-	expected := decodeJSON[format3FixtureRecord](t, readFile(t, format3FixtureRecordPath))
+func testWrittenFixture(t *testing.T, version clusterversion.Version) {
+	path, recordPath := getFixturePaths(version)
+	expected := decodeJSON[format3FixtureRecord](t, readFile(t, recordPath))
 	t.Run("in 20 years", func(t *testing.T) {
-		cluster, withOffset := startFixture(t, format3FixturePath, twentyYears)
+		cluster, withOffset := startFixture(t, path, twentyYears)
 		checkFormat3Fixture(t, cluster, withOffset, expected)
 	})
-	for name, losesMetadata := range map[string]bool{"with all disks": false, "from the archive alone": true} {
+	preparations := map[string]func(*testing.T, *devtest.Cluster){
+		"with all disks":         func(*testing.T, *devtest.Cluster) {},
+		"from the archive alone": func(t *testing.T, cluster *devtest.Cluster) { recoverFixture(t, cluster, path) },
+	}
+	if version < clusterversion.Latest {
+		preparations["after finalize"] = func(t *testing.T, cluster *devtest.Cluster) {
+			require.NotNil(t, findCheck(runJSON[admin.Status](t, cluster, "status"), "upgrade_unfinalized"))
+			cluster.RunCommand(t, "upgrade", "finalize")
+			require.Nil(t, findCheck(runJSON[admin.Status](t, cluster, "status"), "upgrade_unfinalized"))
+		}
+	}
+	for name, prepareCluster := range preparations {
 		t.Run(name, func(t *testing.T) {
 			// Traces expire after 30 days, so the clocks return to the day on which the fixture was written.
-			cluster, withOffset := startFixture(t, format3FixturePath, time.Until(expected.RollbackTime.Add(time.Hour)))
-			if losesMetadata {
-				recoverFixture(t, cluster)
-			}
+			cluster, withOffset := startFixture(t, path, time.Until(expected.RollbackTime.Add(time.Hour)))
+			prepareCluster(t, cluster)
 			requireFailure(t, fmt.Sprintf("lost: %q", tracedKey), "bucket", "rollback", bucket, "--dir", cluster.Directory,
 				"--prefix", tracedKey, "--to", expected.RollbackTime.Format(time.RFC3339), "--dry-run")
 			checkFormat3Fixture(t, cluster, withOffset, expected)
-			require.Subset(t, readSealedNames(t, cluster), []string{"erasure-coded", "compliance", customerKeyPrefix, openUploadKey})
+			require.Subset(t, readSealedNames(t, cluster, path), []string{"erasure-coded", "compliance", customerKeyPrefix, openUploadKey})
 			require.NotContains(t, readLogs(t, cluster.Nodes), "no stored cluster key opens")
 		})
 	}
 }
 
 // readSealedNames decrypts the object key in every shard header of the fixture with the cluster key of cluster.
-func readSealedNames(t *testing.T, cluster *devtest.Cluster) (names []string) {
+func readSealedNames(t *testing.T, cluster *devtest.Cluster, path string) (names []string) {
 	secret, err := clusterkey.ParseSecret(readFile(t, devcluster.GetSecretPath(cluster.Directory)))
 	require.NoError(t, err)
 	wrappedKey := getWrappedKey(t, cluster)
 	require.True(t, clusterkey.IsRewrapped(wrappedKey))
 	key, err := secret.UnwrapKey(wrappedKey)
 	require.NoError(t, err)
-	directories, err := filepath.Glob(filepath.Join(extractFixture(t, format3FixturePath), "storage-*", "members-*"))
+	directories, err := filepath.Glob(filepath.Join(extractFixture(t, path), "storage-*", "members-*"))
 	require.NoError(t, err)
 	for _, directory := range directories {
 		options := volumefile.Options{FS: volumefile.OSFS{}, Directory: directory, Logger: slog.Default()}
@@ -207,8 +222,8 @@ func readSealedNames(t *testing.T, cluster *devtest.Cluster) (names []string) {
 }
 
 // recoverFixture leaves cluster only the storage disks of the fixture, and runs `recover`.
-func recoverFixture(t *testing.T, cluster *devtest.Cluster) {
-	directory := extractFixture(t, format3FixturePath)
+func recoverFixture(t *testing.T, cluster *devtest.Cluster, path string) {
+	directory := extractFixture(t, path)
 	for _, node := range cluster.Nodes {
 		node.Kill()
 	}

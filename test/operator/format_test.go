@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -150,7 +151,9 @@ func TestFormatFixture(t *testing.T) {
 			cluster.RunCommand(t, "verify", bucket)
 		})
 	}
-	t.Run("format 3", testFormat3Fixture)
+	for version := clusterversion.Third; version <= clusterversion.Latest; version++ {
+		t.Run(fmt.Sprint("format ", version), func(t *testing.T) { testWrittenFixture(t, version) })
+	}
 }
 
 func checkFixture(t *testing.T, client *s3.Client, expected []versionDescription) {
