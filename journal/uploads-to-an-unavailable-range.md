@@ -5,7 +5,8 @@
 **Cause.** A body of one chunk kept its buffer and the admission permit of its chunk until the range answered, for up to 30 s. A longer body confirmed its bucket with the first chunk in memory.
 
 **Fix.** A body above 1 MiB confirms its bucket at its range before it is read. It then takes the path of long bodies, which releases each chunk and its permit once it is stored.
+That alone left the fault for 200 bodies of 1 MiB, and for 1,000 of 100 kB. A smaller body now returns its permit as soon as its first proposal finds no leader, and its buffer 250 ms later.
 
-**Test.** `TestLargeWriteHoldsNoMemoryWhileItWaitsForItsRange` in `internal/gateway`.
+**Test.** The tests in `internal/gateway/part_writer_test.go`.
 
-**Cost.** One more query for a body of 1 to 8 MiB. A smaller body still keeps its buffer while it waits, within its tenant's share.
+**Cost.** One more query for a body of 1 to 8 MiB. A smaller body gets 503 if its gateway has a stale bucket ID and the former range is that slow.

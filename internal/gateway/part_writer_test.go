@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,4 +25,33 @@ func TestLargeWriteHoldsNoMemoryWhileItWaitsForItsRange(t *testing.T) {
 		putBytes(t, g, testName.Key, generateBytes(size))
 		require.Equal(t, 2, callCount, "the range must answer before the body is read")
 	}
+}
+
+func TestSmallWriteReleasesItsMemoryWhileItsRangeDoesNotAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, g := newFakeCluster(t)
+		cluster.beforePropose = func(keys.RangeKey) {
+			time.Sleep(time.Second)
+			synctest.Wait()
+			for _, pool := range g.budget.listPools() {
+				require.Zero(t, pool.root.usedSize, pool.name)
+			}
+		}
+		for _, size := range []int{maxUnreservedSize + 1, maxGroupedChunkSize} {
+			putBytes(t, g, testName.Key, generateBytes(size))
+			requireContent(t, g, nil, generateBytes(size))
+		}
+	})
+}
+
+func TestReleasedBodyIsNotStoredForARecreatedBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, g := newFakeCluster(t)
+		require.Zero(t, countVersions(t, g))
+		cluster.replaceBucket()
+		cluster.beforePropose = func(keys.RangeKey) { time.Sleep(time.Second) }
+		_, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: makeBody(generateBytes(maxGroupedChunkSize))})
+		require.ErrorIs(t, err, object.ServiceUnavailable)
+		require.Zero(t, countVersions(t, g))
+	})
 }
