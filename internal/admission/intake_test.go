@@ -1,12 +1,15 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/knownissue"
 )
 
 var floodLabel = Label{Tenant: 1, Class: ClassBulk}
@@ -99,5 +102,30 @@ func TestClientsThatLeaveTheIntakeStartAnOverload(t *testing.T) {
 		}
 		time.Sleep(2 * overloadInterval)
 		require.False(t, queue.limiter.HasBacklog())
+	})
+}
+
+// Behind a proxy, the HTTPS connections of all tenants have one address, and so one flow.
+func TestKnownIssueFloodRefusesOtherTenantsOfItsAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const otherTenant = 500
+		queue, proxyAddress := newFloodedQueue(0, true), []byte{192, 0, 2, 1}
+		for descriptor := range 1000 {
+			queue.AddUnlabeledSocket(descriptor, proxyAddress)
+		}
+		takeAll(queue.TakeAdmitted)
+		time.Sleep(OverloadQueueTimeout)
+		takeAll(queue.TakeAdmitted)
+		knownissue.RequireSymptom(t, slices.Contains(takeAll(queue.TakeRefused), otherTenant), "a flood refuses the connection of another tenant")
+	})
+}
+
+func TestKnownIssueExcessConnectionsWaitOverASecondForTheirRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newFloodedQueue(1000, true)
+		time.Sleep(RefusalDelay)
+		takeAll(queue.TakeAdmitted)
+		takeAll(queue.TakeRefused)
+		knownissue.RequireSymptom(t, !queue.IsEmpty(), "an overloaded gateway has neither served nor refused a connection after 1 s")
 	})
 }

@@ -1,11 +1,13 @@
 package httpserver
 
 import (
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admission"
+	"github.com/rangestore/rangestore/internal/knownissue"
 )
 
 // newTestIntake returns an intake that does not run, and a function that sends a request and accepts its socket.
@@ -109,6 +112,25 @@ func TestIntakeRefusalHasCommonFieldsAndNoBodyForHead(t *testing.T) {
 		require.Contains(t, header, "\r\nRequest-Id: 7\r\n")
 		require.Equal(t, expectedBody, body)
 	}
+}
+
+func TestKnownIssueRefusedHTTPSConnectionIsReset(t *testing.T) {
+	reference := httptest.NewTLSServer(nil)
+	defer reference.Close()
+	i, _ := newTestIntake(t, Options{SlowDownDocument: "slow down", TLS: &tls.Config{Certificates: reference.TLS.Certificates}})
+	results := make(chan error, 1)
+	go func() {
+		response, err := reference.Client().Get("https://" + i.listener.Addr().String())
+		if err == nil {
+			_ = response.Body.Close()
+		}
+		results <- err
+	}()
+	for deadline := time.Now().Add(testTimeout); i.queue.IsEmpty(); i.acceptSockets() {
+		require.Positive(t, time.Until(deadline))
+	}
+	i.refuseSocket(i.queue.TakeOldest())
+	knownissue.RequireSymptom(t, <-results != nil, "a refused HTTPS connection gets no SlowDown")
 }
 
 func TestConnectionsFitTheDescriptorLimit(t *testing.T) {
