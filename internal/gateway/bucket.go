@@ -87,11 +87,16 @@ func (g *Gateway) DeleteBucket(ctx context.Context, caller Caller, name string) 
 		return err
 	}
 	// These two refusals are left to the controller, which may have a recorded success for this request.
-	err := g.abortUploadsOfEmptyBucket(ctx, name, deriveChangeID(&caller, makeBucketDeletion(name)))
+	hasAborted, err := g.abortUploadsOfEmptyBucket(ctx, name, deriveChangeID(&caller, makeBucketDeletion(name)))
 	if err != nil && !errors.Is(err, object.NoSuchBucket) && !errors.Is(err, object.AccessDenied) {
 		return err
 	}
-	return g.changeBucket(ctx, &caller, makeBucketDeletion(name))
+	err = g.changeBucket(ctx, &caller, makeBucketDeletion(name))
+	if hasAborted && err != nil && isRejection(err) && !errors.Is(err, object.NoSuchBucket) {
+		// A rejection would say that nothing has changed.
+		return object.NewError(object.ServiceUnavailable, "the open uploads of bucket %q are aborted, but its deletion then failed: %v", name, err)
+	}
+	return err
 }
 
 func makeBucketDeletion(name string) *pb.BucketChange {
@@ -134,20 +139,21 @@ func (g *Gateway) findChangeOutcome(ctx context.Context, requestID []byte) error
 
 // abortUploadsOfEmptyBucket does nothing once it sees a version, or an outcome of requestID. S3 counts
 // a bucket with only open uploads as empty, but a range that has one refuses to freeze.
-func (g *Gateway) abortUploadsOfEmptyBucket(ctx context.Context, name string, requestID []byte) error {
+func (g *Gateway) abortUploadsOfEmptyBucket(ctx context.Context, name string, requestID []byte) (hasAborted bool, _ error) {
 	for request := (&ListRequest{Bucket: name, MaxEntries: MaxPageSize}); ; {
 		uploads, err := g.ListUploads(ctx, request)
 		if err != nil || len(uploads.Entries) == 0 {
-			return err
+			return hasAborted, err
 		}
 		versions, err := g.ListVersions(ctx, &ListRequest{Bucket: name, MaxEntries: 1})
 		if err != nil || len(versions.Entries) > 0 {
-			return err
+			return hasAborted, err
 		}
 		// After the listing, which may show a bucket that was created since the first attempt.
 		if err := g.findChangeOutcome(ctx, requestID); !errors.Is(err, object.NotFound) {
-			return err
+			return hasAborted, err
 		}
+		hasAborted = true
 		var aborts errgroup.Group
 		aborts.SetLimit(maxDeleteConcurrency)
 		for _, entry := range uploads.Entries {
@@ -160,7 +166,7 @@ func (g *Gateway) abortUploadsOfEmptyBucket(ctx context.Context, name string, re
 			})
 		}
 		if err := aborts.Wait(); err != nil || !uploads.IsTruncated {
-			return err
+			return hasAborted, err
 		}
 		request.KeyMarker, request.IDMarker = uploads.NextKeyMarker, uploads.NextIDMarker
 	}
