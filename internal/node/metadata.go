@@ -22,6 +22,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
+	"github.com/rangestore/rangestore/internal/systemstate"
 	"github.com/rangestore/rangestore/internal/wakeup"
 )
 
@@ -165,7 +166,7 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 		OnConfig: func(config *pb.ClusterConfig) {
 			store.SetClusterVersion(config.ClusterVersion)
 			store.SetRangeMaxSize(config.Settings.RangeMaxSize)
-			store.SetScrubInterval(time.Duration(config.Settings.ScrubIntervalUs) * time.Microsecond)
+			store.SetScrubInterval(systemstate.GetScrubInterval(config.Settings))
 		},
 	}, func(report *pb.NodeReport) {
 		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), m.maintainer.GetReclaimBacklog()

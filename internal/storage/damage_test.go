@@ -256,3 +256,29 @@ func TestHungCreationFailsItsDiskAndIsAnswered(t *testing.T) {
 	_, err := rpc.OpenMember.Call(ctx, node.Client, node.Address, request)
 	require.ErrorIs(t, err, object.NoSuchDisk)
 }
+
+func TestScrubRepeatsAMemberAfterATransientError(t *testing.T) {
+	t.Parallel()
+	fileSystem := volumefile.NewMemoryFS()
+	node := storagetest.Start(t, storage.Options{FS: fileSystem})
+	member := node.OpenMember(t, 0, 1, 0, false)
+	require.NoError(t, writeShard(t, node, member, 1, 5000, false))
+	node.Stop(t)
+	fileSystem.FlipBit(fmt.Sprintf("/disk/members-%016x/000000000001-0.member", member.DiskId), volumefile.BlockSize+2000, 0)
+	_ = fileSystem.RemoveFile("/disk/scrub-state") // Without it, a pass starts at once.
+
+	var settings atomic.Pointer[pb.Settings]
+	options := node.Options
+	options.GetSettings = settings.Load
+	node = storagetest.Start(t, options)
+	waitUntil(t, func() bool { return node.Service.ListDisks()[0].StoredBytes > 0 })
+	var hasFailed atomic.Bool
+	fileSystem.SetInterceptor(func(operation volumefile.Operation, path string) error {
+		if operation == volumefile.OperationRead && strings.HasSuffix(path, ".member") && !hasFailed.Swap(true) {
+			return syscall.ENOMEM
+		}
+		return nil
+	})
+	settings.Store(&pb.Settings{})
+	waitUntil(t, func() bool { return len(node.Service.ListDisks()[0].DamagedVolumeIds) > 0 })
+}

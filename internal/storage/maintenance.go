@@ -9,17 +9,19 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/systemstate"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
 
 const (
-	reclaimInterval      = time.Second
-	scrubCheckInterval   = 250 * time.Millisecond
-	defaultScrubInterval = 30 * 24 * time.Hour
-	minScrubRate         = 8 << 20
+	reclaimInterval    = time.Second
+	scrubCheckInterval = 250 * time.Millisecond
+	minScrubRate       = 8 << 20
 	// scrubSaveInterval bounds the scrubbing that a restart repeats, apart from the current member.
 	scrubSaveInterval = time.Minute
+	scrubRetryDelay   = 2 * time.Second
 )
 
 // scrubState is stored, so that restarts neither skip members nor postpone a pass forever.
@@ -82,7 +84,7 @@ func (d *disk) runScrubber(ctx context.Context) {
 		if settings == nil {
 			return
 		}
-		interval := cmp.Or(time.Duration(settings.ScrubIntervalUs)*time.Microsecond, defaultScrubInterval)
+		interval := systemstate.GetScrubInterval(settings)
 		if now := d.options.Clock.GetWall(); !state.IsRunning {
 			if now.Sub(state.PassStart).Abs() < interval {
 				return
@@ -103,8 +105,12 @@ func (d *disk) runScrubber(ctx context.Context) {
 				continue
 			}
 			d.unscrubbedCount.Store(int64(len(members) - index))
-			d.reportError(ctx, "scrub", member, member.ScrubShards(ctx, throttle))
-			if ctx.Err() != nil || d.store.GetFailure() != nil {
+			err := member.ScrubShards(ctx, throttle)
+			if d.reportError(ctx, "scrub", member, err); ctx.Err() != nil || d.store.GetFailure() != nil {
+				return
+			}
+			if diskerror.ClassifyError(err) == diskerror.Transient {
+				_ = clock.WaitForDuration(ctx, min(interval, scrubRetryDelay)) // The pass continues at this member.
 				return
 			}
 			if state.NextVolumeID = member.GetVolumeID() + 1; time.Since(savedAt) > scrubSaveInterval {

@@ -1,6 +1,7 @@
 package systemstate
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/object"
@@ -24,6 +25,11 @@ func GetDefaultSettings() *pb.Settings {
 		RepairDelayUs:   (30 * time.Minute).Microseconds(),
 		ScrubIntervalUs: (30 * 24 * time.Hour).Microseconds(),
 	}
+}
+
+// GetScrubInterval returns the scrub interval of both tiers. A stored 0 stands for the default.
+func GetScrubInterval(settings *pb.Settings) time.Duration {
+	return time.Duration(cmp.Or(settings.GetScrubIntervalUs(), GetDefaultSettings().ScrubIntervalUs)) * time.Microsecond
 }
 
 // ValidateSettings returns an InvalidArgument error that names the first invalid setting.
