@@ -30,7 +30,8 @@
 // A deletion is a synced record. About a second later the node punches holes over the whole blocks of deleted records, merging
 // neighbors. Scattered small shards free few whole blocks, so a member is also rewritten: when over 5% of its space is unused
 // and it has not changed for 5 s, or, if it is sealed or holds blobs and is still changing, at 50%. The member keeps serving
-// meanwhile. A damaged member is repaired first.
+// meanwhile. A damaged member is repaired first. If the disk has no space for the copy, an idle sealed member is compacted in place:
+// its shards are appended again, a few at a time, and the start of the file is deallocated behind them.
 //
 // # On-disk format
 //

@@ -35,6 +35,9 @@ type Member struct {
 
 	// maintenanceMutex serializes ReclaimSpace and removal.
 	maintenanceMutex sync.Mutex
+	// These two are guarded by it. awaitedSpace is the free space that a due rewrite needs, or 0. compactedWaste is the
+	// allocated size beyond the needed one that the last compactInPlace has left.
+	awaitedSpace, compactedWaste int64
 	// commitMutex is held by the one goroutine that may change file or its content.
 	commitMutex sync.Mutex
 	// changedIDs is non-nil during a rewrite, which must then catch up with these chunks.
@@ -141,6 +144,7 @@ func (m *Member) ConfirmRepair(lossCount uint64) error {
 		}
 		m.mutex.Lock()
 		m.hasLostRecords = false
+		m.hasGarbage.Store(true) // A damaged member is not rewritten.
 		m.mutex.Unlock()
 	}
 	if m.file != nil { // Every later load would replay the rebuilt shards.

@@ -21,6 +21,8 @@ const (
 	// volumeConcurrency bounds the DeleteChunks calls of one pass.
 	volumeConcurrency = 32
 	deleteTimeout     = 5 * time.Second
+	// partialDeleteTimeout applies to a volume that has failed in the same pass. Its working members still get the request.
+	partialDeleteTimeout = 250 * time.Millisecond
 )
 
 func (w *Worker) makeReclaimJob() job {
@@ -41,6 +43,7 @@ func (w *Worker) runReclaimPass(ctx context.Context, startKey keys.RangeKey) (pa
 	result := passResult{dueUptime: noDueUptime}
 	now, delay := w.options.Cluster.GetTime(), w.options.Cluster.GetSettings().ReclaimDelayUs
 	var page objectstate.GarbagePage
+	failedVolumes := map[uint64]bool{}
 	for ctx.Err() == nil {
 		if err := w.readRange(startKey, func(view statemachine.View) (err error) {
 			page, err = objectstate.ScanGarbage(view, page.NextCursor, now.UptimeUs-delay)
@@ -55,7 +58,7 @@ func (w *Worker) runReclaimPass(ctx context.Context, startKey keys.RangeKey) (pa
 		if err != nil {
 			return result, err
 		}
-		deleted := w.deleteGarbage(ctx, confirmed)
+		deleted := w.deleteGarbage(ctx, confirmed, failedVolumes)
 		if len(deleted) < len(page.Due) {
 			result.dueUptime = now.UptimeUs
 		}
@@ -94,11 +97,12 @@ func (w *Worker) confirmGarbage(ctx context.Context, records []objectstate.Garba
 	return confirmed, nil
 }
 
-// deleteGarbage sends one request per volume, and returns the records whose chunks are all deleted.
-func (w *Worker) deleteGarbage(ctx context.Context, records []objectstate.Garbage) (deleted []*pb.GarbageID) {
+// deleteGarbage sends one request per volume, and returns the records whose chunks are all deleted. It adds to
+// failedVolumes, whose backoff does not apply to the rest of the pass: their other members must free the space of every page.
+func (w *Worker) deleteGarbage(ctx context.Context, records []objectstate.Garbage, failedVolumes map[uint64]bool) (deleted []*pb.GarbageID) {
 	type deletion struct {
-		chunks    []*pb.ChunkID
-		isDeleted bool
+		chunks            []*pb.ChunkID
+		isSent, isDeleted bool
 	}
 	deletions := map[uint64]*deletion{}
 	for _, record := range records {
@@ -115,11 +119,16 @@ func (w *Worker) deleteGarbage(ctx context.Context, records []objectstate.Garbag
 	calls.SetLimit(volumeConcurrency)
 	for volumeID, d := range deletions {
 		calls.Go(func() error {
-			d.isDeleted = w.deleteChunks(ctx, volumeID, d.chunks)
+			if d.isSent = ctx.Err() == nil && (failedVolumes[volumeID] || w.backoff.admitRequest(volumeID)); d.isSent {
+				d.isDeleted = w.deleteChunks(ctx, volumeID, d.chunks, failedVolumes[volumeID])
+			}
 			return nil
 		})
 	}
 	_ = calls.Wait() // The calls report through isDeleted.
+	for volumeID, d := range deletions {
+		failedVolumes[volumeID] = d.isSent && !d.isDeleted
+	}
 	for _, record := range records {
 		if !slices.ContainsFunc(record.Chunks, func(chunk objectstate.ChunkAddress) bool { return !deletions[chunk.VolumeID].isDeleted }) {
 			deleted = append(deleted, record.ID)
@@ -128,13 +137,17 @@ func (w *Worker) deleteGarbage(ctx context.Context, records []objectstate.Garbag
 	return deleted
 }
 
-func (w *Worker) deleteChunks(ctx context.Context, volumeID uint64, chunks []*pb.ChunkID) (isDeleted bool) {
-	if ctx.Err() != nil || !w.backoff.admitRequest(volumeID) {
-		return false
+func (w *Worker) deleteChunks(ctx context.Context, volumeID uint64, chunks []*pb.ChunkID, hasFailed bool) (isDeleted bool) {
+	timeout := deleteTimeout
+	if hasFailed {
+		timeout = partialDeleteTimeout
 	}
-	callContext, cancel := context.WithTimeout(ctx, deleteTimeout)
+	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := w.options.Chunks.DeleteChunks(callContext, volumeID, chunks)
+	if err != nil && hasFailed {
+		return false
+	}
 	if isFirstFailure := w.backoff.recordResult(volumeID, err); isFirstFailure && ctx.Err() == nil {
 		w.options.Logger.Warn("garbage of a volume cannot be deleted yet", "volume_id", volumeID, "error", err)
 	}

@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"context"
+	"errors"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -38,9 +39,9 @@ type fixture struct {
 	worker *maintenance.Worker
 	start  time.Time
 
-	isFollower, isVolumePaused, dropsProposals atomic.Bool
-	proposalCount, deleteCallCount             atomic.Int64
-	clusterVersion                             atomic.Uint32
+	isFollower, isVolumePaused, hasDeadMember, dropsProposals atomic.Bool
+	proposalCount, deleteCallCount                            atomic.Int64
+	clusterVersion                                            atomic.Uint32
 	// reclaimDelayUs is the current setting.
 	reclaimDelayUs atomic.Int64
 	// deleted has the write ID of every deleted chunk.
@@ -117,6 +118,9 @@ func (f *fixture) DeleteChunks(ctx context.Context, volumeID uint64, chunks []*p
 	}
 	for _, chunk := range chunks {
 		f.deleted.Store(string(chunk.WriteId), true)
+	}
+	if f.hasDeadMember.Load() {
+		return errors.New("one member is unreachable")
 	}
 	return nil
 }
@@ -207,6 +211,22 @@ func TestPausedVolumeBlocksOnlyItsOwnGarbage(t *testing.T) {
 		require.Zero(t, f.CountRecords(keys.ColumnGarbage))
 		require.True(t, f.isDeleted(parts[1]))
 		require.Less(t, f.deleteCallCount.Load(), int64(uploadCount/100), "deletions are not batched")
+	})
+}
+
+func TestLiveMembersGetAllDeletionsBesideADeadOne(t *testing.T) {
+	const uploadCount = 2000
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		f.hasDeadMember.Store(true)
+		var parts []*pb.Part
+		for index := range uploadCount {
+			parts = append(parts, f.abortUpload(fmt.Sprintf("a%05d", index), healthyVolumeID))
+		}
+		advanceTime(reclaimDelay + time.Minute)
+		for _, part := range parts {
+			require.True(t, f.isDeleted(part))
+		}
+		require.Equal(t, uploadCount, f.CountRecords(keys.ColumnGarbage))
 	})
 }
 
