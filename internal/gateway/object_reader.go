@@ -61,6 +61,7 @@ type ObjectReader struct {
 type fetch struct {
 	codec          chunkCodec
 	address        volume.ChunkAddress
+	partNumber     uint32
 	offset, length int
 	// done is nil if the fetch ran on the reader's goroutine. The fields below it are valid once it is closed.
 	done   chan struct{}
@@ -211,6 +212,9 @@ func (r *ObjectReader) peekBytes() ([]byte, error) {
 				return r.peekBytes()
 			}
 			r.gateway.logger.Error("cannot read chunk", "volume", first.address.VolumeID, "chunk_index", first.address.Index, "error", first.err)
+			if errors.Is(first.err, object.InternalError) {
+				r.gateway.volumes.ReportUnreadableChunk(first.address, &pb.ChunkOwner{RangeKey: r.key, ContentId: r.contentID, PartNumber: first.partNumber})
+			}
 		}
 		r.err = convertVolumeError("read chunk", first.err)
 		return nil, r.err
@@ -301,7 +305,7 @@ func (r *ObjectReader) prepareFetch(maxLength int64) (*fetch, error) {
 		return nil, err
 	}
 	address := codec.makeAddress(part.WriteId, part.VolumeIds[index])
-	return &fetch{codec: codec, address: address, offset: offset, length: length, memory: memory}, nil
+	return &fetch{codec: codec, address: address, partNumber: part.Number, offset: offset, length: length, memory: memory}, nil
 }
 
 func (r *ObjectReader) reserveMemory(pool *memoryPool, request memoryRequest) (memory reservation, hasMemory bool, err error) {

@@ -49,6 +49,9 @@ func (s *openVolumeSet) lacksSpace(isSmall bool) bool {
 	return s.isFull || !isSmall && s.forbidsCopies && len(s.coded) == 0 && !s.isCodedOpening
 }
 
+// AreDisksFull reports whether the controller's last answer had no volume because the disks are full.
+func (c *Client) AreDisksFull() bool { return c.openVolumes.Load().isFull }
+
 func (c *Client) requestRefresh() { wakeup.NotifyWaiter(c.refreshRequests) }
 
 // runRefresher keeps the open volumes current. They stay in use while the controller is unavailable.

@@ -6,6 +6,7 @@ import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
+	"github.com/rangestore/rangestore/internal/storage"
 )
 
 // WithdrawnBootID replaces the ComparedBoot of a disk that must be compared again.
@@ -50,4 +51,21 @@ func (r *memberRepair) withdrawIncompleteComparisons(ctx context.Context) error 
 		}
 	}
 	return nil
+}
+
+// checkMissingShard makes a loss that only a reader has seen the damage of a member. Repair then restores the chunk, or keeps the
+// volume degraded until it is deleted.
+func (w *Worker) checkMissingShard(ctx context.Context, request *pb.WriteShardRequest) (*pb.Empty, error) {
+	if request.Member == nil || request.Header.GetChunk().GetOwner() == nil || object.IsArchiveVolume(request.Member.VolumeId) {
+		return nil, object.NewError(object.InvalidArgument, "the request needs a member of an object volume, and a chunk with its owner")
+	}
+	record, err := w.options.Metadata.GetVolume(ctx, request.Member.VolumeId)
+	if err != nil || findSlot(record, request.Member.DiskId) < 0 {
+		return &pb.Empty{}, err
+	}
+	states, err := w.checkChunks(ctx, record, []*listedChunk{{header: request.Header}})
+	if err != nil || states[0] != pb.ChunkState_CHUNK_STATE_REFERENCED {
+		return &pb.Empty{}, err
+	}
+	return callLocal(ctx, w, storage.AddMissingShard, &pb.WriteShardRequest{Member: request.Member, Header: w.sealHeader(request.Header)})
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
 // restartUnreadable restarts the nodes at indexes with member files that fail every read.
@@ -178,4 +180,30 @@ func TestDiskThatReturnsAfterItsReplacementSuppliesTheLastCopy(t *testing.T) {
 	c.restartNode(0, image)
 	c.waitUntilHealthy(planner)
 	c.requireComplete(chunks...)
+}
+
+func TestVolumeIsDegradedAfterAReadFindsAChunkOnNoMember(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	chunks := c.storeChunks(2, smallSize)
+	lost := chunks[0]
+	for index := range c.nodes {
+		c.deleteShard(index, lost)
+	}
+	planner, _ := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	reader := volume.NewClient(volume.Options{
+		Client: c.client, Metadata: readOnlyMetadata{c.metadata}, Logger: discardLogger, GetClusterVersion: c.GetClusterVersion,
+	})
+	defer reader.Close()
+	address := volume.ChunkAddress{VolumeID: volumeID, WriteID: object.WriteID(lost.reference.WriteId), Size: len(lost.content)}
+	reader.ReportUnreadableChunk(address, lost.reference.Owner)
+	c.waitForCause(planner, "has 0 of 1 required shards and is referenced")
+	_, err := reader.ReadChunk(t.Context(), address, 0, 1)
+	require.ErrorIs(t, err, object.InternalError)
+
+	c.releaseChunk(lost)
+	c.waitUntilHealthy(planner)
+	c.requireComplete(chunks[1])
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 	"github.com/rangestore/rangestore/internal/storage"
+	"github.com/rangestore/rangestore/internal/volume"
 )
 
 // The methods that a Worker serves; see proto/repair.proto.
@@ -98,6 +99,7 @@ func New(options Options) *Worker {
 	DropStaleMember.Handle(options.Server, bindToLifetime(w, w.dropStaleMember))
 	ReencodeVolume.Handle(options.Server, bindToLifetime(w, w.reencodeVolume))
 	AdoptMember.Handle(options.Server, bindToLifetime(w, w.adoptMember))
+	volume.CheckMissingShard.Handle(options.Server, w.checkMissingShard)
 	ExchangeComparedBoot.Handle(options.Server, w.exchangeComparedBoot)
 	return w
 }

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
+
+func TestFullStorageDisksRefuseWritesWithoutBytes(t *testing.T) {
+	c, g := newFakeCluster(t)
+	putBytes(t, g, testName.Key, generateBytes(10))
+	c.areDisksFull = true
+	_, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: makeBody(nil)})
+	require.ErrorIs(t, err, object.StorageFull)
+	_, err = g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName})
+	require.ErrorIs(t, err, object.StorageFull)
+	_, err = g.DeleteObject(t.Context(), &DeleteObjectRequest{VersionName: VersionName{ObjectName: testName}})
+	require.NoError(t, err)
+}
+
+func TestUnreadableChunkIsReportedWithItsOwner(t *testing.T) {
+	for name, write := range map[string]func(*Gateway){
+		"put":       func(g *Gateway) { putBytes(t, g, testName.Key, generateBytes(10)) },
+		"multipart": func(g *Gateway) { putParts(t, g, [][]byte{generateBytes(10)}) },
+	} {
+		c, g := newFakeCluster(t)
+		write(g)
+		require.Len(t, c.chunks, 1)
+		for address, chunk := range c.chunks {
+			delete(c.chunks, address)
+			result, err := g.GetObject(t.Context(), &GetObjectRequest{VersionName: VersionName{ObjectName: testName}})
+			if err == nil {
+				_, err = io.ReadAll(result.Body)
+				result.Body.Close()
+			}
+			require.Error(t, err, name)
+			require.Equal(t, address, c.reportedAddress, name)
+			require.True(t, chunk.owner.EqualVT(c.reportedOwner), name)
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package volumefile
+
+import (
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+// AddMissingShard durably gives the member a damaged shard with header, unless it has one of that chunk. Its payload is one byte
+// with a wrong checksum, so no read returns it.
+func (m *Member) AddMissingShard(header *pb.ShardHeader) error {
+	id, err := getChunkID(header)
+	if err != nil {
+		return err
+	}
+	descriptor, err := header.MarshalVT()
+	if err != nil {
+		return err
+	}
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	m.reloadIfChanged()
+	if err := m.store.GetFailure(); err != nil {
+		return err
+	}
+	return m.useLockedFile(func(f *memberFile) error {
+		if _, exists, err := f.findEntry(id); err != nil || exists {
+			return err
+		}
+		var shard commitGroup
+		shard.shards.addRecord(kindShard, id, descriptor, appendChecksums(nil, []byte{0}), buffer.Slice{Bytes: []byte{1}})
+		if err := m.commitGroup(&shard); err != nil {
+			return err
+		}
+		added, _, err := f.findEntry(id)
+		if err != nil {
+			return err
+		}
+		return m.commitGroup(&commitGroup{damagedEntries: []entry{added}})
+	})
+}
