@@ -2,8 +2,8 @@ package maintenance_test
 
 import (
 	"context"
-	"errors"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
