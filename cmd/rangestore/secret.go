@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/keyring"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
 )
@@ -36,7 +38,10 @@ func (c *secretRotateCommand) Run(ctx context.Context) error {
 	if err := client.CheckController(ctx); err != nil {
 		return err
 	}
-	if err := client.RotateSecret(ctx, &pb.RotateSecret{SecretId: secretID, SkipsAbsentNodes: c.SkipAbsentNodes}); err != nil {
+	err = client.RotateSecret(ctx, &pb.RotateSecret{SecretId: secretID, SkipsAbsentNodes: c.SkipAbsentNodes})
+	if errors.Is(err, object.ServiceUnavailable) || errors.Is(err, object.SlowDown) {
+		return fmt.Errorf("the rotation may still take effect, so keep %s on every host, and repeat the command: %w", newPath, err)
+	} else if err != nil {
 		return err
 	}
 	absentNames, failedDisks, err := client.WaitForKeyPurge(ctx)

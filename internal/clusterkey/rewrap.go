@@ -44,11 +44,16 @@ func IsSuperseded(older, newer []byte) bool {
 // RewrapKey returns the key in wrapped, which s unwraps, wrapped by successor. Equal arguments give equal results, so a
 // rotation that is repeated after a loss of metadata agrees with the disks that stored the first one.
 func (s Secret) RewrapKey(wrapped []byte, successor Secret) ([]byte, error) {
+	return s.RewrapKeyAfter(wrapped, wrapped, successor)
+}
+
+// RewrapKeyAfter is RewrapKey with a result that also supersedes newest, which is wrapped or a successor of it under any secret.
+func (s Secret) RewrapKeyAfter(wrapped, newest []byte, successor Secret) ([]byte, error) {
 	key, err := s.openKey(wrapped)
 	if err != nil {
 		return nil, err
 	}
-	digests := append(binary.BigEndian.AppendUint64(nil, ComputeDigest(wrapped)), getPredecessorDigests(wrapped)...)
+	digests := append(binary.BigEndian.AppendUint64(nil, ComputeDigest(newest)), getPredecessorDigests(newest)...)
 	digests = digests[:min(len(digests), maxPredecessorCount*digestSize)]
 	salt := slices.Concat(deriveKey(key, "rangestore salt "+string(digests), saltSize), digests)
 	return slices.Concat(salt, successor.newWrapper(salt).sealValue("", key)), nil

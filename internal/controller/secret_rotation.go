@@ -27,14 +27,15 @@ const (
 	remedyWaitForPurge = "This ends by itself once the cluster is healthy. Otherwise read the logs of the named nodes."
 )
 
-// loadClusterKey also accepts a system range from before a rotation, if a node has the rewrapped key.
+// loadClusterKey also accepts a system range from before a rotation, if a node has the rewrapped key. It reverts a
+// rotation that has committed after the operator canceled it.
 func (t *term) loadClusterKey(wrapped []byte) (err error) {
 	if t.keyring.CheckKey(wrapped) != nil {
 		var addresses []string
 		err := t.readView(func(view statemachine.View) error {
 			records, err := systemstate.ReadNodes(view)
 			for _, record := range records {
-				if record.Report.Address != "" {
+				if record.Report.Address != "" && record.State != pb.NodeState_NODE_STATE_DECOMMISSIONED {
 					addresses = append(addresses, record.Report.Address)
 				}
 			}
@@ -43,12 +44,27 @@ func (t *term) loadClusterKey(wrapped []byte) (err error) {
 		if err == nil {
 			err = t.keyring.ExchangeKeys(t.ctx, addresses)
 		}
+		if err == nil && t.keyring.IsUnfinishedRotation(wrapped) {
+			wrapped, err = t.revertRotation(wrapped, addresses)
+		}
 		if err != nil {
 			return err
 		}
 	}
 	t.clusterKey, err = t.keyring.AcceptKey(wrapped)
 	return err
+}
+
+func (t *term) revertRotation(unfinished []byte, addresses []string) (reverted []byte, err error) {
+	if reverted, err = t.keyring.RevertRotation(t.ctx, unfinished, addresses); err != nil {
+		return nil, err
+	}
+	replacement := &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: reverted}
+	if _, err := t.proposeCommand(&pb.SystemCommand{RequiredVersion: clusterversion.Third, Operation: replacement}); err != nil {
+		return nil, err
+	}
+	t.logAudit("rotation of the cluster secret reverted", "secret_id", rpc.ComputeSecretID(t.keyring.GetSecret()))
+	return reverted, nil
 }
 
 // restoreWrappedKey repeats a rotation that the system range has lost.

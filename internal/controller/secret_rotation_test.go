@@ -44,3 +44,41 @@ func TestSystemRangeFromBeforeARotationGetsTheKeyOfAnotherNode(t *testing.T) {
 		c.createBucket(1)
 	})
 }
+
+func TestRotationThatCommitsAfterItsCancellationIsReverted(t *testing.T) {
+	for _, hasRetiredNode := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Second) })
+			c, network := newTestCluster(t), &rpctest.MemoryNetwork{}
+			former := c.nodes[0].controller.keyring
+			oldSecret, oldKey := former.GetSecret(), former.GetWrappedKey()
+			newSecret, err := clusterkey.ParseSecret([]byte(rand.Text()))
+			require.NoError(t, err)
+			rotated, err := oldSecret.RewrapKey(oldKey, newSecret)
+			require.NoError(t, err)
+			_, err = c.nodes[0].controller.current.Load().proposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_ReplaceWrappedKey{ReplaceWrappedKey: rotated}})
+			require.NoError(t, err)
+
+			endpoint := network.StartEndpoint(t, c.nodes[1].report.Address)
+			require.NoError(t, endpoint.Credentials.SetSecrets(oldSecret))
+			c.nodes[1].controller.keyring = keyring.New(keyring.Options{Credentials: endpoint.Credentials, Client: endpoint.Client, Logger: c.logger})
+			require.NoError(t, c.nodes[1].controller.keyring.CheckKey(oldKey))
+			if hasRetiredNode {
+				require.NoError(t, network.StartEndpoint(t, c.nodes[2].report.Address).Credentials.SetSecrets(newSecret))
+			}
+			c.setLeader(1)
+			time.Sleep(2 * time.Second)
+
+			result, err := c.querySystem(c.ctx, keys.MakeSystemKey(),
+				&pb.SystemQuery{Operation: &pb.SystemQuery_GetWrappedClusterKey{GetWrappedClusterKey: &pb.Empty{}}})
+			require.NoError(t, err)
+			if hasRetiredNode {
+				require.Equal(t, rotated, result.State.WrappedClusterKey)
+				return
+			}
+			_, err = oldSecret.UnwrapKey(result.State.WrappedClusterKey)
+			require.NoError(t, err)
+			c.createBucket(1)
+		})
+	}
+}

@@ -42,6 +42,15 @@ func (k *Keyring) receiveKey(offered *pb.WrappedKey) {
 
 // ExchangeKeys exchanges the newest wrapped keys with the nodes at addresses. It fails only if each of them has a different secret.
 func (k *Keyring) ExchangeKeys(ctx context.Context, addresses []string) error {
+	failures := k.callKeyExchanges(ctx, addresses)
+	if slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, rpc.ErrDifferentSecret) }) {
+		return nil
+	}
+	return errors.Join(failures...)
+}
+
+// callKeyExchanges returns the error of the exchange with each address.
+func (k *Keyring) callKeyExchanges(ctx context.Context, addresses []string) []error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	failures := make([]error, len(addresses))
@@ -54,10 +63,25 @@ func (k *Keyring) ExchangeKeys(ctx context.Context, addresses []string) error {
 		})
 	}
 	calls.Wait()
-	if slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, rpc.ErrDifferentSecret) }) {
-		return nil
+	return failures
+}
+
+// IsUnfinishedRotation reports whether wrapped succeeds the node's newest key, but none of its secrets unwraps it.
+func (k *Keyring) IsUnfinishedRotation(wrapped []byte) bool {
+	newest := k.GetWrappedKey()
+	return newest != nil && clusterkey.IsSuperseded(newest, wrapped) && k.CheckKey(wrapped) != nil
+}
+
+// RevertRotation returns a successor of wrapped, an unfinished rotation, under the secret in use. It fails if a node at
+// addresses has a different secret, because that node may have retired this one.
+func (k *Keyring) RevertRotation(ctx context.Context, wrapped []byte, addresses []string) ([]byte, error) {
+	for _, err := range k.callKeyExchanges(ctx, addresses) {
+		if errors.Is(err, rpc.ErrDifferentSecret) {
+			return nil, fmt.Errorf("the cluster secret was rotated, and this node lacks the new one: %w", err)
+		}
 	}
-	return errors.Join(failures...)
+	current := k.current.Load()
+	return current.secret.RewrapKeyAfter(current.wrapped, wrapped, current.secret)
 }
 
 // CheckJoinNodes fails if the node has no key, and all join nodes have refused its secrets for refusalTimeout.

@@ -73,7 +73,8 @@ func (n *Node) checkClusterKey(store *replica.Store, contacts contactsFile) erro
 		return nil
 	}
 	state, _ := systemstate.ReadState(view)
-	if view.Iterator.Close() != nil || state.WrappedClusterKey == nil {
+	// The controller reverts a rotation whose secret no node has.
+	if view.Iterator.Close() != nil || state.WrappedClusterKey == nil || n.keyring.IsUnfinishedRotation(state.WrappedClusterKey) {
 		return nil
 	}
 	return n.checkStoredKey(state.WrappedClusterKey, contacts)
