@@ -70,6 +70,9 @@ func (f *nodeStateFlags) changeState(ctx context.Context, state pb.NodeState) er
 			fmt.Fprintln(os.Stderr, "The cluster continues. Repeat the command to see its progress, or cancel with `rangestore node activate`.")
 			return err
 		}
+		if err := progress.CheckState(state); err != nil {
+			return err
+		}
 		text := describeProgress(progress)
 		if isFinished {
 			text = fmt.Sprintf("%s is %s.", f.Name, progress.State)

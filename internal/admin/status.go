@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -174,6 +175,15 @@ func (s *Status) GetNode(name string) (NodeStatus, error) {
 		}
 	}
 	return NodeStatus{}, object.NewError(object.NotFound, "node %q does not exist", name)
+}
+
+// CheckState fails if another command has replaced the requested state of the node.
+func (p NodeProgress) CheckState(requested pb.NodeState) error {
+	isDecommissioned := requested == pb.NodeState_NODE_STATE_DECOMMISSIONING && p.State == formatEnum(pb.NodeState_NODE_STATE_DECOMMISSIONED)
+	if p.State != formatEnum(requested) && !isDecommissioned {
+		return fmt.Errorf("the change was canceled: %s is %s, expected %s", p.Name, p.State, formatEnum(requested))
+	}
+	return nil
 }
 
 // GetNodeProgress reports whether the cluster has finished acting on a node's state.

@@ -229,7 +229,7 @@ func (t *term) handleConfirmedRequest(ctx context.Context, request *pb.ControlRe
 	case *pb.ControlRequest_ResumeDeletions:
 		response.Reconciliation, err = t.resumeDeletions(ctx)
 	case *pb.ControlRequest_CheckSafeToStop:
-		response.StopSafety, err = t.checkSafeToStop(operation.CheckSafeToStop)
+		response.StopSafety, err = t.confirmSafeToStop(ctx, operation.CheckSafeToStop)
 	default:
 		err = object.NewError(object.NotImplemented, "the controller does not know operation %T", operation)
 	}

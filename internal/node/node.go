@@ -205,6 +205,11 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 		if objects := n.gateway.Load(); objects != nil {
 			report.OldestWriteUptimeUs = objects.GetOldestWriteUptime()
 		}
+		select {
+		case <-n.stopping:
+			report.IsStopping = true
+		default:
+		}
 		addToReport(report)
 		return report
 	}
@@ -294,6 +299,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error { return n.member.WaitU
 // and hands over leadership. Close must follow.
 func (n *Node) DrainRequests(ctx context.Context) (err error) {
 	close(n.stopping)
+	n.member.SendHeartbeatSoon()
 	time.Sleep(n.options.StopDelay)
 	for _, step := range slices.Backward(n.drainSteps) {
 		err = errors.Join(err, step(ctx))

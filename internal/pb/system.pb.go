@@ -462,9 +462,11 @@ type NodeReport struct {
 	Disks           []*DiskReport    `protobuf:"bytes,20,rep,name=disks,proto3" json:"disks,omitempty"`
 	Traffic         *TrafficReport   `protobuf:"bytes,30,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// How long the node's goroutines wait for a CPU.
-	SchedulingDelayUs int64             `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
-	ForeignClusters   []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
-	Latency           *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
+	SchedulingDelayUs int64 `protobuf:"varint,120,opt,name=scheduling_delay_us,json=schedulingDelayUs,proto3" json:"scheduling_delay_us,omitempty"`
+	// A graceful stop has begun.
+	IsStopping      bool              `protobuf:"varint,410,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	ForeignClusters []*ForeignCluster `protobuf:"bytes,35,rep,name=foreign_clusters,json=foreignClusters,proto3" json:"foreign_clusters,omitempty"`
+	Latency         *LatencyReport    `protobuf:"bytes,130,opt,name=latency,proto3" json:"latency,omitempty"`
 	// Gateways and storage nodes: no write that the node may still commit began before this uptime. 0 if unknown.
 	OldestWriteUptimeUs int64         `protobuf:"varint,50,opt,name=oldest_write_uptime_us,json=oldestWriteUptimeUs,proto3" json:"oldest_write_uptime_us,omitempty"`
 	BootObstacle        BootObstacle  `protobuf:"varint,51,opt,name=boot_obstacle,json=bootObstacle,proto3,enum=rangestore.BootObstacle" json:"boot_obstacle,omitempty"`
@@ -650,6 +652,13 @@ func (x *NodeReport) GetSchedulingDelayUs() int64 {
 		return x.SchedulingDelayUs
 	}
 	return 0
+}
+
+func (x *NodeReport) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
 }
 
 func (x *NodeReport) GetForeignClusters() []*ForeignCluster {
@@ -4016,7 +4025,7 @@ const file_system_proto_rawDesc = "" +
 	"\rexpires_at_us\x18\a \x01(\x03R\vexpiresAtUs\x12%\n" +
 	"\x0flast_used_at_us\x18\b \x01(\x03R\flastUsedAtUs\"4\n" +
 	"\aKeyUses\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xa3\t\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.rangestore.AccessKeyR\x04keys\"\xc5\t\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -4041,7 +4050,9 @@ const file_system_proto_rawDesc = "" +
 	"\x10recovered_ranges\x18\x8c\x01 \x01(\v2\x1b.rangestore.RecoveredRangesR\x0frecoveredRanges\x12,\n" +
 	"\x05disks\x18\x14 \x03(\v2\x16.rangestore.DiskReportR\x05disks\x123\n" +
 	"\atraffic\x18\x1e \x01(\v2\x19.rangestore.TrafficReportR\atraffic\x12.\n" +
-	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12E\n" +
+	"\x13scheduling_delay_us\x18x \x01(\x03R\x11schedulingDelayUs\x12 \n" +
+	"\vis_stopping\x18\x9a\x03 \x01(\bR\n" +
+	"isStopping\x12E\n" +
 	"\x10foreign_clusters\x18# \x03(\v2\x1a.rangestore.ForeignClusterR\x0fforeignClusters\x124\n" +
 	"\alatency\x18\x82\x01 \x01(\v2\x19.rangestore.LatencyReportR\alatency\x123\n" +
 	"\x16oldest_write_uptime_us\x182 \x01(\x03R\x13oldestWriteUptimeUs\x12=\n" +

@@ -131,6 +131,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.RecoveredRanges = m.RecoveredRanges.CloneVT()
 	r.Traffic = m.Traffic.CloneVT()
 	r.SchedulingDelayUs = m.SchedulingDelayUs
+	r.IsStopping = m.IsStopping
 	r.Latency = m.Latency.CloneVT()
 	r.OldestWriteUptimeUs = m.OldestWriteUptimeUs
 	r.BootObstacle = m.BootObstacle
@@ -1698,6 +1699,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.SilentSinceUptimeUs != that.SilentSinceUptimeUs {
+		return false
+	}
+	if this.IsStopping != that.IsStopping {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4469,6 +4473,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStopping {
+		i--
+		if m.IsStopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.SilentSinceUptimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentSinceUptimeUs))
@@ -8198,6 +8214,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.SilentSinceUptimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilentSinceUptimeUs))
 	}
+	if m.IsStopping {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11033,6 +11052,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStopping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
