@@ -12,4 +12,7 @@ although its node held the same cluster key under the old wrap.
 It does not do so while a node refuses the old secret, because that node has taken part in the rotation. The command now says that the rotation may still take effect.
 Serving with the unusable wrap in place was rejected: every node, and `verify`, would need an exception.
 
-**Test.** `TestRotationThatCommitsAfterItsCancellationIsReverted`.
+A rerun found a second lockout. The rotation committed just before the quorum was lost, the operator renamed the files, and the crashed nodes could not start,
+because the controller's own node learned the new wrap only from a configuration. It now learns it at the commit.
+
+**Tests.** `TestControllerKnowsTheRotatedKeyAtTheCommit`, `TestRotationThatCommitsAfterItsCancellationIsReverted`.

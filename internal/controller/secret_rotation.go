@@ -83,6 +83,8 @@ func (t *term) replaceWrappedKey(ctx context.Context, wrapped []byte, auditMessa
 		return err
 	}
 	t.logAudit(auditMessage, auditAttributes...)
+	// Without a quorum no configuration follows, and nodes that restart with only the new secret need this key from a peer.
+	_ = t.keyring.CheckKey(wrapped) // A new term reverts the rotation if the secret was removed meanwhile.
 	t.waitForDistribution(ctx, result.State.ConfigVersion)
 	return nil
 }

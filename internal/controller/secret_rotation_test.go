@@ -82,3 +82,15 @@ func TestRotationThatCommitsAfterItsCancellationIsReverted(t *testing.T) {
 		})
 	}
 }
+
+func TestControllerKnowsTheRotatedKeyAtTheCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		current := c.nodes[0].controller.current.Load()
+		secret := current.keyring.GetSecret()
+		rotated, err := secret.RewrapKey(current.keyring.GetWrappedKey(), secret)
+		require.NoError(t, err)
+		require.NoError(t, current.replaceWrappedKey(c.ctx, rotated, "cluster secret rotated"))
+		require.Equal(t, rotated, current.keyring.GetWrappedKey())
+	})
+}
