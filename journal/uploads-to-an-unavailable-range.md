@@ -5,7 +5,7 @@
 **Cause.** A body of one chunk kept its buffer and the admission permit of its chunk until the range answered, for up to 30 s. A longer body confirmed its bucket with the first chunk in memory.
 
 **Fix.** A body above 1 MiB confirms its bucket at its range before it is read. It then takes the path of long bodies, which releases each chunk and its permit once it is stored.
-That alone left the fault for 200 bodies of 1 MiB, and for 1,000 of 100 kB. A smaller body now returns its permit as soon as its first proposal finds no leader, and its buffer 250 ms later.
+That alone left the fault for 200 bodies of 1 MiB, and for 1,000 of 100 kB. A smaller body now returns its permit as soon as its first proposal finds no leader, and its buffer 1 s later.
 
 **Test.** The tests in `internal/gateway/part_writer_test.go`.
 

@@ -31,7 +31,7 @@ func TestSmallWriteReleasesItsMemoryWhileItsRangeDoesNotAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, g := newFakeCluster(t)
 		cluster.beforePropose = func(keys.RangeKey) {
-			time.Sleep(time.Second)
+			time.Sleep(2 * chunkRetentionTimeout)
 			synctest.Wait()
 			for _, pool := range g.budget.listPools() {
 				require.Zero(t, pool.root.usedSize, pool.name)
@@ -49,7 +49,7 @@ func TestReleasedBodyIsNotStoredForARecreatedBucket(t *testing.T) {
 		cluster, g := newFakeCluster(t)
 		require.Zero(t, countVersions(t, g))
 		cluster.replaceBucket()
-		cluster.beforePropose = func(keys.RangeKey) { time.Sleep(time.Second) }
+		cluster.beforePropose = func(keys.RangeKey) { time.Sleep(2 * chunkRetentionTimeout) }
 		_, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Body: makeBody(generateBytes(maxGroupedChunkSize))})
 		require.ErrorIs(t, err, object.ServiceUnavailable)
 		require.Zero(t, countVersions(t, g))
