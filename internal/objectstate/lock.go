@@ -67,10 +67,17 @@ func validateRetention(retention *pb.Retention, now commandTime) error {
 	return nil
 }
 
+func checkEncryptionAllowed(bucket *pb.BucketConfig, attributes *pb.ObjectAttributes) error {
+	if hasCustomerKey(attributes) && bucket.Encryption.GetBlocksCustomerKeys() {
+		return object.NewError(object.AccessDenied, "the encryption configuration of the bucket blocks customer-provided keys (SSE-C)")
+	}
+	return nil
+}
+
 // makeDetails checks the lock attributes of a new object or upload and starts its retention.
 func makeDetails(bucket *pb.BucketConfig, attributes *pb.ObjectAttributes, checksum *pb.Checksum, now commandTime) (*pb.VersionDetails, error) {
-	if hasCustomerKey(attributes) && bucket.Encryption.GetBlocksCustomerKeys() {
-		return nil, object.NewError(object.AccessDenied, "the encryption configuration of the bucket blocks customer-provided keys (SSE-C)")
+	if err := checkEncryptionAllowed(bucket, attributes); err != nil {
+		return nil, err
 	}
 	details := &pb.VersionDetails{Attributes: attributes}
 	if checksum.GetAlgorithm() != pb.ChecksumAlgorithm_CHECKSUM_ALGORITHM_NONE {
