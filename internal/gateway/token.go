@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -58,9 +60,16 @@ func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, c
 	if caller.mayRepeatToken() && g.cluster.GetClusterVersion() >= clusterversion.Fourth {
 		attempt = &pb.SDKAttempt{Number: caller.AttemptNumber, SignedAtUs: caller.SignedAt, Nonce: newRandomToken()}
 	}
+	var operationID []byte
+	id, isShared := deriveTokenID(caller, itemIndex, command), command.GetPutObject() != nil || command.GetPutTags() != nil
+	if isShared && caller.ClientToken != "" && g.cluster.GetClusterVersion() >= clusterversion.Fourth {
+		// CopyObject has the ID of PutObject, and DeleteObjectTagging that of PutObjectTagging.
+		operationID = digestFields(string(id), strconv.FormatBool(copySource != "" || len(command.GetPutTags().GetTags()) > 0))[:tokenIDSize]
+	}
 	return &pb.RequestToken{
+		OperationId:     operationID,
 		Attempt:         attempt,
-		Id:              deriveTokenID(caller, itemIndex, command),
+		Id:              id,
 		Fingerprint:     digestFields(encodeStableFields(command), copySource+caller.CustomerKey.getFingerprintText(caller))[:fingerprintSize],
 		WindowUs:        window.Microseconds(),
 		StartedUptimeUs: getLatestUptime(now),
@@ -154,7 +163,14 @@ func deriveChangeTokenID(caller *Caller, change *pb.BucketChange) []byte {
 		return nil
 	}
 	message := change.ProtoReflect()
-	operation := message.WhichOneof(message.Descriptor().Oneofs().ByName("change")).Number()
+	field := message.WhichOneof(message.Descriptor().Oneofs().ByName("change"))
+	operation := field.Number()
+	switch change.Change.(type) {
+	case *pb.BucketChange_SetTags, *pb.BucketChange_SetLifecycle, *pb.BucketChange_SetEncryption:
+		if proto.Size(message.Get(field).Message().Interface()) == 0 {
+			operation = -operation // The Delete call of a setting stores an empty one.
+		}
+	}
 	return digestFields(token, window.String(), caller.AccessKeyID, change.Name, strconv.Itoa(int(operation)))[:tokenIDSize]
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -252,4 +253,30 @@ func TestLargeBodyMayTakeLongerThanTheRetryWindow(t *testing.T) {
 		cluster.uptime.Add(invocationIDWindow.Microseconds())
 	}
 	require.Equal(t, 1, countVersions(t, g))
+}
+
+func TestClientTokenHasOneOutcomeForEachOperation(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	caller, source := Caller{ClientToken: "job"}, VersionName{ObjectName: ObjectName{Bucket: testBucket, Key: "source"}}
+	putBytes(t, g, source.Key, []byte("b"))
+	putContent := func(content string) error {
+		_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: caller, ObjectName: testName, Body: makeBody([]byte(content))})
+		return err
+	}
+	for range 2 {
+		require.NoError(t, putContent("a"))
+		_, copyErr := g.CopyObject(t.Context(), &CopyObjectRequest{Caller: caller, ObjectName: testName, Source: CopySource{VersionName: source}})
+		_, tagErr := g.PutTags(t.Context(), caller, currentTestVersion, []*pb.Attribute{{Name: "a"}})
+		_, untagErr := g.PutTags(t.Context(), caller, currentTestVersion, nil)
+		require.NoError(t, errors.Join(copyErr, tagErr, untagErr))
+	}
+	require.ErrorIs(t, putContent("other"), object.IdempotentParameterMismatch)
+	cluster.clusterVersion = clusterversion.Third // This gateway has not seen the upgrade yet.
+	require.NoError(t, putContent("a"))
+	require.Equal(t, 3, countVersions(t, g))
+
+	deriveTagsTokenID := func(tags ...*pb.Attribute) []byte {
+		return deriveChangeTokenID(&caller, &pb.BucketChange{Change: &pb.BucketChange_SetTags{SetTags: &pb.AttributeList{Attributes: tags}}})
+	}
+	require.NotEqual(t, deriveTagsTokenID(), deriveTagsTokenID(&pb.Attribute{Name: "a"}))
 }

@@ -52,11 +52,32 @@ func (r *reader) findToken(key keys.RangeKey, token *pb.RequestToken, bodyMD5 []
 	if len(token.FormerId) > 0 && record.GetExpiryUptimeUs() < uptime {
 		record = r.getOutcomeRecord(key, kindToken, token.FormerId)
 	}
+	// The other operation's record may have expired before this one's.
+	if len(token.OperationId) > 0 {
+		if own := r.getOutcomeRecord(key, kindToken, token.OperationId); own != nil && own.ExpiryUptimeUs >= uptime {
+			record = own
+		} else if isOfAnotherOperation(record, token) {
+			record = nil
+		}
+	}
 	if token.Attempt != nil && record != nil && isOfAnotherCall(record, token, bodyMD5) {
 		// If this request has had an outcome, the other call has moved it.
 		record = r.getOutcomeRecord(key, kindToken, token.Attempt.Nonce)
 	}
 	return evaluateToken(token, record, bodyMD5, uptime)
+}
+
+func isOfAnotherOperation(record *pb.OutcomeRecord, token *pb.RequestToken) bool {
+	return len(record.GetOperationId()) > 0 && !bytes.Equal(record.OperationId, token.OperationId)
+}
+
+// saveTokenRecord prefers the ID that gateways of every cluster version know.
+func (t *transaction) saveTokenRecord(token *pb.RequestToken, record *pb.OutcomeRecord) {
+	id := token.Id
+	if len(token.OperationId) > 0 && isOfAnotherOperation(t.getOutcomeRecord(t.key, kindToken, id), token) {
+		id = token.OperationId
+	}
+	t.setOutcomeRecord(t.key, kindToken, id, record)
 }
 
 // isOfAnotherCall reports whether record cannot belong to the SDK call of token. The attempts of one call have the same
@@ -115,11 +136,12 @@ func (t *transaction) recordToken(token *pb.RequestToken, bodyMD5 []byte, outcom
 		}
 	}
 	t.state.HasRenumberedTokens = t.state.HasRenumberedTokens || len(token.FormerId) > 0
-	t.setOutcomeRecord(t.key, kindToken, token.Id, &pb.OutcomeRecord{
+	t.saveTokenRecord(token, &pb.OutcomeRecord{
 		ExpiryUptimeUs: getCommitDeadline(token) + token.WindowUs + tokenExpiryMargin,
 		Fingerprint:    token.Fingerprint,
 		DeclaredBody:   token.DeclaredBody,
 		Attempt:        token.Attempt,
+		OperationId:    token.OperationId,
 		BodyMd5:        bodyMD5,
 		Outcome:        outcome,
 	})
@@ -133,7 +155,7 @@ func (t *transaction) executeOnce(token *pb.RequestToken, bodyMD5 []byte,
 	if record != nil && record.ExpiryUptimeUs < getCommitDeadline(token) {
 		// Otherwise a duplicate of this late retry could execute after the record has expired.
 		record.ExpiryUptimeUs = getCommitDeadline(token)
-		t.setOutcomeRecord(t.key, kindToken, token.Id, record)
+		t.saveTokenRecord(token, record)
 	}
 	if err != nil {
 		return makeRejection(err), true

@@ -897,7 +897,9 @@ type RequestToken struct {
 	// digest, and only equal kinds are compared. From cluster version 4.
 	DeclaredBody []byte `protobuf:"bytes,7,opt,name=declared_body,json=declaredBody,proto3" json:"declared_body,omitempty"`
 	// Set if id comes from an SDK that may repeat it for another call. From cluster version 4.
-	Attempt       *SDKAttempt `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt *SDKAttempt `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Set if two S3 operations share id. The outcome is stored under this ID if the other one has taken that. From cluster version 4.
+	OperationId   []byte `protobuf:"bytes,9,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +986,13 @@ func (x *RequestToken) GetDeclaredBody() []byte {
 func (x *RequestToken) GetAttempt() *SDKAttempt {
 	if x != nil {
 		return x.Attempt
+	}
+	return nil
+}
+
+func (x *RequestToken) GetOperationId() []byte {
+	if x != nil {
+		return x.OperationId
 	}
 	return nil
 }
@@ -4422,7 +4431,7 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\t \x01(\rR\tpartCount\x12'\n" +
 	"\x0freplaces_object\x18\n" +
-	" \x01(\bR\x0ereplacesObject\"\xa0\x02\n" +
+	" \x01(\bR\x0ereplacesObject\"\xc3\x02\n" +
 	"\fRequestToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x1b\n" +
@@ -4431,7 +4440,8 @@ const file_object_proto_rawDesc = "" +
 	"\fis_generated\x18\x05 \x01(\bR\visGenerated\x12\x1b\n" +
 	"\tformer_id\x18\x06 \x01(\fR\bformerId\x12#\n" +
 	"\rdeclared_body\x18\a \x01(\fR\fdeclaredBody\x120\n" +
-	"\aattempt\x18\b \x01(\v2\x16.rangestore.SDKAttemptR\aattempt\"\\\n" +
+	"\aattempt\x18\b \x01(\v2\x16.rangestore.SDKAttemptR\aattempt\x12!\n" +
+	"\foperation_id\x18\t \x01(\fR\voperationId\"\\\n" +
 	"\n" +
 	"SDKAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12 \n" +

@@ -442,6 +442,7 @@ type OutcomeRecord struct {
 	// Those of the RequestToken that has created the record.
 	DeclaredBody  []byte      `protobuf:"bytes,5,opt,name=declared_body,json=declaredBody,proto3" json:"declared_body,omitempty"`
 	Attempt       *SDKAttempt `protobuf:"bytes,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	OperationId   []byte      `protobuf:"bytes,7,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +515,13 @@ func (x *OutcomeRecord) GetDeclaredBody() []byte {
 func (x *OutcomeRecord) GetAttempt() *SDKAttempt {
 	if x != nil {
 		return x.Attempt
+	}
+	return nil
+}
+
+func (x *OutcomeRecord) GetOperationId() []byte {
+	if x != nil {
+		return x.OperationId
 	}
 	return nil
 }
@@ -689,14 +697,15 @@ const file_object_record_proto_rawDesc = "" +
 	"\x14is_retention_bounded\x18\b \x01(\bR\x12isRetentionBounded\x12(\n" +
 	"\x10has_packed_parts\x18\t \x01(\bR\x0ehasPackedParts\x12<\n" +
 	"\fprecondition\x18\n" +
-	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\"\xfc\x01\n" +
+	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\"\x9f\x02\n" +
 	"\rOutcomeRecord\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x19\n" +
 	"\bbody_md5\x18\x03 \x01(\fR\abodyMd5\x12-\n" +
 	"\aoutcome\x18\x04 \x01(\v2\x13.rangestore.OutcomeR\aoutcome\x12#\n" +
 	"\rdeclared_body\x18\x05 \x01(\fR\fdeclaredBody\x120\n" +
-	"\aattempt\x18\x06 \x01(\v2\x16.rangestore.SDKAttemptR\aattempt\"\x88\x01\n" +
+	"\aattempt\x18\x06 \x01(\v2\x16.rangestore.SDKAttemptR\aattempt\x12!\n" +
+	"\foperation_id\x18\a \x01(\fR\voperationId\"\x88\x01\n" +
 	"\rGarbageRecord\x12*\n" +
 	"\x11created_uptime_us\x18\x01 \x01(\x03R\x0fcreatedUptimeUs\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\fR\x04part\x127\n" +
