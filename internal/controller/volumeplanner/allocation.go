@@ -404,6 +404,9 @@ func (p *Planner) finishOpening(open *openVolume, record *pb.Volume, bootIDs []u
 		if memberErrors[slot] != nil && !errors.Is(memberErrors[slot], object.Conflict) {
 			d.suspendedUntil = p.now + suspensionTime
 		}
+		if errors.Is(memberErrors[slot], object.StorageFull) && !open.kind.isArchive() {
+			p.markFullDisks([]uint64{d.id})
+		}
 		p.addStaleMember(d, open.id)
 	}
 }

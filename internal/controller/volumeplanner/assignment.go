@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -74,7 +75,7 @@ func (p *Planner) assignVolumes(request *pb.GetOpenVolumes) *pb.OpenVolumes {
 	avoidsUnreachableNode := slices.ContainsFunc(request.AvoidedAddresses, func(address string) bool {
 		return avoided[p.nodes[address]] && !slices.Contains(request.SlowAddresses, address)
 	})
-	volumes.ForbidsCopies = !avoidsUnreachableNode && (!lacksCoded || p.openErr == nil) && p.isSpaceScarce()
+	volumes.ForbidsCopies = !avoidsUnreachableNode && (!lacksCoded || p.openErr == nil || errors.Is(p.openErr, object.StorageFull)) && p.isSpaceScarce()
 	volumes.IsCodedOpening = volumes.IsCodedOpening || lacksCoded && volumes.ForbidsCopies
 	if len(volumes.Replicated) > 0 {
 		delete(p.lacksVolumeSince, request.NodeName)

@@ -123,3 +123,20 @@ func TestSlowNodeDoesNotAllowCopiesOnNearlyFullDisks(t *testing.T) {
 		require.True(t, volumes.ForbidsCopies && volumes.IsCodedOpening, "a large chunk waits for the node")
 	})
 }
+
+func TestDiskThatRefusesANewMemberDoesNotAllowCopies(t *testing.T) {
+	runSimulation(t, 8, 1, func(s *simulator) {
+		s.setUsedBytes(simulatedCapacity*90/100, 0, 1, 2, 3, 4, 5, 6, 7)
+		s.startPlanner()
+		for index := range 4 {
+			s.changeNode(index, func(n *simulatedNode) { n.openErr = object.StorageFull })
+		}
+		s.planner.runLocked(func() {
+			for _, open := range slices.Clone(s.planner.pools[poolCoded]) {
+				s.planner.closeVolume(open.id, 0)
+			}
+		})
+		advanceTime(time.Second)
+		require.True(t, s.getVolumes(7).ForbidsCopies)
+	})
+}
