@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -83,7 +84,7 @@ func (g *Gateway) CreateBucket(ctx context.Context, caller Caller, name string, 
 // If a write arrives meanwhile, it fails with BucketNotEmpty, and those uploads stay aborted.
 func (g *Gateway) DeleteBucket(ctx context.Context, caller Caller, name string) error {
 	defer g.bucketIDs.removeID(name)
-	if err := g.dropRepeatedToken(ctx, &caller, makeBucketDeletion(name)); err != nil {
+	if err := g.renameRepeatedToken(ctx, &caller, makeBucketDeletion(name)); err != nil {
 		return err
 	}
 	// These two refusals are left to the controller, which may have a recorded success for this request.
@@ -106,8 +107,11 @@ func makeBucketDeletion(name string) *pb.BucketChange {
 // ReplayDeleteBucket answers a DeleteBucket that the caller's grants do not allow, with its recorded outcome or else with
 // denial. The first attempt of the same request may have ended those grants.
 func (g *Gateway) ReplayDeleteBucket(ctx context.Context, caller Caller, name string, denial error) error {
-	if token, _ := caller.getToken(); token == "" || caller.isNoRetry() {
+	if token, _ := caller.getToken(); token == "" {
 		return denial
+	}
+	if err := g.renameRepeatedToken(ctx, &caller, makeBucketDeletion(name)); err != nil {
+		return err
 	}
 	if err := g.findChangeOutcome(ctx, deriveChangeID(&caller, makeBucketDeletion(name))); !errors.Is(err, object.NotFound) {
 		return err
@@ -115,18 +119,23 @@ func (g *Gateway) ReplayDeleteBucket(ctx context.Context, caller Caller, name st
 	return denial
 }
 
-// dropRepeatedToken removes the token of caller if another SDK call has made the same change with it.
-func (g *Gateway) dropRepeatedToken(ctx context.Context, caller *Caller, change *pb.BucketChange) error {
-	if !caller.isNoRetry() {
+// renameRepeatedToken gives the first attempt of an SDK call another token if a request with another date has made the same
+// change with its own.
+func (g *Gateway) renameRepeatedToken(ctx context.Context, caller *Caller, change *pb.BucketChange) error {
+	if !caller.mayRepeatToken() || caller.AttemptNumber != 1 {
 		return nil
 	}
-	err := g.findChangeOutcome(ctx, deriveChangeID(caller, change))
-	if err != nil && !isRejection(err) {
+	identified := &pb.BucketChange{RequestId: deriveChangeID(caller, change)}
+	if err := g.findChangeOutcome(ctx, identified.RequestId); errors.Is(err, object.NotFound) {
+		return nil
+	} else if err != nil && !isRejection(err) {
 		return err
 	}
+	err := g.findChangeOutcome(ctx, deriveChangeTokenID(caller, identified))
 	if !errors.Is(err, object.NotFound) {
-		caller.InvocationID, caller.AttemptNumber = "", 0
+		return err
 	}
+	caller.InvocationID, caller.AttemptNumber = fmt.Sprint(caller.InvocationID, " ", caller.SignedAt), 0
 	return nil
 }
 
@@ -188,7 +197,7 @@ func (g *Gateway) PutBucketLifecycle(ctx context.Context, caller Caller, name st
 	makeChange := func(lifecycle *pb.Lifecycle) *pb.BucketChange {
 		return &pb.BucketChange{Name: name, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}}
 	}
-	if token, _ := caller.getToken(); token != "" && !caller.isNoRetry() && lifecycle.HasTransitionSizeByClass {
+	if token, _ := caller.getToken(); token != "" && !caller.mayRepeatToken() && lifecycle.HasTransitionSizeByClass {
 		// An attempt before cluster version 3 lacked that field, and so had another request ID.
 		formerID := deriveChangeID(&caller, makeChange(&pb.Lifecycle{Rules: lifecycle.Rules}))
 		if err := g.findChangeOutcome(ctx, formerID); !errors.Is(err, object.NotFound) {
@@ -215,7 +224,7 @@ func (g *Gateway) changeBucket(ctx context.Context, caller *Caller, change *pb.B
 	if object.CheckBucketName(change.Name) != nil {
 		return object.NewError(object.NoSuchBucket, "no bucket is named %.64q", change.Name)
 	}
-	if err := g.dropRepeatedToken(ctx, caller, change); err != nil {
+	if err := g.renameRepeatedToken(ctx, caller, change); err != nil {
 		return err
 	}
 	change.RequestId = deriveChangeID(caller, change)

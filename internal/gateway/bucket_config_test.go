@@ -48,7 +48,8 @@ func TestOnlyTheSettingOfAPendingChangeIsUnavailable(t *testing.T) {
 func TestLifecycleRetryFindsItsOutcomeFromClusterVersion2(t *testing.T) {
 	cluster, g := newFakeCluster(t)
 	lifecycle := &pb.Lifecycle{Rules: []*pb.LifecycleRule{{Id: "a"}}}
-	cluster.publishedChangeID = deriveChangeID(&testCaller, &pb.BucketChange{Name: testBucket, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}})
+	change := &pb.BucketChange{Name: testBucket, Change: &pb.BucketChange_SetLifecycle{SetLifecycle: lifecycle}}
+	cluster.recordedChangeIDs = [][]byte{deriveChangeID(&testCaller, change)}
 	lifecycle.HasTransitionSizeByClass = true
 	require.NoError(t, g.PutBucketLifecycle(t.Context(), testCaller, testBucket, lifecycle))
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -24,7 +25,8 @@ func TestCallsWithOneInvocationIDEachTakeEffectOnce(t *testing.T) {
 	}{
 		{"first call", makeAttempt(1, now), "a", 1},
 		{"its retry", makeAttempt(2, now), "a", 1},
-		{"equal call in the same second", makeAttempt(1, now), "a", 2},
+		{"its first attempt, sent again by the HTTP library", makeAttempt(1, now), "a", 1},
+		{"equal call at a later date", makeAttempt(1, now+1), "a", 2},
 		{"retry of a call with other content", makeAttempt(2, now+2), "b", 3},
 		{"its delayed first attempt", makeAttempt(1, now+1), "b", 3},
 		{"later call with that content", makeAttempt(1, now+3), "b", 4},
@@ -37,26 +39,36 @@ func TestCallsWithOneInvocationIDEachTakeEffectOnce(t *testing.T) {
 
 func TestDuplicateCommandFindsItsOutcomeAfterAnotherCall(t *testing.T) {
 	cluster, g := newFakeCluster(t)
-	deleteOnce := func() (*pb.Command, *pb.Outcome) {
+	deleteOnce := func(signedAt int64) (*pb.Command, *pb.Outcome) {
 		command := &pb.Command{Operation: &pb.Command_DeleteObject{DeleteObject: &pb.DeleteObject{}}}
-		outcome, err := g.mutateObject(t.Context(), new(makeAttempt(1, 0)), testName, command)
+		outcome, err := g.mutateObject(t.Context(), new(makeAttempt(1, signedAt)), testName, command)
 		require.NoError(t, err)
 		return command, outcome
 	}
-	first, firstOutcome := deleteOnce()
-	second, secondOutcome := deleteOnce()
+	first, firstOutcome := deleteOnce(1)
+	second, secondOutcome := deleteOnce(2)
 	require.True(t, firstOutcome.EqualVT(cluster.store.ApplyCommand(cluster.makeKey(testName.Key), first)))
 	require.True(t, secondOutcome.EqualVT(cluster.store.ApplyCommand(cluster.makeKey(testName.Key), second)))
 	require.Equal(t, 2, countVersions(t, g))
 }
 
-func TestFirstAttemptOfABucketChangeGetsNoEarlierOutcome(t *testing.T) {
+func TestBucketChangeGetsOnlyTheOutcomeOfItsOwnCall(t *testing.T) {
 	cluster, g := newFakeCluster(t)
-	cluster.publishedChangeID = deriveChangeID(new(makeAttempt(1, 0)), makeBucketDeletion(testBucket))
-	for number, expectsReplay := range map[uint32]bool{1: false, 2: true} {
-		caller := makeAttempt(number, 0)
-		require.Equal(t, expectsReplay, g.ReplayDeleteBucket(t.Context(), caller, testBucket, object.AccessDenied) == nil)
-		require.NoError(t, g.dropRepeatedToken(t.Context(), &caller, makeBucketDeletion(testBucket)))
-		require.Equal(t, expectsReplay, caller.InvocationID != "")
+	first := makeAttempt(1, 1)
+	requestID := deriveChangeID(&first, makeBucketDeletion(testBucket))
+	cluster.recordedChangeIDs = [][]byte{requestID, deriveChangeTokenID(&first, &pb.BucketChange{RequestId: requestID})}
+	for caller, expectsReplay := range map[Caller]bool{first: true, makeAttempt(2, 2): true, makeAttempt(1, 2): false} {
+		require.Equal(t, expectsReplay, g.ReplayDeleteBucket(t.Context(), caller, testBucket, object.AccessDenied) == nil, "%+v", caller)
 	}
+}
+
+// The two calls have the same bytes as one call that was sent twice.
+func TestKnownIssueEqualCallsWithinOneSecondShareAnOutcome(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	caller := makeAttempt(1, cluster.GetTime().WallUs)
+	for range 2 {
+		_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: caller, ObjectName: testName, Body: makeBody([]byte("a"))})
+		require.NoError(t, err)
+	}
+	knownissue.RequireSymptom(t, countVersions(t, g) == 1, "the second of two forked clients gets the first one's outcome")
 }

@@ -41,9 +41,6 @@ func (c *Caller) getToken() (token string, window time.Duration) {
 // mayRepeatToken reports whether another SDK call may have the caller's token.
 func (c *Caller) mayRepeatToken() bool { return c.ClientToken == "" && c.AttemptNumber != 0 }
 
-// isNoRetry reports whether a recorded outcome of the caller's token can only be that of another SDK call.
-func (c *Caller) isNoRetry() bool { return c.mayRepeatToken() && c.AttemptNumber == 1 }
-
 // newToken returns the request token of a command that has no time, token or part yet. copySource
 // describes the source of a copy. The record's key adds the bucket and object key to the scope.
 func (g *Gateway) newToken(caller *Caller, itemIndex int, command *pb.Command, copySource string) (*pb.RequestToken, error) {
@@ -159,8 +156,12 @@ func deriveChangeID(caller *Caller, change *pb.BucketChange) []byte {
 // deriveChangeTokenID returns the ID of the client's token in the scope of a bucket change, or nil.
 func deriveChangeTokenID(caller *Caller, change *pb.BucketChange) []byte {
 	token, window := caller.getToken()
-	if token == "" || caller.mayRepeatToken() {
+	if token == "" {
 		return nil
+	}
+	if caller.mayRepeatToken() {
+		// This ID excludes no other request. It records that one with this date has been seen; see renameRepeatedToken.
+		return digestFields(string(change.RequestId), strconv.FormatInt(caller.SignedAt, 10))[:tokenIDSize]
 	}
 	message := change.ProtoReflect()
 	field := message.WhichOneof(message.Descriptor().Oneofs().ByName("change"))

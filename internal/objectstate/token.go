@@ -81,14 +81,14 @@ func (t *transaction) saveTokenRecord(token *pb.RequestToken, record *pb.Outcome
 }
 
 // isOfAnotherCall reports whether record cannot belong to the SDK call of token. The attempts of one call have the same
-// parameters and different numbers, and are signed in the order of those.
+// parameters, and are signed in the order of their numbers. An HTTP library or a proxy may send an attempt again, with its date.
 func isOfAnotherCall(record *pb.OutcomeRecord, token *pb.RequestToken, bodyMD5 []byte) bool {
 	own, recorded := token.Attempt, record.Attempt
 	if bytes.Equal(own.Nonce, recorded.GetNonce()) {
 		return false
 	}
 	recordedNumber := max(recorded.GetNumber(), 1)
-	return hasOtherParameters(record, token, bodyMD5) || own.Number == recordedNumber ||
+	return hasOtherParameters(record, token, bodyMD5) || own.Number == recordedNumber && own.SignedAtUs != recorded.GetSignedAtUs() ||
 		own.Number < recordedNumber && own.SignedAtUs > recorded.GetSignedAtUs()
 }
 
