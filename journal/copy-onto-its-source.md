@@ -8,4 +8,6 @@
 
 **Test.** The `TestSelfCopy` tests in `internal/gateway`.
 
-**Cost.** A copy that loses the race 4 times gets `503 SlowDown`. Before `upgrade finalize`, a copy of the current or the null version onto its own key gets 501.
+**Cost.** A copy that loses the race 4 times gets `503 SlowDown`. Before `upgrade finalize` the gateway uses that `If-Match` instead: the copy gets a unique ETag, or 412 if it loses the race, and can still undo a concurrent change of tags or metadata.
+
+At first such a copy got 501 until then. An independent check showed that this failed every `rclone sync` of a file with a new modification time, for as long as an operator kept the way back open.

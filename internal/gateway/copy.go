@@ -84,24 +84,31 @@ func (g *Gateway) copyUnchangedSource(ctx context.Context, request *CopyObjectRe
 	return nil, object.NewError(object.SlowDown, "key %q changed during each of %d attempts to copy it onto itself", request.Key, maxSelfCopyCount)
 }
 
-// describeExpectedSource returns what must not change until the copy of version commits, or nil for a source with another key.
-func (g *Gateway) describeExpectedSource(request *CopyObjectRequest, version *pb.Version) (*pb.ExpectedSource, error) {
-	if request.Source.ObjectName != request.ObjectName {
-		return nil, nil
-	}
+// guardSource returns the conditions under which a copy of version commits. For a copy onto the key of its source they exclude a change
+// of that source.
+func (g *Gateway) guardSource(ctx context.Context, request *CopyObjectRequest, version *pb.Version) (*pb.Precondition, *pb.ExpectedSource, error) {
+	precondition := request.Precondition
 	selector, err := parseVersionID(request.Source.VersionID)
 	switch {
-	case err != nil:
-		return nil, err
+	case err != nil || request.Source.ObjectName != request.ObjectName:
+		return precondition, nil, err
 	case g.cluster.GetClusterVersion() >= clusterversion.Fourth:
-		return &pb.ExpectedSource{Selector: selector, Sequence: version.Id.Sequence, Etag: version.Etag, HasCopiedTags: !request.ReplaceTags}, nil
-	case selector.GetSequence() == 0:
-		return nil, object.NewError(object.NotImplemented, "a copy of the current or null version of key %q onto that key needs cluster version %d",
-			request.Key, clusterversion.Fourth)
-	default:
+		return precondition, &pb.ExpectedSource{Selector: selector, Sequence: version.Id.Sequence, Etag: version.Etag, HasCopiedTags: !request.ReplaceTags}, nil
+	case selector.GetSequence() != 0:
 		// No write replaces the content of a numbered version.
-		return nil, nil
+		return precondition, nil, nil
+	case selector != nil:
+		current, err := g.queryObject(ctx, request.ObjectName, &pb.Query{Operation: &pb.Query_GetObject{GetObject: &pb.GetObject{}}})
+		if err != nil || !current.Version.Id.IsNull {
+			return precondition, nil, err
+		}
 	}
+	// Below cluster version 4 only If-Match can protect the current version. It gives the copy a unique ETag.
+	if ifMatch := precondition.GetIfMatch(); len(ifMatch) > 0 && !matchesETag(ifMatch, version.Etag) {
+		return nil, nil, object.NewError(object.PreconditionFailed, "If-Match does not name the object's ETag")
+	}
+	etag := string(object.AppendETag(nil, version.Etag.Digest, version.Etag.PartCount))
+	return &pb.Precondition{IfMatch: []string{etag}, IfNoneMatch: precondition.GetIfNoneMatch()}, nil, nil
 }
 
 func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, attempt *copyAttempt) (*pb.Outcome, error) {
@@ -110,7 +117,7 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 		return nil, err
 	}
 	defer source.Body.Close()
-	expectedSource, err := g.describeExpectedSource(request, source.Version)
+	precondition, expectedSource, err := g.guardSource(ctx, request, source.Version)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +134,7 @@ func (g *Gateway) copyObject(ctx context.Context, request *CopyObjectRequest, at
 	outcome, err := attempt.transferBytes(ctx, &source, func(ctx context.Context, body Body) (*pb.Outcome, error) {
 		body.ChecksumAlgorithm = cmp.Or(request.ChecksumAlgorithm, source.Version.Checksum.GetAlgorithm())
 		return g.putObject(ctx, &PutObjectRequest{
-			Caller: request.Caller, ObjectName: request.ObjectName, Attributes: attributes, Precondition: request.Precondition, Body: body,
+			Caller: request.Caller, ObjectName: request.ObjectName, Attributes: attributes, Precondition: precondition, Body: body,
 		}, attempt.token, source.VersionID, expectedSource)
 	})
 	if err == nil && attempt.token.IsGenerated {

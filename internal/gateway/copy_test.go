@@ -91,14 +91,19 @@ func TestSelfCopyOfABusyKeyCanBeRetried(t *testing.T) {
 	requireContent(t, g, nil, []byte("new"))
 }
 
-func TestSelfCopyBeforeVersion4NeedsANumberedSource(t *testing.T) {
-	cluster, g := newFakeCluster(t)
-	cluster.clusterVersion = clusterversion.Third
-	source := putBytes(t, g, testName.Key, []byte("old"))
-	_, err := g.CopyObject(t.Context(), makeSelfCopy(Caller{}, ""))
-	require.ErrorIs(t, err, object.NotImplemented)
-	_, err = g.CopyObject(t.Context(), makeSelfCopy(Caller{}, source.VersionID))
-	require.NoError(t, err)
+func TestSelfCopyBeforeVersion4SucceedsUnlessItLosesARace(t *testing.T) {
+	for _, sourceVersionID := range []string{"", nullVersionID} {
+		cluster, g := newFakeCluster(t)
+		cluster.clusterVersion = clusterversion.Third
+		cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = pb.Versioning_VERSIONING_SUSPENDED })
+		putBytes(t, g, testName.Key, []byte("old"))
+		_, err := g.CopyObject(t.Context(), makeSelfCopy(Caller{}, sourceVersionID))
+		require.NoError(t, err)
+		cluster.runBeforeNextWrite(func() { putBytes(t, cluster.newGateway(0), testName.Key, []byte("new")) })
+		_, err = g.CopyObject(t.Context(), makeSelfCopy(testCaller, sourceVersionID))
+		require.ErrorIs(t, err, object.PreconditionFailed)
+		requireContent(t, g, nil, []byte("new"))
+	}
 }
 
 func TestCanceledCopyIsNotCommitted(t *testing.T) {
