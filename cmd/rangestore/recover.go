@@ -103,9 +103,6 @@ func printNextSteps(result admin.Recovery) {
 		steps = slices.Insert(steps, 0, "Repeat the changes of keys, grants, buckets, settings and node states since that time: "+
 			"a key that was revoked then works again.")
 	}
-	if result.IsArchivePending {
-		steps = append(steps, "Wait until `rangestore status` shows no archive_lagging. Until then another disaster loses the new writes.")
-	}
 	if len(result.AbsentNodes) > 0 {
 		steps = append(steps, "Start or decommission the nodes at "+strings.Join(result.AbsentNodes, ", ")+".")
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -27,12 +28,8 @@ const (
 	// waitingTimeout bounds the time in which no further range begins to serve, and resumptionTimeout that after a rebuild.
 	waitingTimeout    = 15 * time.Second
 	resumptionTimeout = 90 * time.Second
-	// archiveTimeout is short, because a large cluster takes as long to write its archive as to read it.
-	archiveTimeout = 15 * time.Second
 	// maxFailedRoundCount bounds the consecutive rounds that rebuild nothing.
 	maxFailedRoundCount = 5
-	// minWritableNodeCount is the lowest number of storage nodes with which a cluster stores an object.
-	minWritableNodeCount = 2
 )
 
 // RecoverOptions are the arguments of RecoverRanges.
@@ -71,7 +68,8 @@ type recovery struct {
 // refusalError is a failure that another round would repeat.
 type refusalError struct{ error }
 
-// RecoverRanges rebuilds every range that has lost its quorum or refuses permanently, and returns nil once the cluster serves.
+// RecoverRanges rebuilds every range that has lost its quorum or refuses permanently, and returns nil once the cluster
+// serves and has an archive of them.
 // It keeps no state outside the nodes, so a later call continues an interrupted one. The result is valid after an error too.
 func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Recovery, error) {
 	r := &recovery{Client: c, RecoverOptions: options, startedAt: time.Now(), wasEmpty: map[string]bool{}}
@@ -87,23 +85,32 @@ func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Rec
 	}
 	report := r.makeReport(ctx)
 	if report.RelinkedChunkCount = relinkedCount; err == nil && len(report.Ranges) > 0 {
-		report.IsArchivePending = !r.waitForArchive(ctx)
+		err = r.waitForArchive(ctx)
+		report.IsArchivePending = err != nil
 	}
 	return report, err
 }
 
-// waitForArchive reports whether the rebuilt ranges got their first base in time. Until then a second disaster loses their new writes.
-func (r *recovery) waitForArchive(ctx context.Context) bool {
-	r.reportProgress("The cluster serves. Waiting up to %s for the archive of the rebuilt ranges.", archiveTimeout)
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
-	for ; ctx.Err() == nil; _ = clock.WaitForDuration(ctx, surveyInterval) {
-		if status, err := r.getStatus(ctx); err == nil && status.Archive != nil &&
-			status.Archive.IncompleteRangeCount+status.Archive.UnreportedRangeCount == 0 {
-			return true
+// waitForArchive returns nil once every range has a base. Until then a second disaster loses the writes since the first.
+func (r *recovery) waitForArchive(ctx context.Context) error {
+	minPendingCount, cause := uint64(math.MaxUint64), "the controller does not answer"
+	for changedAt := time.Now(); time.Since(changedAt) < resumptionTimeout; {
+		if status, err := r.getStatus(ctx); err == nil && status.Archive != nil {
+			pendingCount := status.Archive.IncompleteRangeCount + status.Archive.UnreportedRangeCount
+			if pendingCount == 0 {
+				return nil
+			} else if pendingCount < minPendingCount {
+				minPendingCount, changedAt = pendingCount, time.Now()
+			}
+			cause = fmt.Sprintf("%d ranges have no archive", pendingCount)
+		}
+		r.reportProgress("The cluster serves. Waiting for the archive of the rebuilt ranges.")
+		if err := clock.WaitForDuration(ctx, surveyInterval); err != nil {
+			return err
 		}
 	}
-	return false
+	return fmt.Errorf("the ranges are rebuilt, but %s, so another disaster would lose their new writes. "+
+		"Follow the remedies in `rangestore status`, and repeat the command", cause)
 }
 
 func (r *recovery) reportProgress(format string, arguments ...any) {
@@ -190,27 +197,8 @@ func (r *recovery) surveyKnownNodes(ctx context.Context) (err error) {
 			}
 		}
 	}
-	r.tier.isReplacement = r.isTierReplaced()
 	r.spans = r.tier.assessSpans()
 	return ctx.Err()
-}
-
-// isTierReplaced reports whether every metadata node that answers or is in --join is empty, and at an unregistered address.
-// The former tier must also be unable to store objects with the absent storage nodes, behind a partition.
-func (r *recovery) isTierReplaced() bool {
-	if len(r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, false)) >= minWritableNodeCount {
-		return false
-	}
-	isRegistered := map[string]bool{}
-	for _, node := range r.nodes {
-		for _, address := range node.RegisteredMetadataAddresses {
-			isRegistered[address] = true
-		}
-	}
-	return len(isRegistered) > 0 && !slices.ContainsFunc(r.nodes, func(node foundNode) bool {
-		isOffered := node.Role == pb.NodeRole_NODE_ROLE_METADATA && (!node.isAbsent() || slices.Contains(r.joinAddresses, node.Address))
-		return isOffered && (isRegistered[node.Address] || !r.wasEmpty[node.Address])
-	})
 }
 
 // waitForServiceOrLoss returns the spans to rebuild, or none once the cluster serves.

@@ -26,7 +26,7 @@ type Recovery struct {
 	Findings []string `json:"findings"`
 	// HeldRangeCount counts the ranges that delete no version until `rangestore range resume-deletions`.
 	HeldRangeCount uint64 `json:"held_range_count"`
-	// IsArchivePending is set if the new writes of some rebuilt ranges are not archived yet.
+	// IsArchivePending is set if the new writes of some rebuilt ranges are not archived yet. The run has then failed.
 	IsArchivePending bool `json:"archive_pending"`
 	// UnreadableVolumeCount counts the volumes that lack too many members. Reads of their chunks fail.
 	UnreadableVolumeCount uint64 `json:"unreadable_volume_count"`

@@ -64,8 +64,6 @@ type tierSurvey struct {
 	absentCount int
 	// absentEmptyAddress is one of them whose last answer to this run had no replica that has served, or "".
 	absentEmptyAddress string
-	// isReplacement is set if the operator has replaced the whole tier by nodes at new addresses.
-	isReplacement bool
 }
 
 // hasServed is false for a rebuilt replica that has not begun an era.
@@ -129,7 +127,7 @@ func (s *tierSurvey) assessSpans() (spans []assessedSpan) {
 // assessGaps returns the state of the keys that have no quorum according to the stores that answer. An absent node may have their
 // newest replica, and two may have their quorum.
 func (s *tierSurvey) assessGaps() spanState {
-	if s.isReplacement || s.absentCount == 0 || s.absentCount < minQuorumSize && s.absentEmptyAddress != "" {
+	if s.absentCount == 0 || s.absentCount < minQuorumSize && s.absentEmptyAddress != "" {
 		return spanLost
 	}
 	return spanUnreachable
@@ -143,12 +141,11 @@ func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) sp
 		store, report, replica := s.stores[voter.Address], surveyed.reports[voter.StoreId], surveyed.replicas[voter.StoreId]
 		switch {
 		case store == nil:
-			hasAbsentVoter = hasAbsentVoter || gapState == spanUnreachable || voter.Address != s.absentEmptyAddress
+			hasAbsentVoter = hasAbsentVoter || voter.Address != s.absentEmptyAddress
 		case store.Identity.StoreId != voter.StoreId || replica.GetIsFenced():
 			continue
 		case report == nil:
-			// The descriptor may be that of a removed replica, and the range may be anywhere.
-			hasAbsentVoter = hasAbsentVoter || gapState == spanUnreachable
+			// The replica is not created yet, or the descriptor is that of a removed one.
 		default:
 			isBlocked := store.Obstacle != pb.BootObstacle_BOOT_OBSTACLE_NONE && store.Obstacle != pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES
 			isUsable[voter.StoreId] = !isBlocked || !report.IsRecovering && report.Location.LeaderStoreId != 0
@@ -165,7 +162,8 @@ func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) sp
 	switch {
 	case !hasMajority(surveyed.descriptor, mayExist):
 		return gapState
-	case isRefusing && hasAbsentVoter:
+	case isRefusing && (hasAbsentVoter || gapState == spanUnreachable):
+		// The descriptor may be that of old disks, and the range may have moved to the absent nodes since.
 		return spanUnreachable
 	case isRefusing:
 		return spanRefusing

@@ -94,6 +94,10 @@ func TestAssessSpans(t *testing.T) {
 			"the only other replica is down":                  func(s *tierSurvey) { s.eraseNodes("2", "3"); s.stopNodes("1") },
 			"only empty nodes answer":                         func(s *tierSurvey) { s.eraseNodes("1"); s.stopNodes("2", "3") },
 			"the range may have moved to nodes that are down": func(s *tierSurvey) { s.eraseNodes("2", "3"); s.stopNodes("4", "5") },
+			"restored disks predate a move to nodes that are down": func(s *tierSurvey) {
+				s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK, "1", "2", "3")
+				s.stopNodes("4", "5")
+			},
 			"only a removed replica answers": func(s *tierSurvey) {
 				for _, address := range []string{"2", "3"} {
 					s.stores[address].Reports, s.stores[address].Replicas = nil, nil

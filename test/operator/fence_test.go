@@ -99,7 +99,7 @@ func TestResumedTierServesNoGatewayAndDeletesNoBytes(t *testing.T) {
 	waitUntil(t, "the new node has started", func() bool {
 		return strings.Contains(string(readFile(t, d.cluster.GetNode("metadata-0").LogFile+".new")), "node started")
 	})
-	rebuilt := d.runRecover(d.makeJoinFlags(address, d.getAddress("storage-1"))...).Ranges
+	rebuilt := d.runRecover(append(d.makeJoinFlags(address, d.getAddress("storage-1")), "--skip-absent-nodes")...).Ranges
 	_, err = getObject(t.Context(), d.client, "deleted")
 	isDeletionLost := err == nil
 	require.NoError(t, putObject(t.Context(), d.client, "old", "overwritten"))

@@ -73,12 +73,12 @@ func TestRecoverRefusesWhereSeveralAddressesReachOneNode(t *testing.T) {
 	o.requireRefusal("this host cannot reach", flags...)
 }
 
-// The absent nodes cannot be told from a part of the cluster that acknowledges writes behind a partition.
-func TestNewTierNeedsAFlagIfTwoStorageNodesAreAbsentToo(t *testing.T) {
+// The absent nodes cannot be told from a part of the cluster that has acknowledged and archived later writes.
+func TestNewTierNeedsBothFlagsIfTwoStorageNodesAreAbsentToo(t *testing.T) {
 	d := startDisaster(t, devtest.Options{StorageNodeCount: 5})
 	killNodes(d.cluster, append([]string{"storage-3", "storage-4"}, metadataNames...)...)
-	flags := d.makeJoinFlags(d.addReplacementNode("metadata-0"), d.getAddress("storage-1"))
-	d.requireRefusal("--skip-absent-nodes", flags...)
+	flags := append(d.makeJoinFlags(d.addReplacementNode("metadata-0"), d.getAddress("storage-1")), "--skip-absent-nodes")
+	d.requireRefusal("--accept-loss", flags...)
 	startNodes(t, d.cluster, "storage-3")
 	d.runRecover(flags...)
 	d.requireRecovered()

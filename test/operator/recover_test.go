@@ -165,7 +165,9 @@ func TestRecoverAfterARestartOfAllNodesButOne(t *testing.T) {
 	}
 	eraseNodes(t, d.cluster, append(slices.Clone(metadataNames), "storage-0")...)
 	startNodes(t, d.cluster, "storage-1", "storage-2", "storage-3", "storage-4", "storage-5", "storage-6")
-	require.Equal(t, []string{d.getAddress("storage-7")}, d.runRecover().AbsentNodes)
+	// The absent node and the erased one may have served alone.
+	d.requireRefusal("storage nodes that do not answer may have the only archive")
+	require.Equal(t, []string{d.getAddress("storage-7")}, d.runRecover("--accept-loss").AbsentNodes)
 	d.requireRecovered()
 	requireObject(t, d.client, "large", large)
 }
@@ -176,8 +178,8 @@ func TestRecoverOntoFewerNodesAtOtherAddresses(t *testing.T) {
 	addresses := []string{d.addReplacementNode("metadata-0"), d.addReplacementNode("metadata-1")}
 	d.requireRefusal("add that of a storage node to --join", d.makeJoinFlags(addresses...)...)
 	addresses = append(addresses, d.getAddress("storage-1"))
-	d.requireRefusal("--skip-absent-nodes", d.makeJoinFlags(append(addresses, d.getAddress("metadata-2"))...)...)
-	require.Len(t, d.runRecover(d.makeJoinFlags(addresses...)...).AbsentNodes, len(metadataNames))
+	d.requireRefusal("--skip-absent-nodes", d.makeJoinFlags(addresses...)...)
+	require.Len(t, d.runRecover(append(d.makeJoinFlags(addresses...), "--skip-absent-nodes")...).AbsentNodes, len(metadataNames))
 	d.requireRecovered()
 
 	// The former tier returns with its disks.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
@@ -17,7 +16,7 @@ import (
 const (
 	// auditPause is short enough for each request to arrive before the collector's next listing.
 	auditPause = collectionInterval / 2
-	// unavailabilityTimeout is how long a range waits for the holders of a needed blob, so that a reboot causes no new bases.
+	// unavailabilityTimeout is how long a range waits for a needed blob while the listing is incomplete, so that a reboot causes no new bases.
 	unavailabilityTimeout = 5 * time.Minute
 )
 
@@ -56,12 +55,12 @@ func (w *Writer) takePendingAudits() (audits []pendingAudit, leadsSystemRange bo
 // answerAudits follows collectBlobs, which reads the tails.
 func (c *collector) answerAudits(audits []pendingAudit, blobs catalog, isComplete bool) {
 	readable, tailSegments := blobs.findRestorableProgress(isReadable), c.groupTailSegments(blobs)
-	getPossible := sync.OnceValue(func() map[Position]uint64 { return blobs.findRestorableProgress(mayBeReadable) })
 	auditRange := func(audited *pb.AuditedRange) pb.ArchiveAuditResult {
 		checkpoint := ConvertPosition(audited.Checkpoint)
 		end, isRestorable := findRestorableEnd(readable, checkpoint)
 		if !isRestorable {
-			if _, isPossible := findRestorableEnd(getPossible(), checkpoint); isPossible || !isComplete {
+			// In a complete listing, the absent nodes alone cannot make a blob unreadable.
+			if !isComplete {
 				return pb.ArchiveAuditResult_ARCHIVE_AUDIT_RESULT_UNAVAILABLE
 			}
 			return pb.ArchiveAuditResult_ARCHIVE_AUDIT_RESULT_LOST

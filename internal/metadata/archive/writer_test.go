@@ -213,9 +213,10 @@ func TestLostBlobLeadsToANewBase(t *testing.T) {
 				time.Sleep(time.Minute)
 				name, baseCount := c.listBlobs().groupNames(kind, isReadable)[chainID{rangeID: objectRangeID}][0], c.getWriteCount(KindBase)
 				c.blobs.SetState(name.String(), archivestore.Unavailable)
+				c.blobs.SetFailures("3 nodes are unreachable")
 				time.Sleep(unavailabilityTimeout - 2*collectionInterval)
 				require.Equal(c, baseCount, c.getWriteCount(KindBase), "an unavailable blob may return")
-				c.blobs.SetState(name.String(), archivestore.Lost)
+				c.blobs.SetFailures() // Too few nodes are down to explain that the blob is unreadable.
 				time.Sleep(collectionInterval + time.Second)
 				require.Equal(c, baseCount+1, c.getWriteCount(KindBase))
 				c.verifyLag(0)

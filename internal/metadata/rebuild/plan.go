@@ -17,6 +17,9 @@ import (
 // maxArchiveLag is the promised lag. Within it, the tail of a right side may precede the tail that has its split.
 const maxArchiveLag = 10 * time.Second
 
+// minWritableNodeCount is the lowest number of storage nodes with which a cluster stores an object or a blob.
+const minWritableNodeCount = 2
+
 const defectDiverged = "two copies of the range have accepted different writes, and those of one are lost"
 
 // trust orders the candidates of one epoch before their progress does.
@@ -49,13 +52,24 @@ type candidate struct {
 type planner struct {
 	cover *archive.Cover
 	marks witness.MarkMap
+	// witnesses has the marks of each storage node that has answered and that leaders send marks to.
+	witnesses []*witness.MarkMap
+	// absentCount counts the storage nodes that have not answered.
+	absentCount int
 }
 
 // planRanges returns plans that cover request.Spans. Adjacent keys with one source become one range.
-func planRanges(request *pb.PlanRequest, cover *archive.Cover, marks []*pb.Mark) (plans []*pb.RangePlan) {
-	p := &planner{cover: cover}
-	for _, mark := range marks {
-		p.marks.MergeMark(mark)
+func planRanges(request *pb.PlanRequest, cover *archive.Cover, answers []*pb.WitnessFenceResponse) (plans []*pb.RangePlan) {
+	p := &planner{cover: cover, absentCount: len(request.StorageAddresses) - len(answers)}
+	for _, answer := range answers {
+		marks := &witness.MarkMap{}
+		for _, mark := range answer.Marks {
+			p.marks.MergeMark(mark)
+			marks.MergeMark(mark)
+		}
+		if len(answer.Marks) > 0 || len(request.StorageAddresses) <= witness.MaxCount {
+			p.witnesses = append(p.witnesses, marks)
+		}
 	}
 	var requested witness.MarkMap
 	boundaries := []keys.RangeKey{keys.SpaceVolume.GetSpan().Start, keys.SpaceObject.GetSpan().Start}
@@ -210,6 +224,18 @@ func (p *planner) findProvenProgress(c *candidate) uint64 {
 	return provenProgress
 }
 
+// mayHideWrites reports whether span may have been written and archived while every witness that knows it now was away.
+// That takes minWritableNodeCount other nodes. It is of no use to wait if all of those are erased.
+func (p *planner) mayHideWrites(span keys.Span) bool {
+	otherCount := p.absentCount
+	for _, marks := range p.witnesses {
+		if len(marks.ListOverlapping(span)) == 0 {
+			otherCount++
+		}
+	}
+	return p.absentCount > 0 && otherCount >= minWritableNodeCount
+}
+
 // extendPlan adds span to plan, with what is known to be newer there than chosen.
 func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candidate, candidates []*candidate) {
 	addDefect := func(format string, arguments ...any) {
@@ -266,6 +292,9 @@ func (p *planner) extendPlan(plan *pb.RangePlan, span keys.Span, chosen *candida
 		if isNewer && !lastArchived.isWithinLag(gap.Time) {
 			addDefect("the archive has later writes of range %016x, but a blob that they need is missing or unreadable", gap.RangeID)
 		}
+	}
+	if p.mayHideWrites(span) {
+		addDefect("storage nodes that do not answer may have the only archive of later writes")
 	}
 	if plan.LostEntryCount > 0 || !isWitnessed {
 		for _, defect := range p.cover.Defects {

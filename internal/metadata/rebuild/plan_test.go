@@ -30,7 +30,16 @@ func parseSpan(text string) keys.Span {
 type planInput struct {
 	request pb.PlanRequest
 	cover   archive.Cover
-	marks   []*pb.Mark
+	// marks are those of one witness. The others answer with otherAnswers.
+	marks        []*pb.Mark
+	otherAnswers []*pb.WitnessFenceResponse
+	absentCount  int
+}
+
+func (in *planInput) planRanges() []*pb.RangePlan {
+	answers := append([]*pb.WitnessFenceResponse{{Marks: in.marks}}, in.otherAnswers...)
+	in.request.StorageAddresses = make([]string, len(answers)+in.absentCount)
+	return planRanges(&in.request, &in.cover, answers)
 }
 
 func (in *planInput) addState(span string, progress uint64) *archive.State {
@@ -187,6 +196,17 @@ func TestPlanRanges(t *testing.T) {
 			in.addMark("am", 30, 5).ArchivedProgress = 20
 			in.addMark("mz", 30, 5).ArchivedProgress = 21
 		}, []string{"am archive 20 lost=10", "mz archive 20 lost=10 defects=1"}},
+		"two absent storage nodes may have served alone": {func(in *planInput) {
+			in.addState("az", 20)
+			in.addMark("az", 20, 5)
+			in.absentCount = 2
+		}, []string{"az archive 20 defects=1"}},
+		"an absent storage node may have served with one that has lost its marks": {func(in *planInput) {
+			in.addState("am", 20)
+			in.addState("mz", 20)
+			in.addMark("am", 20, 5)
+			in.absentCount, in.otherAnswers = 1, []*pb.WitnessFenceResponse{{Marks: []*pb.Mark{in.addMark("mz", 20, 5)}}}
+		}, []string{"am archive 20 defects=1", "mz archive 20"}},
 		"a replica closes a gap": {func(in *planInput) {
 			in.addState("az", 20)
 			in.addGap("az", 0, 40, 0)
@@ -239,7 +259,7 @@ func TestPlanRanges(t *testing.T) {
 			in := &planInput{request: pb.PlanRequest{Spans: []*pb.Mark{witness.MakeFence(parseSpan("az"), 0)}}}
 			test.addInputs(in)
 			var actual []string
-			for _, plan := range planRanges(&in.request, &in.cover, in.marks) {
+			for _, plan := range in.planRanges() {
 				actual = append(actual, describePlan(plan))
 				require.Equal(t, plan.Progress+1, plan.FirstUncertainProgress)
 			}
@@ -253,13 +273,13 @@ func TestPlanIgnoresTheFutureTimesOfSupersededStates(t *testing.T) {
 	formerEpoch, earlier, last := in.addState("az", 30), in.addState("az", 10), in.addState("az", 20)
 	earlier.History.Epoch, last.History.Epoch = firstEpoch, firstEpoch
 	formerEpoch.WallUs, earlier.WallUs = 2*testWallUs, 3*testWallUs
-	require.EqualValues(t, testWallUs, planRanges(&in.request, &in.cover, in.marks)[0].ArchivedAtUs)
+	require.EqualValues(t, testWallUs, in.planRanges()[0].ArchivedAtUs)
 }
 
 func TestPlanStatesALowerBoundOfTheRealTime(t *testing.T) {
 	in := &planInput{request: pb.PlanRequest{Spans: []*pb.Mark{witness.MakeFence(parseSpan("az"), 0)}}}
 	in.addState("az", 20).UnverifiedOffsetUs = 600e6
-	require.EqualValues(t, testWallUs-600e6, planRanges(&in.request, &in.cover, in.marks)[0].ArchivedAtUs)
+	require.EqualValues(t, testWallUs-600e6, in.planRanges()[0].ArchivedAtUs)
 }
 
 func TestPlanWithoutSourcesSeparatesKeySpaces(t *testing.T) {
@@ -277,7 +297,7 @@ func TestVolumeRangeKeepsTheHistoryThatServedLast(t *testing.T) {
 	abandoned, current, mark := in.addState("az", 28), in.addState("az", 13), in.addMark("az", 28, 5)
 	abandoned.Span, current.Span, mark.StartKey, mark.EndKey = span, span, span.Start, span.End
 	current.History.Eras, current.WallUs = forkedEras, testWallUs+1
-	plans := planRanges(&in.request, &in.cover, in.marks)
+	plans := in.planRanges()
 	require.Len(t, plans, 1)
 	require.Equal(t, current.Progress, plans[0].Progress)
 	require.Len(t, plans[0].Defects, 1)

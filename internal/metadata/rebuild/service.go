@@ -130,11 +130,7 @@ func (s *Service) planRanges(ctx context.Context, request *pb.PlanRequest) (*pb.
 		return nil, err
 	}
 	// The marks precede the listing, which therefore has what they call archived. It also names the nodes that do not answer.
-	var marks []*pb.Mark
-	responses, _ := callNodes(ctx, s.Client, witness.StoreFences, request.StorageAddresses, &pb.FenceRequest{}, witnessTimeout)
-	for _, response := range responses {
-		marks = append(marks, response.Marks...)
-	}
+	answers, _ := callNodes(ctx, s.Client, witness.StoreFences, request.StorageAddresses, &pb.FenceRequest{}, witnessTimeout)
 	reader := archive.NewReader(blobs)
 	cover, err := reader.ReadCover(ctx)
 	// A listing does not show damage that no read has met, so the failed positions are read until they restore or have no path.
@@ -152,7 +148,7 @@ func (s *Service) planRanges(ctx context.Context, request *pb.PlanRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	return &pb.PlanResponse{Ranges: planRanges(request, cover, marks), ListingFailures: cover.Failures}, nil
+	return &pb.PlanResponse{Ranges: planRanges(request, cover, answers), ListingFailures: cover.Failures}, nil
 }
 
 func (s *Service) rebuildRange(ctx context.Context, request *pb.RebuildRequest) (*pb.RebuildResponse, error) {
