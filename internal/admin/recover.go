@@ -17,6 +17,7 @@ import (
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const (
@@ -55,6 +56,9 @@ type recovery struct {
 	learnedAddresses []string
 	// wasEmpty is set, by address, if the last answer of a metadata node had no replica that has served.
 	wasEmpty map[string]bool
+	// marks are those of the storage nodes in hasSentMarks, which is keyed by address.
+	marks        witness.MarkMap
+	hasSentMarks map[string]bool
 
 	// epochs are those of the rounds of this run.
 	epochs                []uint64
@@ -72,7 +76,7 @@ type refusalError struct{ error }
 // serves and has an archive of them.
 // It keeps no state outside the nodes, so a later call continues an interrupted one. The result is valid after an error too.
 func (c *Client) RecoverRanges(ctx context.Context, options RecoverOptions) (Recovery, error) {
-	r := &recovery{Client: c, RecoverOptions: options, startedAt: time.Now(), wasEmpty: map[string]bool{}}
+	r := &recovery{Client: c, RecoverOptions: options, startedAt: time.Now(), wasEmpty: map[string]bool{}, hasSentMarks: map[string]bool{}}
 	err := r.surveyCluster(ctx)
 	if err == nil {
 		answering := slices.DeleteFunc(slices.Clone(r.nodes), foundNode.isAbsent)
@@ -174,7 +178,8 @@ func (r *recovery) surveyKnownNodes(ctx context.Context) (err error) {
 	if r.nodes, err = r.discoverCluster(ctx, slices.Concat(r.joinAddresses, r.learnedAddresses)); err != nil {
 		return err
 	}
-	r.tier = tierSurvey{stores: map[string]*pb.StoreSurvey{}}
+	r.readMarks(ctx)
+	r.tier = tierSurvey{stores: map[string]*pb.StoreSurvey{}, marks: &r.marks}
 	type answer struct {
 		store *pb.StoreSurvey
 		err   error
@@ -197,14 +202,26 @@ func (r *recovery) surveyKnownNodes(ctx context.Context) (err error) {
 			}
 		}
 	}
+	r.omitFormerStorageNodes()
 	r.spans = r.tier.assessSpans()
 	return ctx.Err()
+}
+
+// obstacleSet holds the states in which one wait has found the reconciliation and the volumes.
+type obstacleSet map[string]bool
+
+// recordObstacle reports whether a state is new, and so counts as progress. A cause names any one of the ranges that do not answer.
+func (s obstacleSet) recordObstacle(pendingCause string, unreadableVolumeCount uint64) (isNew bool) {
+	step, _, _ := strings.Cut(pendingCause, "the range of key")
+	obstacle := fmt.Sprint(pendingCause == "", step, unreadableVolumeCount)
+	isNew, s[obstacle] = !s[obstacle], true
+	return isNew
 }
 
 // waitForServiceOrLoss returns the spans to rebuild, or none once the cluster serves.
 func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error) {
 	var lost []keys.Span
-	changedAt, maxServingCount := time.Now(), 0
+	changedAt, maxServingCount, obstacles := time.Now(), 0, obstacleSet{}
 	for ; ; _ = clock.WaitForDuration(ctx, surveyInterval) {
 		if err := r.surveyCluster(ctx); err != nil {
 			return nil, err
@@ -213,11 +230,10 @@ func (r *recovery) waitForServiceOrLoss(ctx context.Context) ([]keys.Span, error
 		if !reflect.DeepEqual(current, lost) || servingCount > maxServingCount {
 			lost, changedAt, maxServingCount = current, time.Now(), max(maxServingCount, servingCount)
 		}
-		previousCause, previousCount := r.reconciliation.GetPendingCause(), r.unreadableVolumeCount
 		isServing := servingCount == len(r.spans) && r.isServing(ctx)
 		if isServing && r.unreadableVolumeCount == 0 {
 			return nil, nil
-		} else if r.reconciliation.GetPendingCause() != previousCause || r.unreadableVolumeCount != previousCount {
+		} else if obstacles.recordObstacle(r.reconciliation.GetPendingCause(), r.unreadableVolumeCount) {
 			changedAt = time.Now()
 		}
 		timeout := waitingTimeout

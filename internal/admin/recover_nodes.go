@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const (
@@ -114,6 +115,42 @@ func (r *recovery) discoverCluster(ctx context.Context, seedAddresses []string) 
 		}
 	}
 }
+
+// readMarks asks each storage node once. Its later marks could not show more of a range that does not serve.
+func (r *recovery) readMarks(ctx context.Context) {
+	pending := slices.DeleteFunc(r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), func(node foundNode) bool { return r.hasSentMarks[node.Address] })
+	for index, response := range callConcurrently(ctx, pending, func(ctx context.Context, node foundNode) *pb.WitnessFenceResponse {
+		// A node that fails is asked again in the next survey.
+		response, _ := witness.StoreFences.Call(ctx, r.Transport, node.Address, &pb.FenceRequest{})
+		return response
+	}) {
+		r.hasSentMarks[pending[index].Address] = response != nil
+		for _, mark := range response.GetMarks() {
+			r.marks.MergeMark(mark)
+		}
+	}
+}
+
+// omitFormerStorageNodes removes the absent storage nodes that only outdated metadata disks name. The storage nodes whose marks
+// outdate those disks have a later list, so such a node has been decommissioned since.
+func (r *recovery) omitFormerStorageNodes() {
+	isCurrent := map[string]bool{}
+	for _, node := range r.nodes {
+		if store := r.tier.stores[node.Address]; !slices.ContainsFunc(store.GetReplicas(), r.tier.isBehindMarks) {
+			for _, storage := range node.StorageNodes {
+				isCurrent[storage.Address] = true
+			}
+		}
+	}
+	if !slices.ContainsFunc(r.nodes.selectNodes(pb.NodeRole_NODE_ROLE_STORAGE, true), foundNode.hasStorageList) {
+		return
+	}
+	r.nodes = slices.DeleteFunc(r.nodes, func(node foundNode) bool {
+		return node.Role == pb.NodeRole_NODE_ROLE_STORAGE && node.isAbsent() && !isCurrent[node.Address]
+	})
+}
+
+func (n foundNode) hasStorageList() bool { return len(n.StorageNodes) > 0 }
 
 func (n foundNode) isAbsent() bool { return n.err != nil }
 

@@ -54,7 +54,8 @@ func (r *recovery) runRound(ctx context.Context, spans []keys.Span) error {
 		return err
 	}
 	round, err := rebuild.FenceSpans(ctx, r.Transport, rebuild.FenceOptions{ClusterID: r.nodes.getClusterID(),
-		StorageAddresses: storageAddresses, MetadataAddresses: slices.Sorted(maps.Keys(r.tier.stores)), Spans: spans})
+		StorageAddresses: storageAddresses, IsMinority: !r.nodes.hasStorageMajority(),
+		MetadataAddresses: slices.Sorted(maps.Keys(r.tier.stores)), Spans: spans, CurrentRanges: r.tier.listDescriptorsOutside(spans)})
 	if err != nil {
 		return err
 	}
@@ -76,7 +77,7 @@ func (r *recovery) listFenceHolders() ([]string, error) {
 	case !r.nodes.hasStorageData():
 		return nil, errors.New("no storage node with data has contacted the metadata nodes. Start the storage nodes with their disks, and " +
 			"check that all nodes have the same secret. If the metadata nodes have new addresses, add that of a storage node to --join")
-	case !slices.ContainsFunc(answering, func(node foundNode) bool { return len(node.StorageNodes) > 0 }):
+	case !slices.ContainsFunc(answering, foundNode.hasStorageList):
 		return nil, fmt.Errorf("there is no archive on %s: a cluster keeps one only after `rangestore upgrade finalize`. "+
 			"Start the metadata nodes with their original data directories", answering)
 	case !r.nodes.hasStorageMajority():

@@ -64,6 +64,8 @@ type tierSurvey struct {
 	absentCount int
 	// absentEmptyAddress is one of them whose last answer to this run had no replica that has served, or "".
 	absentEmptyAddress string
+	// marks are from before the survey. They come from the current storage nodes, which restored disks may not know.
+	marks *witness.MarkMap
 }
 
 // hasServed is false for a rebuilt replica that has not begun an era.
@@ -104,6 +106,16 @@ func (s *tierSurvey) listRanges() (current []*surveyedRange) {
 	return current
 }
 
+// listDescriptorsOutside returns the newest descriptors of the ranges whose first keys are in none of spans.
+func (s *tierSurvey) listDescriptorsOutside(spans []keys.Span) (descriptors []*pb.RangeDescriptor) {
+	for _, surveyed := range s.listRanges() {
+		if !slices.ContainsFunc(spans, func(span keys.Span) bool { return span.Contains(surveyed.descriptor.StartKey) }) {
+			descriptors = append(descriptors, surveyed.descriptor)
+		}
+	}
+	return descriptors
+}
+
 // assessSpans covers the whole key space, in key order.
 func (s *tierSurvey) assessSpans() (spans []assessedSpan) {
 	ranges, position, gapState := s.listRanges(), keys.GetFullSpan().Start, s.assessGaps()
@@ -136,6 +148,7 @@ func (s *tierSurvey) assessGaps() spanState {
 func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) spanState {
 	var leader *pb.RangeReport
 	var hasAbsentVoter, hasIntactVoter bool
+	var reportCount, outdatedCount int
 	isUsable, mayExist := map[uint64]bool{}, map[uint64]bool{}
 	for _, voter := range listVoters(surveyed.descriptor) {
 		store, report, replica := s.stores[voter.Address], surveyed.reports[voter.StoreId], surveyed.replicas[voter.StoreId]
@@ -148,6 +161,10 @@ func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) sp
 			// The replica is not created yet, or the descriptor is that of a removed one.
 		default:
 			isBlocked := store.Obstacle != pb.BootObstacle_BOOT_OBSTACLE_NONE && store.Obstacle != pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES
+			if store.Obstacle == pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES && s.lacksWitnessedEntry(replica) {
+				outdatedCount++
+			}
+			reportCount++
 			isUsable[voter.StoreId] = !isBlocked || !report.IsRecovering && report.Location.LeaderStoreId != 0
 			hasIntactVoter = hasIntactVoter || !replica.GetIsDamaged()
 			if report.Location.LeaderStoreId == voter.StoreId && report.Location.Term >= leader.GetLocation().GetTerm() {
@@ -156,7 +173,8 @@ func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) sp
 		}
 		mayExist[voter.StoreId] = true
 	}
-	isRefusing := !hasMajority(surveyed.descriptor, isUsable) || !hasIntactVoter ||
+	isRefusing := !hasMajority(surveyed.descriptor, isUsable) || !hasIntactVoter || leader == nil && outdatedCount == reportCount ||
+		leader.GetSuspension() == pb.Suspension_SUSPENSION_AWAITING_WITNESSES && s.isBehindMarks(surveyed.replicas[leader.Location.LeaderStoreId]) ||
 		leader.GetSuspension() == pb.Suspension_SUSPENSION_ROLLED_BACK ||
 		leader.GetSuspension() == pb.Suspension_SUSPENSION_UNCONFIRMED && leader.IsDiverged
 	switch {
@@ -172,6 +190,20 @@ func (s *tierSurvey) assessRange(surveyed *surveyedRange, gapState spanState) sp
 	default:
 		return spanServing
 	}
+}
+
+// isBehindMarks reports whether the applied state of replica, which may be nil, lacks a witnessed step.
+func (s *tierSurvey) isBehindMarks(replica *pb.SurvivingReplica) bool {
+	span := witness.GetSpan(replica.GetRange())
+	claim := &pb.Claim{StartKey: span.Start, EndKey: span.End, History: replica.GetHistory(), Progress: replica.GetProgress()}
+	return slices.ContainsFunc(s.marks.ListOverlapping(span), func(mark *pb.Mark) bool { return witness.IsConflict(claim, mark) })
+}
+
+// lacksWitnessedEntry reports whether the log of replica, which may be nil, ends before a committed entry.
+func (s *tierSurvey) lacksWitnessedEntry(replica *pb.SurvivingReplica) bool {
+	return slices.ContainsFunc(s.marks.ListOverlapping(witness.GetSpan(replica.GetRange())), func(mark *pb.Mark) bool {
+		return mark.RangeId == replica.Range.RangeId && mark.Index > replica.LastIndex
+	})
 }
 
 // mergeSpans returns the keys of the selected spans, with adjacent ones joined.

@@ -8,11 +8,12 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 // makeTier returns the stores "1" to "5", of which the first 3 hold one range with all keys. Store 1 leads it.
 func makeTier() *tierSurvey {
-	tier := &tierSurvey{stores: map[string]*pb.StoreSurvey{}}
+	tier := &tierSurvey{stores: map[string]*pb.StoreSurvey{}, marks: &witness.MarkMap{}}
 	for storeID := uint64(1); storeID <= 5; storeID++ {
 		tier.stores[fmt.Sprint(storeID)] = &pb.StoreSurvey{Identity: &pb.StoreIdentity{StoreId: storeID}}
 	}
@@ -50,6 +51,11 @@ func (s *tierSurvey) restartNodes(obstacle pb.BootObstacle, addresses ...string)
 	}
 }
 
+// addLaterMark witnesses a step that no replica has.
+func (s *tierSurvey) addLaterMark() {
+	s.marks.MergeMark(&pb.Mark{StartKey: keys.GetFullSpan().Start, EndKey: keys.GetFullSpan().End, RangeId: 1, Progress: 1, Index: 1})
+}
+
 func TestAssessSpans(t *testing.T) {
 	suspendLeader := func(s *tierSurvey, suspension pb.Suspension, isDiverged bool) {
 		s.stores["1"].Reports[0].Suspension, s.stores["1"].Reports[0].IsDiverged = suspension, isDiverged
@@ -66,8 +72,14 @@ func TestAssessSpans(t *testing.T) {
 				s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_NONE, "1", "2")
 				s.stopNodes("3")
 			},
-			"witnesses are absent":   func(s *tierSurvey) { s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, "1", "2", "3") },
-			"checksums are compared": func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_UNCONFIRMED, false) },
+			"witnesses are absent": func(s *tierSurvey) { s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, "1", "2", "3") },
+			"one log has the witnessed entry": func(s *tierSurvey) {
+				s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, "1", "2", "3")
+				s.addLaterMark()
+				s.stores["3"].Replicas[0].LastIndex = 1
+			},
+			"the leader awaits its witnesses": func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_AWAITING_WITNESSES, false) },
+			"checksums are compared":          func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_UNCONFIRMED, false) },
 		},
 		spanLost: {
 			"a majority is erased":               func(s *tierSurvey) { s.eraseNodes("2", "3") },
@@ -81,7 +93,15 @@ func TestAssessSpans(t *testing.T) {
 		spanRefusing: {
 			"all disks are restored": func(s *tierSurvey) { s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ROLLED_BACK, "1", "2", "3") },
 			"a witness objects":      func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_ROLLED_BACK, false) },
-			"checksums differ":       func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_UNCONFIRMED, true) },
+			"a restored leader awaits former witnesses": func(s *tierSurvey) {
+				suspendLeader(s, pb.Suspension_SUSPENSION_AWAITING_WITNESSES, false)
+				s.addLaterMark()
+			},
+			"restored disks await former witnesses": func(s *tierSurvey) {
+				s.restartNodes(pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES, "1", "2", "3")
+				s.addLaterMark()
+			},
+			"checksums differ": func(s *tierSurvey) { suspendLeader(s, pb.Suspension_SUSPENSION_UNCONFIRMED, true) },
 			"all replicas are damaged": func(s *tierSurvey) {
 				for _, address := range []string{"1", "2", "3"} {
 					s.stores[address].Replicas[0].IsDamaged = true

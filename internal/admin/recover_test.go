@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 func TestUnreadableVolumesAreCountedApartFromOtherFailures(t *testing.T) {
@@ -11,4 +13,31 @@ func TestUnreadableVolumesAreCountedApartFromOtherFailures(t *testing.T) {
 	status.summarizeChecks()
 	require.EqualValues(t, 3, status.takeUnreadableVolumeCount())
 	require.Equal(t, []string{"ranges have no quorum (1)"}, status.ReadFailures)
+}
+
+func TestAnotherRangeThatDoesNotAnswerIsNoProgress(t *testing.T) {
+	obstacles := obstacleSet{}
+	require.True(t, obstacles.recordObstacle("", 0))
+	require.True(t, obstacles.recordObstacle("the range of key a does not answer", 0))
+	require.False(t, obstacles.recordObstacle("the range of key b does not answer", 0))
+	require.True(t, obstacles.recordObstacle("the volume records are being loaded", 0))
+	require.False(t, obstacles.recordObstacle("the range of key c does not answer", 0))
+}
+
+func TestStorageNodeThatOnlyRestoredDisksNameIsNotAbsent(t *testing.T) {
+	makeNode := func(role pb.NodeRole, address string, err error, listedAddresses ...string) foundNode {
+		node := foundNode{&pb.NodeDescription{Role: role, Address: address}, err}
+		for _, listed := range listedAddresses {
+			node.StorageNodes = append(node.StorageNodes, &pb.NamedAddress{Address: listed})
+		}
+		return node
+	}
+	const storage = pb.NodeRole_NODE_ROLE_STORAGE
+	r := &recovery{tier: *makeTier(), nodes: nodeSet{makeNode(pb.NodeRole_NODE_ROLE_METADATA, "1", nil, "former"),
+		makeNode(storage, "current", nil, "current", "down"), makeNode(storage, "down", errNoMetadataNode), makeNode(storage, "former", errNoMetadataNode)}}
+	r.omitFormerStorageNodes()
+	require.Equal(t, []string{"current", "down", "former"}, r.nodes.listStorageAddresses())
+	r.tier.addLaterMark()
+	r.omitFormerStorageNodes()
+	require.Equal(t, []string{"current", "down"}, r.nodes.listStorageAddresses())
 }

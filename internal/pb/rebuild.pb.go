@@ -29,9 +29,13 @@ type FenceRequest struct {
 	// A metadata store that belongs to no cluster joins this one.
 	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Each has only its keys and its epoch.
-	Fences        []*Mark `protobuf:"bytes,2,rep,name=fences,proto3" json:"fences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fences []*Mark `protobuf:"bytes,2,rep,name=fences,proto3" json:"fences,omitempty"`
+	// What a restored metadata store would learn from the controller, and needs before it can take a replica: all storage nodes
+	// in rank order, or none, and the newest descriptors of the ranges that are not fenced.
+	WitnessAddresses []string           `protobuf:"bytes,20,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
+	CurrentRanges    []*RangeDescriptor `protobuf:"bytes,21,rep,name=current_ranges,json=currentRanges,proto3" json:"current_ranges,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FenceRequest) Reset() {
@@ -74,6 +78,20 @@ func (x *FenceRequest) GetClusterId() uint64 {
 func (x *FenceRequest) GetFences() []*Mark {
 	if x != nil {
 		return x.Fences
+	}
+	return nil
+}
+
+func (x *FenceRequest) GetWitnessAddresses() []string {
+	if x != nil {
+		return x.WitnessAddresses
+	}
+	return nil
+}
+
+func (x *FenceRequest) GetCurrentRanges() []*RangeDescriptor {
+	if x != nil {
+		return x.CurrentRanges
 	}
 	return nil
 }
@@ -1040,11 +1058,13 @@ var File_rebuild_proto protoreflect.FileDescriptor
 const file_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"\rrebuild.proto\x12\n" +
-	"rangestore\x1a\rarchive.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\rwitness.proto\"W\n" +
+	"rangestore\x1a\rarchive.proto\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\rreplica.proto\x1a\rwitness.proto\"\xc8\x01\n" +
 	"\fFenceRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
-	"\x06fences\x18\x02 \x03(\v2\x10.rangestore.MarkR\x06fences\"c\n" +
+	"\x06fences\x18\x02 \x03(\v2\x10.rangestore.MarkR\x06fences\x12+\n" +
+	"\x11witness_addresses\x18\x14 \x03(\tR\x10witnessAddresses\x12B\n" +
+	"\x0ecurrent_ranges\x18\x15 \x03(\v2\x1b.rangestore.RangeDescriptorR\rcurrentRanges\"c\n" +
 	"\x14WitnessFenceResponse\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12&\n" +
 	"\x05marks\x18\x02 \x03(\v2\x10.rangestore.MarkR\x05marks\"7\n" +
@@ -1166,32 +1186,33 @@ var file_rebuild_proto_goTypes = []any{
 }
 var file_rebuild_proto_depIdxs = []int32{
 	13, // 0: rangestore.FenceRequest.fences:type_name -> rangestore.Mark
-	13, // 1: rangestore.WitnessFenceResponse.marks:type_name -> rangestore.Mark
-	13, // 2: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
-	14, // 3: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
-	15, // 4: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
-	14, // 5: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
-	16, // 6: rangestore.SurvivingReplica.history:type_name -> rangestore.History
-	5,  // 7: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
-	17, // 8: rangestore.StoreSurvey.identity:type_name -> rangestore.StoreIdentity
-	18, // 9: rangestore.StoreSurvey.obstacle:type_name -> rangestore.BootObstacle
-	19, // 10: rangestore.StoreSurvey.reports:type_name -> rangestore.RangeReport
-	4,  // 11: rangestore.StoreSurvey.replicas:type_name -> rangestore.SurvivingReplica
-	20, // 12: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
-	13, // 13: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
-	6,  // 14: rangestore.PlanRequest.stores:type_name -> rangestore.StoreSurvey
-	7,  // 15: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
-	7,  // 16: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
-	21, // 17: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
-	9,  // 18: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
-	9,  // 19: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
-	6,  // 20: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
-	14, // 21: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 1: rangestore.FenceRequest.current_ranges:type_name -> rangestore.RangeDescriptor
+	13, // 2: rangestore.WitnessFenceResponse.marks:type_name -> rangestore.Mark
+	13, // 3: rangestore.FenceRecord.fences:type_name -> rangestore.Mark
+	14, // 4: rangestore.FencedReplicaRecord.range:type_name -> rangestore.RangeDescriptor
+	15, // 5: rangestore.FencedReplicaRecord.applied:type_name -> rangestore.AppliedRecord
+	14, // 6: rangestore.SurvivingReplica.range:type_name -> rangestore.RangeDescriptor
+	16, // 7: rangestore.SurvivingReplica.history:type_name -> rangestore.History
+	5,  // 8: rangestore.SurvivingReplica.splits:type_name -> rangestore.UnappliedSplit
+	17, // 9: rangestore.StoreSurvey.identity:type_name -> rangestore.StoreIdentity
+	18, // 10: rangestore.StoreSurvey.obstacle:type_name -> rangestore.BootObstacle
+	19, // 11: rangestore.StoreSurvey.reports:type_name -> rangestore.RangeReport
+	4,  // 12: rangestore.StoreSurvey.replicas:type_name -> rangestore.SurvivingReplica
+	20, // 13: rangestore.RebuildSource.position:type_name -> rangestore.ArchivePosition
+	13, // 14: rangestore.PlanRequest.spans:type_name -> rangestore.Mark
+	6,  // 15: rangestore.PlanRequest.stores:type_name -> rangestore.StoreSurvey
+	7,  // 16: rangestore.PlanRequest.failed_sources:type_name -> rangestore.RebuildSource
+	7,  // 17: rangestore.RangePlan.source:type_name -> rangestore.RebuildSource
+	21, // 18: rangestore.RangePlan.earlier_loss:type_name -> rangestore.RangeLoss
+	9,  // 19: rangestore.PlanResponse.ranges:type_name -> rangestore.RangePlan
+	9,  // 20: rangestore.RebuildRequest.plan:type_name -> rangestore.RangePlan
+	6,  // 21: rangestore.RebuildRequest.targets:type_name -> rangestore.StoreSurvey
+	14, // 22: rangestore.RebuildResponse.range:type_name -> rangestore.RangeDescriptor
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_rebuild_proto_init() }

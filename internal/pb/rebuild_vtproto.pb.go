@@ -33,6 +33,18 @@ func (m *FenceRequest) CloneVT() *FenceRequest {
 		}
 		r.Fences = tmpContainer
 	}
+	if rhs := m.WitnessAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WitnessAddresses = tmpContainer
+	}
+	if rhs := m.CurrentRanges; rhs != nil {
+		tmpContainer := make([]*RangeDescriptor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.CurrentRanges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -409,6 +421,32 @@ func (this *FenceRequest) EqualVT(that *FenceRequest) bool {
 			}
 			if q == nil {
 				q = &Mark{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.WitnessAddresses) != len(that.WitnessAddresses) {
+		return false
+	}
+	for i, vx := range this.WitnessAddresses {
+		vy := that.WitnessAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.CurrentRanges) != len(that.CurrentRanges) {
+		return false
+	}
+	for i, vx := range this.CurrentRanges {
+		vy := that.CurrentRanges[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RangeDescriptor{}
+			}
+			if q == nil {
+				q = &RangeDescriptor{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -993,6 +1031,31 @@ func (m *FenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CurrentRanges) > 0 {
+		for iNdEx := len(m.CurrentRanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.CurrentRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if len(m.WitnessAddresses) > 0 {
+		for iNdEx := len(m.WitnessAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WitnessAddresses[iNdEx])
+			copy(dAtA[i:], m.WitnessAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WitnessAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if len(m.Fences) > 0 {
 		for iNdEx := len(m.Fences) - 1; iNdEx >= 0; iNdEx-- {
@@ -1911,6 +1974,18 @@ func (m *FenceRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.WitnessAddresses) > 0 {
+		for _, s := range m.WitnessAddresses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.CurrentRanges) > 0 {
+		for _, e := range m.CurrentRanges {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2345,6 +2420,72 @@ func (m *FenceRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Fences = append(m.Fences, &Mark{})
 			if err := m.Fences[len(m.Fences)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessAddresses = append(m.WitnessAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentRanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CurrentRanges = append(m.CurrentRanges, &RangeDescriptor{})
+			if err := m.CurrentRanges[len(m.CurrentRanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

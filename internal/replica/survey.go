@@ -25,7 +25,7 @@ func (s *Store) SurveyStore() (*pb.StoreSurvey, error) {
 	}
 	for _, fenced := range s.fenced.listReplicas() {
 		survivor := describeAppliedState(fenced)
-		survivor.IsFenced, survivor.LastTerm, survivor.LastIndex = true, fenced.LastTerm, fenced.LastIndex
+		survivor.IsFenced = true
 		err := visitUnappliedSegments(s.db, fenced, func(segment *pb.ArchiveSegment) error {
 			if survivor.LastProgress = segment.End.Progress; segment.SplitKey != nil {
 				survivor.Splits = append(survivor.Splits, &pb.UnappliedSplit{Key: segment.SplitKey, Progress: segment.End.Progress})
@@ -50,7 +50,7 @@ func (s *Store) SurveyStore() (*pb.StoreSurvey, error) {
 func describeAppliedState(fenced *pb.FencedReplicaRecord) *pb.SurvivingReplica {
 	applied := fenced.Applied
 	return &pb.SurvivingReplica{Range: fenced.Range, History: applied.History, Progress: applied.Progress, MachineState: applied.MachineState,
-		Size: applied.Size, LastTerm: applied.Term, LastIndex: applied.Index, LastProgress: applied.Progress,
+		Size: applied.Size, LastTerm: fenced.LastTerm, LastIndex: fenced.LastIndex, LastProgress: applied.Progress,
 		IsDamaged: applied.IsDamaged, IsUnconfirmed: applied.IsUnconfirmed}
 }
 

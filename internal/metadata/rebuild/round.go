@@ -6,6 +6,7 @@
 // Invariants:
 //
 //  1. A round has an epoch of its own, because a majority of the storage nodes has synced it as higher than any before.
+//     With a minority, it skips the epochs that only the others may know, and a random number more.
 //  2. Sources are chosen after the fence, so no reachable replica acknowledges a write that the choice has not seen.
 //  3. A round builds each span from one request. The range ID is a hash of that request, and the build is deterministic,
 //     so replicas of one range are identical however often the request is repeated.
@@ -20,6 +21,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +36,8 @@ const (
 	// storeTimeout allows for one synced write for each of a store's replicas.
 	storeTimeout   = 2 * time.Minute
 	witnessTimeout = 10 * time.Second
+	// minSkippedEpochCount exceeds the rounds that a minority of the storage nodes can have missed. A version ID has 20 bits for them.
+	minSkippedEpochCount = 1024
 )
 
 // FenceOptions are the arguments of FenceSpans.
@@ -41,10 +45,14 @@ type FenceOptions struct {
 	ClusterID uint64
 	// StorageAddresses are all storage nodes of the cluster, those that are down too. A majority must answer.
 	StorageAddresses []string
+	// IsMinority is set if StorageAddresses are only the nodes that answer, and no majority.
+	IsMinority bool
 	// MetadataAddresses are the running metadata nodes. All must answer, and the empty ones join the cluster.
 	MetadataAddresses []string
 	// Spans are disjoint. A range is fenced if its first key is in one of them.
 	Spans []keys.Span
+	// CurrentRanges are the newest descriptors outside Spans.
+	CurrentRanges []*pb.RangeDescriptor
 }
 
 // Round is the right to rebuild some spans under one epoch.
@@ -79,10 +87,25 @@ func FenceSpans(ctx context.Context, client *rpc.Client, options FenceOptions) (
 	if err := round.checkMajority(storedCount, err); err != nil {
 		return nil, err
 	}
+	request = &pb.FenceRequest{ClusterId: options.ClusterID, Fences: round.fences, CurrentRanges: options.CurrentRanges}
+	if !options.IsMinority {
+		request.WitnessAddresses = rankAddresses(options.StorageAddresses)
+	}
 	if round.Stores, err = callNodes(ctx, client, fenceStore, options.MetadataAddresses, request, storeTimeout); err != nil {
 		return nil, fmt.Errorf("fence the metadata nodes: %w", err)
 	}
 	return round, nil
+}
+
+func rankAddresses(addresses []string) (ranked []string) {
+	var nodes []*pb.NodeStatus
+	for _, address := range addresses {
+		nodes = append(nodes, &pb.NodeStatus{Report: &pb.NodeReport{Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: address}})
+	}
+	for _, listed := range witness.RankNodes(nodes, len(nodes)).Witnesses {
+		ranked = append(ranked, listed.Address)
+	}
+	return ranked
 }
 
 func (r *Round) chooseEpoch(ctx context.Context, client *rpc.Client) error {
@@ -102,6 +125,9 @@ func (r *Round) chooseEpoch(ctx context.Context, client *rpc.Client) error {
 		highestEpoch = max(highestEpoch, response.HighestEpoch)
 	}
 	r.Epoch = witness.GetNextRebuildEpoch(highestEpoch)
+	if r.options.IsMinority {
+		r.Epoch += (minSkippedEpochCount + rand.Uint64N(minSkippedEpochCount)) * witness.GetNextRebuildEpoch(0)
+	}
 	return r.checkMajority(len(responses), err)
 }
 

@@ -107,6 +107,10 @@ func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb
 			return nil, err
 		}
 	}
+	s.Store.LearnDescriptors(request.CurrentRanges)
+	if boot := s.Store.GetBoot(); len(request.WitnessAddresses) > 0 && len(s.Store.ListAwaitedWitnesses()) > 0 {
+		boot.SetWitnesses(request.WitnessAddresses)
+	}
 	s.AuditLogger.Info("spans fenced", "span_count", len(request.Fences))
 	return s.surveyStore(ctx, nil)
 }

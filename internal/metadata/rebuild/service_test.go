@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -277,6 +278,31 @@ func TestCoordinatorsWithoutACommonMetadataNodeGetDistinctEpochs(t *testing.T) {
 	c.stopWitnesses[1]()
 	_, err = c.fenceSpans(rightOfKey4)
 	require.ErrorContains(t, err, "1 of 3 storage nodes")
+}
+
+func TestMinorityTakesAnEpochAboveThoseThatItHasMissed(t *testing.T) {
+	c, _ := startArchivedCluster(t, 1)
+	addresses := c.options.StorageAddresses
+	c.options.MetadataAddresses, c.options.StorageAddresses = nil, addresses[:2]
+	missed, err := c.fenceSpans(objectSpan)
+	require.NoError(t, err)
+	c.options.StorageAddresses, c.options.IsMinority = addresses[2:], true
+	round, err := c.fenceSpans(objectSpan)
+	require.NoError(t, err)
+	require.Greater(t, round.Epoch, missed.Epoch)
+}
+
+func TestFenceTellsAStoreOfItsRemovedReplicas(t *testing.T) {
+	c, _ := startArchivedCluster(t, 1)
+	response, err := c.rebuildRange(c.planRound(nil, leftOfKey4)[0])
+	require.NoError(t, err)
+	moved := response.Range.CloneVT()
+	moved.Generation, moved.NextReplicaId = moved.Generation+1, 3
+	moved.Replicas = []*pb.ReplicaDescriptor{{ReplicaId: 2, StoreId: 1, Address: "other"}}
+	c.options.CurrentRanges = []*pb.RangeDescriptor{moved}
+	_, err = c.fenceSpans(rightOfKey4)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return len(c.services[0].Store.ListReplicas()) == 0 }, time.Minute, 10*time.Millisecond)
 }
 
 func TestFencedReplicaIsDeletedOnlyWhenAllItsKeysHaveLeaders(t *testing.T) {
