@@ -73,8 +73,8 @@ func (t *tailRound) runRound(ctx context.Context, includesIdle bool, buffer *[]b
 	ranges := t.trackRanges(ctx, states)
 	t.confirmRanges(ranges)
 	for _, r := range ranges {
-		if includesIdle && t.isLeaderConfirmed[r.id] && r.hasArchived(r.state.Applied) {
-			t.tail.IdlePositions = append(t.tail.IdlePositions, r.tail.Position)
+		if (includesIdle || r.lacksTime) && t.isLeaderConfirmed[r.id] && r.hasArchived(r.state.Applied) {
+			t.tail.IdlePositions, r.lacksTime = append(t.tail.IdlePositions, r.tail.Position), false
 		}
 	}
 	t.mutex.Unlock()
@@ -98,7 +98,7 @@ func (t *tailRound) listStatedRanges(includesIdle bool) (stated []*pb.RangeDescr
 	defer t.mutex.Unlock()
 	for _, state := range states {
 		r := t.ranges[state.Range.RangeId]
-		if state.HasLiveQuorum && (includesIdle || r == nil || !r.isActive() || !hasReached(r.tail, state.Applied)) {
+		if state.HasLiveQuorum && (includesIdle || r == nil || !r.isActive() || r.lacksTime || !hasReached(r.tail, state.Applied)) {
 			stated = append(stated, state.Range)
 		}
 	}
@@ -173,6 +173,7 @@ func (t *tailRound) flushTail(ctx context.Context) error {
 	for _, advance := range t.advances {
 		r := advance.tracked
 		r.tail, r.tailTime, r.changedAt = advance.end, advance.segment.Time, t.startedAt
+		r.lacksTime = r.tailTime == nil
 		if r.pending.since.IsZero() {
 			r.pending = pendingSteps{since: t.startedAt, tailOffset: t.tailSize}
 		}

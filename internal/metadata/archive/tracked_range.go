@@ -26,6 +26,8 @@ type trackedRange struct {
 	// tail is the end of the steps in logs and tails. tailTime may be nil.
 	tail     *pb.ArchiveCursor
 	tailTime *pb.ArchiveTime
+	// lacksTime is set from a segment without a time until a tail states one for its end.
+	lacksTime bool
 	// pending describes the steps that are only in tails, and that no log is being written for.
 	pending pendingSteps
 
