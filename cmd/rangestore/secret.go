@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/keyring"
@@ -39,13 +40,16 @@ func (c *secretRotateCommand) Run(ctx context.Context) error {
 		return err
 	}
 	err = client.RotateSecret(ctx, &pb.RotateSecret{SecretId: secretID, SkipsAbsentNodes: c.SkipAbsentNodes})
-	if errors.Is(err, object.ServiceUnavailable) || errors.Is(err, object.SlowDown) {
-		return fmt.Errorf("the rotation may still take effect, so keep %s on every host, and repeat the command: %w", newPath, err)
-	} else if err != nil {
+	// These messages are not part of the error, which an interruption replaces.
+	if err != nil {
+		if !errors.Is(err, object.Conflict) && !errors.Is(err, object.InvalidRequest) {
+			fmt.Fprintf(os.Stderr, "The rotation may have taken effect, or may still do so. Keep %s on every host, and repeat the command.\n", newPath)
+		}
 		return err
 	}
 	absentNames, failedDisks, err := client.WaitForKeyPurge(ctx)
 	if err != nil {
+		fmt.Fprintf(os.Stderr, "The secret is rotated, and only %s opens the cluster. Keep it on every host, and repeat the command.\n", newPath)
 		return fmt.Errorf("the secret is rotated, and `rangestore status` shows the remaining steps: %w", err)
 	}
 	if len(failedDisks) > 0 && !c.SkipAbsentNodes {

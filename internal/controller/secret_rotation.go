@@ -20,7 +20,7 @@ import (
 
 const (
 	remedyRotateSecret = "Put the same new secret in a file beside the secret file of every host, with `.new` appended to its name, " +
-		"and run `rangestore secret rotate`. To cancel, remove those files."
+		"and run `rangestore secret rotate`. To cancel before you have started that command, remove those files."
 	remedyRenameSecretFile  = "On the named hosts, rename the `.new` file to the secret file."
 	remedyRestoreSecretFile = "Restart none of these nodes. Put the secret in use back into their secret file: " +
 		"the old one until `rangestore secret rotate` has run, and the new one afterwards."

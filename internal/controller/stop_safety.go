@@ -19,6 +19,11 @@ func (t *term) confirmSafeToStop(ctx context.Context, name string) (*pb.StopSafe
 	if err != nil {
 		return nil, err
 	}
+	if node.Report.Secret.GetLacksCurrentSecret() {
+		var checks checkList
+		checks.addFinding(checkSecretRotating, 1, "no file of %s holds the secret in use, so it could not start again", name)
+		return &pb.StopSafety{Checks: checks.getResults()}, nil
+	}
 	calledAt := t.clock.GetMonotonic()
 	if safety, err := t.checkSafeToStop(name); err != nil || !safety.IsSafe || node.Report.Role == pb.NodeRole_NODE_ROLE_GATEWAY {
 		return safety, err

@@ -37,3 +37,14 @@ func TestNodeIsNotSafeToStopOnceAnotherBeginsToStop(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeWithoutAFileOfItsSecretIsNotSafeToStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		gateway := c.makeNode(&pb.NodeReport{Name: "gateway", Secret: &pb.SecretReport{LacksCurrentSecret: true}})
+		gateway.startMember(nil)
+		require.NoError(t, gateway.WaitUntilReady(c.ctx))
+		request := &pb.ControlRequest{Operation: &pb.ControlRequest_CheckSafeToStop{CheckSafeToStop: "gateway"}}
+		require.False(t, c.requireControlResponse(request).StopSafety.IsSafe)
+	})
+}

@@ -65,6 +65,9 @@ func New(options Options) *Keyring {
 func (k *Keyring) publishState(next state) {
 	isCurrent := func(file secretFile) bool { return file.secret == next.secret }
 	next.report = &pb.SecretReport{LacksCurrentSecret: len(next.files) > 0 && !slices.ContainsFunc(next.files, isCurrent)}
+	if previous := k.current.Load(); next.report.LacksCurrentSecret && (previous == nil || !previous.report.LacksCurrentSecret) {
+		k.options.Logger.Error("no file holds the cluster secret in use; restore it before this node restarts", "secret_file", k.options.SecretFile)
+	}
 	secrets := []clusterkey.Secret{next.secret}
 	for _, file := range next.files {
 		switch {
