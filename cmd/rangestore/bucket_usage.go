@@ -26,6 +26,9 @@ func (c *bucketListCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(usages, func(usage admin.BucketUsage) bool { return usage.IsUnavailable }) {
+		fmt.Fprintln(os.Stderr, "The usage of some buckets is unknown, because their ranges do not answer; `rangestore status` names the cause.")
+	}
 	return c.printResult(usages, func() { printUsage(usages...) })
 }
 
@@ -49,13 +52,17 @@ func (c *bucketUsageCommand) Run(ctx context.Context) error {
 func formatSize(size int64) string { return humanize.IBytes(uint64(size)) }
 
 func printUsage(usages ...admin.BucketUsage) {
-	if slices.ContainsFunc(usages, func(usage admin.BucketUsage) bool { return !usage.IsComplete }) {
+	if slices.ContainsFunc(usages, func(usage admin.BucketUsage) bool { return !usage.IsComplete && !usage.IsUnavailable }) {
 		fmt.Fprintln(os.Stderr,
 			"Usage is incomplete: it is counted in the background after `rangestore upgrade finalize` and after a recovery.")
 	}
 	table := newTable("BUCKET\tOBJECTS\tVERSIONS\tSIZE\tDELETE MARKERS\tUPLOADS\tUPLOAD SIZE\tLAST WRITE\tQUOTA")
 	defer table.Flush()
 	for _, usage := range usages {
+		if usage.IsUnavailable {
+			fmt.Fprintf(table, "%s\t?\t?\t?\t?\t?\t?\t?\t%s\n", usage.Name, formatQuota(usage.QuotaBytes, usage.IsQuotaExceeded))
+			continue
+		}
 		lastWrite := "-"
 		if !usage.LastWrite.IsZero() {
 			lastWrite = usage.LastWrite.Format(time.RFC3339)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 
 // maxBucketLabelCount bounds the cardinality of the bucket metrics.
 const maxBucketLabelCount = 100
+
+// listUsageTimeout bounds the wait of a list for the ranges that do not answer.
+const listUsageTimeout = 10 * time.Second
 
 // BucketUsage is the output of `rangestore bucket usage --json`, and one entry of `rangestore bucket list --json`.
 type BucketUsage struct {
@@ -40,15 +44,23 @@ type BucketUsage struct {
 	IsQuotaExceeded bool  `json:"quota_exceeded"`
 	// IsComplete is false until the cluster has version 3 and has counted the data of earlier releases.
 	IsComplete bool `json:"complete"`
+	// IsUnavailable means that a range of the bucket has not answered. Its counters are then 0, and IsComplete is false.
+	IsUnavailable bool `json:"unavailable,omitempty"`
 }
 
 // ListBucketUsage returns the usage of every bucket in name order. It sends one query to each object range.
+// A range that does not answer makes only its buckets unavailable.
 func ListBucketUsage(ctx context.Context, metadata Reader) ([]BucketUsage, error) {
 	buckets, err := listBuckets(ctx, metadata)
 	if err != nil || len(buckets) == 0 {
 		return []BucketUsage{}, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, listUsageTimeout)
+	defer cancel()
 	usages, err := readUsage(ctx, metadata, buckets)
+	if usages != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		err = nil
+	}
 	slices.SortFunc(usages, func(left, right BucketUsage) int { return cmp.Compare(left.Name, right.Name) })
 	return usages, err
 }
@@ -77,7 +89,7 @@ func divideSpan(ctx context.Context, metadata Reader, span keys.Span) (spans []k
 	return append(spans, span), err
 }
 
-// readUsage requires at least one bucket, in key order.
+// readUsage requires at least one bucket, in key order. If ranges do not answer, it returns the usages with their error.
 func readUsage(ctx context.Context, metadata Reader, buckets []*pb.Bucket) ([]BucketUsage, error) {
 	status, err := GetStatus(ctx, metadata)
 	if err != nil {
@@ -86,29 +98,31 @@ func readUsage(ctx context.Context, metadata Reader, buckets []*pb.Bucket) ([]Bu
 	span := keys.Span{Start: keys.GetBucketSpan(buckets[0].Id).Start, End: keys.GetBucketSpan(buckets[len(buckets)-1].Id).End}
 	sums := &metadataclient.UsageSums{IncompleteSpans: []keys.Span{span}}
 	if status.ClusterVersion >= clusterversion.Third {
-		spans, err := divideSpan(ctx, metadata, span)
-		if err != nil {
+		var spans []keys.Span
+		if spans, err = divideSpan(ctx, metadata, span); err != nil {
 			return nil, err
 		}
-		if sums, err = metadataclient.SumUsage(ctx, metadata.Query, spans); err != nil {
-			return nil, err
-		}
+		sums, err = metadataclient.SumUsage(ctx, metadata.Query, spans)
 	}
 	usages := make([]BucketUsage, len(buckets))
 	for index, bucket := range buckets {
-		sum := cmp.Or(sums.Buckets[bucket.Id], &pb.Usage{})
+		overlapsBucket := keys.GetBucketSpan(bucket.Id).Overlaps
+		sum, isUnavailable := sums.Buckets[bucket.Id], slices.ContainsFunc(sums.FailedSpans, overlapsBucket)
+		if sum == nil || isUnavailable {
+			sum = &pb.Usage{}
+		}
 		usages[index] = BucketUsage{
 			Name: bucket.Name, Tenant: object.GetTenantName(bucket), CreatedAt: time.UnixMicro(bucket.CreatedAtUs).UTC(),
 			ObjectCount: sum.ObjectCount, VersionCount: sum.VersionCount, VersionBytes: sum.VersionBytes,
 			DeleteMarkerCount: sum.DeleteMarkerCount, UploadCount: sum.UploadCount, UploadBytes: sum.UploadBytes,
 			QuotaBytes: bucket.Config.Quota.GetMaxBytes(), IsQuotaExceeded: bucket.Config.Quota.GetIsExceeded(),
-			IsComplete: !slices.ContainsFunc(sums.IncompleteSpans, keys.GetBucketSpan(bucket.Id).Overlaps),
+			IsComplete: !isUnavailable && !slices.ContainsFunc(sums.IncompleteSpans, overlapsBucket), IsUnavailable: isUnavailable,
 		}
 		if sum.LastWriteUs != 0 {
 			usages[index].LastWrite = time.UnixMicro(sum.LastWriteUs).UTC()
 		}
 	}
-	return usages, nil
+	return usages, err
 }
 
 // addBucketGauges exports the largest buckets by name, and the sum of the others with an empty name.
@@ -121,6 +135,8 @@ func addBucketGauges(usages []BucketUsage, addGauge func(name, help string, valu
 		exceededCount += convertBool(usage.IsQuotaExceeded)
 	}
 	addGauge("cluster_buckets_over_quota", "Buckets that refuse new bytes.", exceededCount, nil)
+	// A gap in a series is better than a drop to 0.
+	usages = slices.DeleteFunc(usages, func(usage BucketUsage) bool { return usage.IsUnavailable })
 	slices.SortStableFunc(usages, func(left, right BucketUsage) int { return cmp.Compare(right.VersionBytes, left.VersionBytes) })
 	addBucketGauge := func(name, help string, getValue func(*BucketUsage) int64) {
 		var otherSum int64

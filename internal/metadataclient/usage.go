@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,7 +13,12 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-const usageConcurrency = 32
+const (
+	usageConcurrency = 32
+	// A span holds its slot for at most maxSlotDuration, and all spans start within maxStartDelay, however many ranges do not answer.
+	maxSlotDuration = 50 * time.Millisecond
+	maxStartDelay   = 2 * time.Second
+)
 
 // UsageSums are the usages of buckets by ID.
 type UsageSums struct {
@@ -32,9 +38,14 @@ func SumUsage(ctx context.Context, runQuery QueryFunction, spans []keys.Span) (*
 	sums := &UsageSums{Buckets: map[uint64]*pb.Usage{}}
 	var mutex sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(usageConcurrency)
+	slots := make(chan struct{}, usageConcurrency)
+	slotDuration := min(maxSlotDuration, maxStartDelay*usageConcurrency/time.Duration(max(1, len(spans))))
 	for _, span := range spans {
+		slots <- struct{}{}
 		group.Go(func() error {
+			releaseSlot := sync.OnceFunc(func() { <-slots })
+			defer releaseSlot()
+			defer time.AfterFunc(slotDuration, releaseSlot).Stop()
 			query := &pb.Query{Operation: &pb.Query_GetUsage{GetUsage: &pb.GetUsage{EndKey: span.End}}}
 			for key := span.Start; bytes.Compare(key, span.End) < 0; {
 				result, err := runQuery(ctx, key, query)
