@@ -92,3 +92,13 @@ func TestRetriedPartReplacesNoNewerPart(t *testing.T) {
 	}
 	requireContent(t, g, nil, []byte("newer"))
 }
+
+func TestPartMayOnlyRepeatThePreconditionOfItsUpload(t *testing.T) {
+	_, g := newFakeCluster(t)
+	precondition := &pb.Precondition{IfMatch: []string{formatETag(putBytes(t, g, testName.Key, nil).Version.Etag)}}
+	conditional := uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName, Precondition: precondition}, "a").UploadName
+	plain := uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName}, "a").UploadName
+	require.NoError(t, g.CheckRepeatedPrecondition(t.Context(), conditional, precondition))
+	require.ErrorIs(t, g.CheckRepeatedPrecondition(t.Context(), conditional, &pb.Precondition{IfMatch: []string{"other"}}), object.NotImplemented)
+	require.ErrorIs(t, g.CheckRepeatedPrecondition(t.Context(), plain, precondition), object.NotImplemented)
+}

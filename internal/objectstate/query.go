@@ -150,7 +150,7 @@ func (r *reader) getParts(result *pb.QueryResult, key keys.RangeKey, request *pb
 			return makeNoSuchUpload()
 		}
 		result.Upload = &pb.Upload{UploadId: request.ContentId, InitiatedAtUs: upload.InitiatedAtUs, Checksum: upload.Details.Checksum,
-			CustomerKeyVerifier: upload.Details.Attributes.GetCustomerKeyVerifier()}
+			CustomerKeyVerifier: upload.Details.Attributes.GetCustomerKeyVerifier(), Precondition: upload.Precondition}
 	}
 	if len(request.ContentId) != object.IDSize {
 		return object.NewError(object.InvalidArgument, "content ID has %d bytes, expected %d", len(request.ContentId), object.IDSize)

@@ -3583,6 +3583,7 @@ type Upload struct {
 	UploadId            []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	InitiatedAtUs       int64                  `protobuf:"varint,2,opt,name=initiated_at_us,json=initiatedAtUs,proto3" json:"initiated_at_us,omitempty"`
 	Checksum            *Checksum              `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Precondition        *Precondition          `protobuf:"bytes,10,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	CustomerKeyVerifier []byte                 `protobuf:"bytes,240,opt,name=customer_key_verifier,json=customerKeyVerifier,proto3" json:"customer_key_verifier,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -3635,6 +3636,13 @@ func (x *Upload) GetInitiatedAtUs() int64 {
 func (x *Upload) GetChecksum() *Checksum {
 	if x != nil {
 		return x.Checksum
+	}
+	return nil
+}
+
+func (x *Upload) GetPrecondition() *Precondition {
+	if x != nil {
+		return x.Precondition
 	}
 	return nil
 }
@@ -4641,11 +4649,13 @@ const file_object_proto_rawDesc = "" +
 	"content_id\x18\x01 \x01(\fR\tcontentId\x12!\n" +
 	"\fafter_number\x18\x02 \x01(\rR\vafterNumber\x12\x1b\n" +
 	"\tmax_parts\x18\x03 \x01(\rR\bmaxParts\x12%\n" +
-	"\x0erequire_upload\x18\x04 \x01(\bR\rrequireUpload\"\xb4\x01\n" +
+	"\x0erequire_upload\x18\x04 \x01(\bR\rrequireUpload\"\xf2\x01\n" +
 	"\x06Upload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12&\n" +
 	"\x0finitiated_at_us\x18\x02 \x01(\x03R\rinitiatedAtUs\x120\n" +
-	"\bchecksum\x18\x03 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\x123\n" +
+	"\bchecksum\x18\x03 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\x12<\n" +
+	"\fprecondition\x18\n" +
+	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\x123\n" +
 	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\xe0\x01\n" +
 	"\x04List\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.rangestore.ListKindR\x04kind\x12\x16\n" +
@@ -4927,31 +4937,32 @@ var file_object_proto_depIdxs = []int32{
 	11,  // 81: rangestore.GetObject.version:type_name -> rangestore.VersionID
 	43,  // 82: rangestore.GetObject.range:type_name -> rangestore.ByteRange
 	6,   // 83: rangestore.Upload.checksum:type_name -> rangestore.Checksum
-	3,   // 84: rangestore.List.kind:type_name -> rangestore.ListKind
-	11,  // 85: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 86: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	48,  // 87: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	50,  // 88: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	51,  // 89: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	29,  // 90: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	60,  // 91: rangestore.QueryResult.error:type_name -> rangestore.Error
-	12,  // 92: rangestore.QueryResult.version:type_name -> rangestore.Version
-	66,  // 93: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	10,  // 94: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	5,   // 95: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	46,  // 96: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	49,  // 97: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,   // 98: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	39,  // 99: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	71,  // 100: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	72,  // 101: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	73,  // 102: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	34,  // 103: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	15,  // 84: rangestore.Upload.precondition:type_name -> rangestore.Precondition
+	3,   // 85: rangestore.List.kind:type_name -> rangestore.ListKind
+	11,  // 86: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 87: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	48,  // 88: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	50,  // 89: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	51,  // 90: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	29,  // 91: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	60,  // 92: rangestore.QueryResult.error:type_name -> rangestore.Error
+	12,  // 93: rangestore.QueryResult.version:type_name -> rangestore.Version
+	66,  // 94: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	10,  // 95: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	5,   // 96: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	46,  // 97: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	49,  // 98: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,   // 99: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	39,  // 100: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	71,  // 101: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	72,  // 102: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	73,  // 103: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	34,  // 104: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }

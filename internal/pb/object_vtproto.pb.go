@@ -1342,6 +1342,7 @@ func (m *Upload) CloneVT() *Upload {
 	r := new(Upload)
 	r.InitiatedAtUs = m.InitiatedAtUs
 	r.Checksum = m.Checksum.CloneVT()
+	r.Precondition = m.Precondition.CloneVT()
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3725,6 +3726,9 @@ func (this *Upload) EqualVT(that *Upload) bool {
 		return false
 	}
 	if !this.Checksum.EqualVT(that.Checksum) {
+		return false
+	}
+	if !this.Precondition.EqualVT(that.Precondition) {
 		return false
 	}
 	if string(this.CustomerKeyVerifier) != string(that.CustomerKeyVerifier) {
@@ -7297,6 +7301,16 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.Precondition != nil {
+		size, err := m.Precondition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.Checksum != nil {
 		size, err := m.Checksum.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -9392,6 +9406,10 @@ func (m *Upload) SizeVT() (n int) {
 	}
 	if m.Checksum != nil {
 		l = m.Checksum.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Precondition != nil {
+		l = m.Precondition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.CustomerKeyVerifier)
@@ -17290,6 +17308,42 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 				m.Checksum = &Checksum{}
 			}
 			if err := m.Checksum.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Precondition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Precondition == nil {
+				m.Precondition = &Precondition{}
+			}
+			if err := m.Precondition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -38,6 +38,15 @@ func (c *call) createUpload() error {
 	return c.sendDocument()
 }
 
+// checkRepeatedPrecondition admits the If-Match that the AWS CRT client copies to every request of an upload.
+func (c *call) checkRepeatedPrecondition() error {
+	precondition, err := c.parsePrecondition()
+	if precondition == nil {
+		return err
+	}
+	return c.server.gateway.CheckRepeatedPrecondition(c.Context, c.getUploadName(), precondition)
+}
+
 func (c *call) uploadPart() error {
 	request := gateway.UploadPartRequest{Caller: c.getCaller(), UploadName: c.getUploadName()}
 	var err error
@@ -45,6 +54,9 @@ func (c *call) uploadPart() error {
 		return err
 	}
 	if request.Body, err = c.parseObjectBody(); err != nil {
+		return err
+	}
+	if err := c.checkRepeatedPrecondition(); err != nil {
 		return err
 	}
 	part, err := c.server.gateway.UploadPart(c.Context, &request)
@@ -71,6 +83,9 @@ func (c *call) copyPart() error {
 		if request.Range = parseRange(text); request.Range == nil || request.Range.First == nil || request.Range.Last == nil {
 			return object.NewError(object.InvalidArgument, "x-amz-copy-source-range must have the form bytes=FIRST-LAST, not %.64q.", text)
 		}
+	}
+	if err := c.checkRepeatedPrecondition(); err != nil {
+		return err
 	}
 	keepAlive := c.newKeepAlive()
 	defer keepAlive.stopSending()
@@ -144,6 +159,9 @@ func (c *call) completeUpload() error {
 }
 
 func (c *call) abortUpload() error {
+	if err := c.checkRepeatedPrecondition(); err != nil {
+		return err
+	}
 	return c.sendStatus(http.StatusNoContent, c.server.gateway.AbortUpload(c.Context, c.getCaller(), c.getUploadName()))
 }
 

@@ -65,10 +65,10 @@ func listObjectOperations() []*operation {
 	return []*operation{
 		{
 			name: "UploadPartCopy", route: "PUT /bucket/key?uploadId", isCopy: true, action: auth.Write, handle: (*call).copyPart,
-			parameters: []string{"partNumber"}, headers: slices.Concat(source, encryption, []string{"x-amz-copy-source-range"}),
+			parameters: []string{"partNumber"}, headers: slices.Concat(source, encryption, []string{"x-amz-copy-source-range"}), isConditional: true,
 		},
 		{name: "UploadPart", route: "PUT /bucket/key?uploadId", action: auth.Write, handle: (*call).uploadPart,
-			parameters: []string{"partNumber"}, headers: encryption},
+			parameters: []string{"partNumber"}, headers: encryption, isConditional: true},
 		{name: "PutObjectRetention", route: "PUT /bucket/key?retention", action: auth.SetRetention, handle: (*call).putRetention,
 			setsRetention: true, parameters: version, headers: bypass, isAudited: true},
 		{name: "PutObjectLegalHold", route: "PUT /bucket/key?legal-hold", action: auth.SetLegalHold, handle: (*call).putLegalHold,
@@ -100,7 +100,7 @@ func listObjectOperations() []*operation {
 		{name: "HeadObject", route: "HEAD /bucket/key", action: auth.Read, handle: (*call).getObject, parameters: read, headers: readHeaders,
 			isConditional: true},
 
-		{name: "AbortMultipartUpload", route: "DELETE /bucket/key?uploadId", action: auth.Write, handle: (*call).abortUpload},
+		{name: "AbortMultipartUpload", route: "DELETE /bucket/key?uploadId", action: auth.Write, handle: (*call).abortUpload, isConditional: true},
 		{name: "DeleteObjectTagging", route: "DELETE /bucket/key?tagging", action: auth.Tag, handle: (*call).deleteObjectTags, parameters: version},
 		{name: "DeleteObject", route: "DELETE /bucket/key", action: anyGrant, handle: (*call).deleteObject, parameters: version, headers: bypass,
 			isDeletion: true, isConditional: true},
