@@ -36,6 +36,7 @@ const (
 	checkControllerStarting    = "controller_starting"
 	checkNodesDead             = "nodes_dead"
 	checkNodesSlow             = "nodes_slow"
+	checkNodesUnreachable      = "nodes_unreachable"
 	checkDisksFailed           = "disks_failed"
 	checkDisksFull             = "disks_full"
 	checkDisksFilling          = "disks_filling"
@@ -108,6 +109,9 @@ func getCheckDefinition(code string) checkDefinition {
 		checkNodesDead: {warning, false, "Nodes that send no heartbeats", ""},
 		checkNodesSlow: {warning, false, "Nodes and disks that are avoided because they are much slower than their peers",
 			"Check the named disk, or the node's network and host. It is used again once it has been normal for 10 s, or longer after a relapse."},
+		checkNodesUnreachable: {warning, false, "Metadata nodes that send heartbeats, but do not serve the nodes that need them",
+			"Check the network, the firewall, --advertise and the disk of these nodes. Their leaderships move at once, and the replicas " +
+				"that leaders cannot use are replaced like those of a dead node."},
 		checkDisksFailed: {warning, false, "Failed disks",
 			"Mount an empty disk at the same directory; the node uses it within seconds. Keep the failed disk until the cluster is healthy."},
 		checkDisksFull: {critical, false, "Disks that are full",

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/controller/rangeplanner"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slownode"
@@ -78,6 +80,24 @@ func (r *registry) setExclusions(byName map[string][]*pb.Exclusion) {
 func (l *checkList) checkExclusions(node *pb.NodeStatus) {
 	for _, exclusion := range node.Exclusions {
 		l.addFinding(checkNodesSlow, 1, "%s: %s", node.Report.Name, describeExclusion(node.Report, exclusion))
+	}
+}
+
+// checkReachability reports a live metadata node that its clients or its peers cannot use.
+func (l *checkList) checkReachability(node *pb.NodeStatus, planner *rangeplanner.Planner) {
+	report := node.Report
+	if !node.IsLive || report.Role != pb.NodeRole_NODE_ROLE_METADATA || node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED {
+		return
+	}
+	causes := planner.ListFailures(report)
+	if isolation := report.Latency.GetIsolation(); isolation != nil {
+		causes = append(causes, fmt.Sprintf("it is in contact with %d storage nodes and gateways, and a peer with %d",
+			isolation.ClientCount, isolation.PeerClientCount))
+		// The ranges that it still leads are unavailable.
+		l.isDegraded = l.isDegraded || report.LeaderCount > 0
+	}
+	if len(causes) > 0 {
+		l.addFinding(checkNodesUnreachable, 1, "%s: %s", report.Name, strings.Join(causes, "; "))
 	}
 }
 

@@ -89,6 +89,7 @@ func hasChanged(sent, current *pb.RangeReport) bool {
 		sent.IsRecovering != current.IsRecovering ||
 		sent.Suspension != current.Suspension ||
 		!slices.Equal(sent.LaggingStoreIds, current.LaggingStoreIds) ||
+		!slices.Equal(sent.FailedStoreIds, current.FailedStoreIds) ||
 		differsMarkedly(sent.Size, current.Size, minSizeChange) ||
 		differsMarkedly(int64(sent.RequestsPerSecond), int64(current.RequestsPerSecond), minRateChange)
 }

@@ -10,8 +10,10 @@ import (
 
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/slownode"
 )
 
 const (
@@ -29,6 +31,11 @@ func (n *Node) startContactExchange(locateSystemRange func() *pb.RangeLocation) 
 	if n.server != nil {
 		admin.RegisterDescription(n.server, n.describeNode)
 	}
+	if n.role != pb.NodeRole_NODE_ROLE_METADATA {
+		n.startWorker(func(ctx context.Context) {
+			slownode.SendPings(ctx, n.client, &pb.ClientPing{Name: n.options.Name, Address: n.address}, n.listPingedAddresses)
+		})
+	}
 	n.startWorker(func(ctx context.Context) {
 		for ; ctx.Err() == nil; _ = clock.WaitForDuration(ctx, contactsInterval) {
 			if n.member.IsReady() {
@@ -38,6 +45,14 @@ func (n *Node) startContactExchange(locateSystemRange func() *pb.RangeLocation) 
 			}
 		}
 	})
+}
+
+// listPingedAddresses returns none while the cluster is known to predate the pings. A node without a controller knows no version.
+func (n *Node) listPingedAddresses() []string {
+	if version := n.member.GetClusterVersion(); version != 0 && version < clusterversion.Fourth {
+		return nil
+	}
+	return n.describeNode().MetadataAddresses
 }
 
 func locateNoReplica() *pb.RangeLocation { return nil }

@@ -22,6 +22,7 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
 	"github.com/rangestore/rangestore/internal/replica/evidence"
+	"github.com/rangestore/rangestore/internal/slownode"
 	"github.com/rangestore/rangestore/internal/systemstate"
 	"github.com/rangestore/rangestore/internal/wakeup"
 )
@@ -153,6 +154,7 @@ func (n *Node) openMetadataStore(m *metadataComponents, options MetadataOptions)
 		return isLeader
 	}
 	n.slowNodes.AddListener(store.SetExclusions)
+	slownode.ServePings(n.server, n.client, store.RecordClientContact)
 	identity := store.GetIdentity()
 	n.credentials.SetClusterID(identity.ClusterId)
 	return nil
@@ -171,7 +173,7 @@ func (n *Node) joinAsMetadataNode(m *metadataComponents) {
 	}, func(report *pb.NodeReport) {
 		report.StoreId, report.StoreBytes, report.ReclaimBacklog = identity.StoreId, store.GetDiskUsage(), m.maintainer.GetReclaimBacklog()
 		report.Disks, report.Integrity = []*pb.DiskReport{store.DescribeDisk()}, store.DescribeIntegrity()
-		report.BootObstacle = store.GetBoot().GetObstacle()
+		report.BootObstacle, report.Latency.Isolation = store.GetBoot().GetObstacle(), store.GetIsolation()
 		report.RecoveredRanges = m.maintainer.GetRecoveredRanges()
 		report.Secret.HasSupersededKey = !m.keyCopy.isPurged(n.config.Load())
 		report.Archive = m.archiver.GetStatus()

@@ -376,9 +376,11 @@ type RangeReport struct {
 	// Reported by the leader.
 	Suspension Suspension `protobuf:"varint,50,opt,name=suspension,proto3,enum=rangestore.Suspension" json:"suspension,omitempty"`
 	// The checksums of the live replicas differ, and form no majority.
-	IsDiverged    bool `protobuf:"varint,51,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiverged bool `protobuf:"varint,51,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// Reported by the leader: the lagging replicas whose store does not answer it, or announces a stalled disk.
+	FailedStoreIds []uint64 `protobuf:"varint,6,rep,packed,name=failed_store_ids,json=failedStoreIds,proto3" json:"failed_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RangeReport) Reset() {
@@ -458,6 +460,13 @@ func (x *RangeReport) GetIsDiverged() bool {
 		return x.IsDiverged
 	}
 	return false
+}
+
+func (x *RangeReport) GetFailedStoreIds() []uint64 {
+	if x != nil {
+		return x.FailedStoreIds
+	}
+	return nil
 }
 
 // RangeRequest is served by the leader of the range that contains key.
@@ -1076,7 +1085,7 @@ const file_range_proto_rawDesc = "" +
 	"\rRangeLocation\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.rangestore.RangeDescriptorR\x05range\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xb2\x02\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xdc\x02\n" +
 	"\vRangeReport\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.rangestore.RangeLocationR\blocation\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12.\n" +
@@ -1087,7 +1096,8 @@ const file_range_proto_rawDesc = "" +
 	"suspension\x182 \x01(\x0e2\x16.rangestore.SuspensionR\n" +
 	"suspension\x12\x1f\n" +
 	"\vis_diverged\x183 \x01(\bR\n" +
-	"isDiverged\"a\n" +
+	"isDiverged\x12(\n" +
+	"\x10failed_store_ids\x18\x06 \x03(\x04R\x0efailedStoreIds\"a\n" +
 	"\fRangeRequest\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.rangestore.RequestKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +

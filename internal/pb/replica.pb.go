@@ -817,7 +817,12 @@ type RaftBatch struct {
 	// The sender is shutting down and accepts no leadership.
 	IsHandingOver bool `protobuf:"varint,14,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
 	// A write of the sender's log has not finished in time, so its ranges should fail over.
-	IsDiskStalled    bool               `protobuf:"varint,15,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	IsDiskStalled bool `protobuf:"varint,15,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	// A file read of the sender has not finished in time. It can probably vote, but should not lead.
+	IsReadStalled bool `protobuf:"varint,17,opt,name=is_read_stalled,json=isReadStalled,proto3" json:"is_read_stalled,omitempty"`
+	// The storage nodes and gateways that are in contact with the sender, and whether a peer has at least twice as many.
+	ClientCount      uint32             `protobuf:"varint,18,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	IsIsolated       bool               `protobuf:"varint,19,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	IntegrityReports []*IntegrityReport `protobuf:"bytes,30,rep,name=integrity_reports,json=integrityReports,proto3" json:"integrity_reports,omitempty"`
 	// The sender is about to discard damaged files. Stores with a higher ID wait for it.
 	IsDiscarding bool `protobuf:"varint,31,opt,name=is_discarding,json=isDiscarding,proto3" json:"is_discarding,omitempty"`
@@ -980,6 +985,27 @@ func (x *RaftBatch) GetIsHandingOver() bool {
 func (x *RaftBatch) GetIsDiskStalled() bool {
 	if x != nil {
 		return x.IsDiskStalled
+	}
+	return false
+}
+
+func (x *RaftBatch) GetIsReadStalled() bool {
+	if x != nil {
+		return x.IsReadStalled
+	}
+	return false
+}
+
+func (x *RaftBatch) GetClientCount() uint32 {
+	if x != nil {
+		return x.ClientCount
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
 	}
 	return false
 }
@@ -1543,7 +1569,8 @@ const file_replica_proto_rawDesc = "" +
 	"\fCommitReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xcc\t\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xb8\n" +
+	"\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1564,7 +1591,11 @@ const file_replica_proto_rawDesc = "" +
 	"\vdescriptors\x18\r \x03(\v2\x1b.rangestore.RangeDescriptorR\vdescriptors\x12?\n" +
 	"\x0ecommit_reports\x18\x10 \x03(\v2\x18.rangestore.CommitReportR\rcommitReports\x12&\n" +
 	"\x0fis_handing_over\x18\x0e \x01(\bR\risHandingOver\x12&\n" +
-	"\x0fis_disk_stalled\x18\x0f \x01(\bR\risDiskStalled\x12H\n" +
+	"\x0fis_disk_stalled\x18\x0f \x01(\bR\risDiskStalled\x12&\n" +
+	"\x0fis_read_stalled\x18\x11 \x01(\bR\risReadStalled\x12!\n" +
+	"\fclient_count\x18\x12 \x01(\rR\vclientCount\x12\x1f\n" +
+	"\vis_isolated\x18\x13 \x01(\bR\n" +
+	"isIsolated\x12H\n" +
 	"\x11integrity_reports\x18\x1e \x03(\v2\x1b.rangestore.IntegrityReportR\x10integrityReports\x12#\n" +
 	"\ris_discarding\x18\x1f \x01(\bR\fisDiscarding\x12*\n" +
 	"\x11replaced_store_id\x18\x18 \x01(\x06R\x0freplacedStoreId\x12$\n" +

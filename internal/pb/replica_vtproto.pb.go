@@ -239,6 +239,9 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.SharesRange = m.SharesRange
 	r.IsHandingOver = m.IsHandingOver
 	r.IsDiskStalled = m.IsDiskStalled
+	r.IsReadStalled = m.IsReadStalled
+	r.ClientCount = m.ClientCount
+	r.IsIsolated = m.IsIsolated
 	r.IsDiscarding = m.IsDiscarding
 	r.ReplacedStoreId = m.ReplacedStoreId
 	r.ProvenBootId = m.ProvenBootId
@@ -874,6 +877,15 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 				return false
 			}
 		}
+	}
+	if this.IsReadStalled != that.IsReadStalled {
+		return false
+	}
+	if this.ClientCount != that.ClientCount {
+		return false
+	}
+	if this.IsIsolated != that.IsIsolated {
+		return false
 	}
 	if this.ReplacedStoreId != that.ReplacedStoreId {
 		return false
@@ -1911,6 +1923,37 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
+	if m.IsIsolated {
+		i--
+		if m.IsIsolated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.ClientCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.IsReadStalled {
+		i--
+		if m.IsReadStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.CommitReports) > 0 {
 		for iNdEx := len(m.CommitReports) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.CommitReports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2743,6 +2786,15 @@ func (m *RaftBatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsReadStalled {
+		n += 3
+	}
+	if m.ClientCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClientCount))
+	}
+	if m.IsIsolated {
+		n += 3
 	}
 	if m.ReplacedStoreId != 0 {
 		n += 10
@@ -4920,6 +4972,65 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadStalled = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientCount", wireType)
+			}
+			m.ClientCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIsolated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIsolated = bool(v != 0)
 		case 24:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedStoreId", wireType)

@@ -349,8 +349,10 @@ type LatencyReport struct {
 	// The node's version of the ExclusionList, and its own entries, which a new controller adopts.
 	ExclusionVersion uint64       `protobuf:"fixed64,4,opt,name=exclusion_version,json=exclusionVersion,proto3" json:"exclusion_version,omitempty"`
 	OwnExclusions    []*Exclusion `protobuf:"bytes,5,rep,name=own_exclusions,json=ownExclusions,proto3" json:"own_exclusions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by a metadata node that is cut off from the storage nodes and gateways.
+	Isolation     *Isolation `protobuf:"bytes,6,opt,name=isolation,proto3" json:"isolation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LatencyReport) Reset() {
@@ -418,6 +420,120 @@ func (x *LatencyReport) GetOwnExclusions() []*Exclusion {
 	return nil
 }
 
+func (x *LatencyReport) GetIsolation() *Isolation {
+	if x != nil {
+		return x.Isolation
+	}
+	return nil
+}
+
+// Isolation compares the storage nodes and gateways that are in contact with a metadata node, and with its best peer.
+type Isolation struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ClientCount     uint32                 `protobuf:"varint,1,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	PeerClientCount uint32                 `protobuf:"varint,2,opt,name=peer_client_count,json=peerClientCount,proto3" json:"peer_client_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Isolation) Reset() {
+	*x = Isolation{}
+	mi := &file_slow_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Isolation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Isolation) ProtoMessage() {}
+
+func (x *Isolation) ProtoReflect() protoreflect.Message {
+	mi := &file_slow_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Isolation.ProtoReflect.Descriptor instead.
+func (*Isolation) Descriptor() ([]byte, []int) {
+	return file_slow_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Isolation) GetClientCount() uint32 {
+	if x != nil {
+		return x.ClientCount
+	}
+	return 0
+}
+
+func (x *Isolation) GetPeerClientCount() uint32 {
+	if x != nil {
+		return x.PeerClientCount
+	}
+	return 0
+}
+
+// ClientPing goes from every storage node and gateway to every metadata node, from cluster version 4.
+type ClientPing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty for a gateway.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientPing) Reset() {
+	*x = ClientPing{}
+	mi := &file_slow_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientPing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientPing) ProtoMessage() {}
+
+func (x *ClientPing) ProtoReflect() protoreflect.Message {
+	mi := &file_slow_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientPing.ProtoReflect.Descriptor instead.
+func (*ClientPing) Descriptor() ([]byte, []int) {
+	return file_slow_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ClientPing) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ClientPing) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 var File_slow_node_proto protoreflect.FileDescriptor
 
 const file_slow_node_proto_rawDesc = "" +
@@ -448,13 +564,21 @@ const file_slow_node_proto_rawDesc = "" +
 	"exclusions\"K\n" +
 	"\vPeerLatency\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\x03R\vroundTripUs\"\xf6\x01\n" +
+	"\rround_trip_us\x18\x02 \x01(\x03R\vroundTripUs\"\xab\x02\n" +
 	"\rLatencyReport\x12!\n" +
 	"\fheartbeat_us\x18\x01 \x01(\x03R\vheartbeatUs\x12(\n" +
 	"\x10is_cpu_saturated\x18\x02 \x01(\bR\x0eisCpuSaturated\x12-\n" +
 	"\x05peers\x18\x03 \x03(\v2\x17.rangestore.PeerLatencyR\x05peers\x12+\n" +
 	"\x11exclusion_version\x18\x04 \x01(\x06R\x10exclusionVersion\x12<\n" +
-	"\x0eown_exclusions\x18\x05 \x03(\v2\x15.rangestore.ExclusionR\rownExclusions*\x8a\x01\n" +
+	"\x0eown_exclusions\x18\x05 \x03(\v2\x15.rangestore.ExclusionR\rownExclusions\x123\n" +
+	"\tisolation\x18\x06 \x01(\v2\x15.rangestore.IsolationR\tisolation\"Z\n" +
+	"\tIsolation\x12!\n" +
+	"\fclient_count\x18\x01 \x01(\rR\vclientCount\x12*\n" +
+	"\x11peer_client_count\x18\x02 \x01(\rR\x0fpeerClientCount\":\n" +
+	"\n" +
+	"ClientPing\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\x8a\x01\n" +
 	"\x0eExclusionCause\x12\x1f\n" +
 	"\x1bEXCLUSION_CAUSE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14EXCLUSION_CAUSE_DISK\x10\x01\x12\x1b\n" +
@@ -474,7 +598,7 @@ func file_slow_node_proto_rawDescGZIP() []byte {
 }
 
 var file_slow_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_slow_node_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_slow_node_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_slow_node_proto_goTypes = []any{
 	(ExclusionCause)(0),   // 0: rangestore.ExclusionCause
 	(*SyncTotals)(nil),    // 1: rangestore.SyncTotals
@@ -482,17 +606,20 @@ var file_slow_node_proto_goTypes = []any{
 	(*ExclusionList)(nil), // 3: rangestore.ExclusionList
 	(*PeerLatency)(nil),   // 4: rangestore.PeerLatency
 	(*LatencyReport)(nil), // 5: rangestore.LatencyReport
+	(*Isolation)(nil),     // 6: rangestore.Isolation
+	(*ClientPing)(nil),    // 7: rangestore.ClientPing
 }
 var file_slow_node_proto_depIdxs = []int32{
 	0, // 0: rangestore.Exclusion.cause:type_name -> rangestore.ExclusionCause
 	2, // 1: rangestore.ExclusionList.exclusions:type_name -> rangestore.Exclusion
 	4, // 2: rangestore.LatencyReport.peers:type_name -> rangestore.PeerLatency
 	2, // 3: rangestore.LatencyReport.own_exclusions:type_name -> rangestore.Exclusion
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: rangestore.LatencyReport.isolation:type_name -> rangestore.Isolation
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_slow_node_proto_init() }
@@ -506,7 +633,7 @@ func file_slow_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_slow_node_proto_rawDesc), len(file_slow_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

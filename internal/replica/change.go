@@ -20,6 +20,8 @@ const (
 	defaultChangeTimeout = 10 * time.Minute
 	// changeElectionTicks is how long a change waits for a leader after this replica was deposed.
 	changeElectionTicks = 30
+	// maxTargetStallTicks is how long a change waits for a new voter whose disk is stalled.
+	maxTargetStallTicks = 10 * ticksPerSecond
 )
 
 // rangeChange is the progress of one ChangeRange call. The replica's mutex guards it.
@@ -232,7 +234,9 @@ func (r *replica) continueMembershipChange(change *rangeChange, next *pb.RangeRe
 		case !isAdded && listed.Role != roleIncoming:
 		case p.isUnresponsive():
 			return object.NewError(object.ServiceUnavailable, "store %x at %s does not respond", listed.StoreId, listed.Address)
-		case isAdded && p.bootID.Load() == 0, !isAdded && !r.isKeepingUp(m):
+		case p != nil && p.impairedTickCount.Load() >= maxTargetStallTicks:
+			return object.NewError(object.ServiceUnavailable, "the disk of store %x at %s is stalled", listed.StoreId, listed.Address)
+		case p.isImpaired(), isAdded && p.bootID.Load() == 0, !isAdded && !r.isKeepingUp(m):
 			return nil
 		case !isAdded && m.applied == 0:
 			// Only the snapshot has been acknowledged, so the learner may still be recovering.

@@ -62,6 +62,8 @@
 //     elects at once.
 //   - The leader's log write takes over 1 s: Its heartbeats announce the stall and its ranges fail over, unless a majority is
 //     stalled too.
+//   - One of the leader's file reads takes over 2 s: Its heartbeats announce that, and the replicas whose reads work take over.
+//   - The leader's store has contact with at most half as many storage nodes and gateways as a peer: It transfers its leaderships.
 //   - A follower's store is silent, or returns: Nothing wakes, except the ranges in which it lags. After a restart it lags in
 //     every range until it has responded there, because its disk may lack the replica.
 //   - A process resumes from a pause: Nothing: timeouts count its own ticks.

@@ -136,7 +136,7 @@ func (r *replica) getEvictionIndex() uint64 {
 }
 
 func (r *replica) isKeepingUp(m *member) bool {
-	return m.peer == nil || !m.peer.isFailed() && m.state == tracker.StateReplicate && m.match+maxFollowerLag >= r.log.commit &&
+	return m.peer == nil || !m.peer.isImpaired() && m.state == tracker.StateReplicate && m.match+maxFollowerLag >= r.log.commit &&
 		m.hasRespondedInCurrentBoot() && !r.isStalledFollower(m) &&
 		(!m.isBacklogged || m.applied+maxFollowerLag >= r.applied.Index)
 }
@@ -148,6 +148,15 @@ func (r *replica) isStalledFollower(m *member) bool {
 func (r *replica) listLaggingStores() (storeIDs []uint64) {
 	for _, m := range r.members {
 		if m.isListed && m.peer != nil && (!r.isKeepingUp(m) || r.getMemberCondition(m) != conditionIntact) {
+			storeIDs = append(storeIDs, m.peer.storeID)
+		}
+	}
+	return storeIDs
+}
+
+func (r *replica) listFailedStores() (storeIDs []uint64) {
+	for _, m := range r.members {
+		if m.isListed && m.peer.isImpaired() {
 			storeIDs = append(storeIDs, m.peer.storeID)
 		}
 	}

@@ -62,16 +62,18 @@ func (e *engine) observeError(err error) error {
 type observedFS struct {
 	vfs.FS
 	observe func(error) error
+	reads   *readMonitor
 }
 
 func (o *observedFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, o.observe(err)
 	}
-	return observedFile{file, o.observe}, nil
+	return observedFile{file, o.observe, o.reads}, nil
 }
 
 func (o *observedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	defer o.reads.beginRead().Add(-1)
 	return o.wrapFile(o.FS.Open(path, options...))
 }
 
@@ -104,6 +106,7 @@ func (o *observedFS) Stat(path string) (vfs.FileInfo, error) {
 type observedFile struct {
 	vfs.File
 	observe func(error) error
+	reads   *readMonitor
 }
 
 func (f observedFile) Read(destination []byte) (int, error) {
@@ -112,6 +115,7 @@ func (f observedFile) Read(destination []byte) (int, error) {
 }
 
 func (f observedFile) ReadAt(destination []byte, offset int64) (int, error) {
+	defer f.reads.beginRead().Add(-1)
 	count, err := f.File.ReadAt(destination, offset)
 	return count, f.observe(err)
 }

@@ -85,7 +85,7 @@ func TestOnlyLastingLackOfDescriptorsStopsTheStore(t *testing.T) {
 				return syscall.EMFILE
 			}
 			return nil
-		})), e.observeError}
+		})), e.observeError, &e.reads}
 		for _, pause := range []time.Duration{2 * maxFailureDuration, maxFailureDuration / 2, maxFailureDuration / 2, 0} {
 			require.NoError(t, failure)
 			_, err := disk.Open("000001.sst")

@@ -29,21 +29,50 @@ func (p *peer) isSlow() bool {
 	return p != nil && p.transport.store.exclusions.Load().HasNode(p.address)
 }
 
-// yieldSlowLeadership starts a transfer if the store is slow and a successor is not.
+// leadershipPenalty ranks the stores that should not lead. It is only a preference.
+type leadershipPenalty int
+
+const (
+	penaltyNone leadershipPenalty = iota
+	penaltySlow
+	// penaltyUnusable is that of a store that cannot answer requests: it is isolated from its clients, or its reads hang.
+	penaltyUnusable
+)
+
+func computePenalty(isSlow, isUnusable bool) leadershipPenalty {
+	switch {
+	case isUnusable:
+		return penaltyUnusable
+	case isSlow:
+		return penaltySlow
+	default:
+		return penaltyNone
+	}
+}
+
+func (s *Store) getPenalty() leadershipPenalty {
+	return computePenalty(s.isSlow(), s.GetIsolation() != nil || s.isReadStalled())
+}
+
+func (p *peer) getPenalty() leadershipPenalty {
+	return computePenalty(p.isSlow(), p != nil && (p.isIsolated.Load() || p.isReadStalled.Load()))
+}
+
+// yieldSlowLeadership starts a transfer if a successor has a lower penalty than the store.
 func (r *replica) yieldSlowLeadership() {
-	if r.leadership.transfer != nil || !r.store.isSlow() {
+	if r.leadership.transfer != nil || r.store.getPenalty() == penaltyNone {
 		return
 	}
-	if target := r.chooseSuccessor(0); target != nil && !target.peer.isSlow() {
+	if target := r.chooseSuccessor(0); target != nil && target.peer.getPenalty() < r.store.getPenalty() {
 		r.beginTransfer(target)
 		r.leadership.transfer.deadlineTick += (slowTransferFactor - 1) * transferTimeoutTicks
 	}
 }
 
-// isBetterSuccessor prefers a store that is not slow, then one without a backlog, and then the longer log.
+// isBetterSuccessor prefers the lower penalty, then one without a backlog, and then the longer log.
 func isBetterSuccessor(candidate, best *member) bool {
-	if candidate.peer.isSlow() != best.peer.isSlow() {
-		return best.peer.isSlow()
+	if penalty, bestPenalty := candidate.peer.getPenalty(), best.peer.getPenalty(); penalty != bestPenalty {
+		return penalty < bestPenalty
 	}
 	if candidate.isBacklogged != best.isBacklogged {
 		return best.isBacklogged

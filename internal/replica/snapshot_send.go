@@ -20,6 +20,8 @@ const (
 	snapshotChunkSize    = 2 << 20
 	// snapshotRate limits the bytes per second of all outgoing snapshots of a store.
 	snapshotRate = 128 << 20
+	// snapshotRequestTimeout keeps a recipient whose disk hangs from holding a worker, and the range's log.
+	snapshotRequestTimeout = time.Minute
 )
 
 // snapshotJob sends a replica's applied state to a member. Snapshots bypass Raft's MsgSnap, so that
@@ -61,7 +63,7 @@ func (s *Store) sendSnapshot(job snapshotJob) {
 		if r.applied.IsDamaged || r.applied.IsUnconfirmed {
 			return
 		}
-		if !recipient.isListed || recipient.peer.isUnresponsive() || job.onlyIfMissing && recipient.match != 0 {
+		if !recipient.isListed || recipient.peer.isFailed() || job.onlyIfMissing && recipient.match != 0 {
 			return
 		}
 		header = &pb.SnapshotHeader{
@@ -106,7 +108,9 @@ func (s *Store) streamSnapshot(ctx context.Context, recipient *pb.ReplicaDescrip
 	request := &pb.SnapshotRequest{ToStoreId: recipient.StoreId, ClusterId: s.clusterID.Load(), TransferId: s.newID(), Header: header}
 	remaining := getColumnBounds(getSpan(header.Record.Range))
 	for {
-		response, err := s.network.sendSnapshotRequest(ctx, recipient.Address, request)
+		requestContext, cancel := context.WithTimeout(ctx, snapshotRequestTimeout)
+		response, err := s.network.sendSnapshotRequest(requestContext, recipient.Address, request)
+		cancel()
 		if err != nil || response.IsComplete || request.IsLast {
 			return err == nil && response.IsComplete, err
 		}

@@ -26,6 +26,7 @@ type status struct {
 	requestRate     uint32
 	rateTick        uint64
 	laggingStoreIDs []uint64
+	failedStoreIDs  []uint64
 	history         historyStatus
 	archive         archiveStatus
 	condition       pb.ReplicaCondition
@@ -62,7 +63,7 @@ func (r *replica) publishStatus() {
 	}
 	if next.isLeader {
 		next.laggingStoreIDs, next.history = r.listLaggingStores(), r.getHistoryStatus()
-		next.canProbe = r.canProbe()
+		next.canProbe, next.failedStoreIDs = r.canProbe(), r.listFailedStores()
 	}
 	r.statusMutex.Lock()
 	r.status = next
@@ -121,6 +122,7 @@ func (s *Store) ListReplicas() []*pb.RangeReport {
 			Location: s.makeLocation(&current), Size: current.size, LaggingStoreIds: slices.Clone(current.laggingStoreIDs), IsRecovering: current.isRecovering,
 		}
 		reports[index].Suspension, reports[index].IsDiverged = current.history.suspension, current.isDiverged
+		reports[index].FailedStoreIds = slices.Clone(current.failedStoreIDs)
 		if tick <= current.rateTick+2*ticksPerSecond {
 			reports[index].RequestsPerSecond = current.requestRate
 		}

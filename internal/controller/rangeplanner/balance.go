@@ -65,7 +65,7 @@ func (p *pass) spreadOverDomains(placed *placement) bool {
 
 func (p *pass) canMoveReplica(placed *placement, source, target *store) bool {
 	weight := placed.getWeight()
-	return target.isStable && !target.isFull && max(placed.leader.sentWeight, target.receivedWeight)+weight <= balanceWeightLimit &&
+	return target.isStable && !target.hasFailed && !target.isFull && max(placed.leader.sentWeight, target.receivedWeight)+weight <= balanceWeightLimit &&
 		!slices.Contains(placed.voters, target) &&
 		countInDomain(placed.voters, target.domain, source) <= countInDomain(placed.voters, source.domain, source)
 }
@@ -97,7 +97,7 @@ func (p *pass) planBalancing() {
 	for _, b := range []*balancer{{
 		name: "replica", loadTolerance: 0.25, loadCooldown: 5 * time.Minute,
 		getAssignment: func(s *store) *assignment { return &s.replicas },
-		isIncluded:    func(s *store) bool { return s.isStable },
+		isIncluded:    func(s *store) bool { return s.isStable && !s.hasFailed },
 		listTargets:   func(_ *placement, leastAssigned []*store) []*store { return leastAssigned },
 		canMove:       p.canMoveReplica,
 		move:          p.startReplacement,

@@ -36,6 +36,9 @@
 //
 //   - Refuses leadership because it has not applied the log: After n refusals, balancing offers it none for n² × 10 ms, at most
 //     1 minute. Each successful transfer halves n.
+//   - Sends heartbeats, but a range's leader cannot reach it or its disk hangs: That replica is replaced like one on a dead node.
+//   - Was the target of a failed move: It is the last choice for repair, and none for balancing, for 2 s to 1 minute or twice
+//     the duration of that move.
 //   - Has a full disk: Its leaderships move to replicas with space. It gets a replica only to repair or grow a range that no
 //     other node can take.
 package rangeplanner

@@ -31,6 +31,8 @@ type store struct {
 	// domain is equal for the stores of one failure domain.
 	domain           int
 	isStable, isFull bool
+	// hasFailed is set after a move to the store has failed, and while a leader reports it as failed.
+	hasFailed bool
 	// acceptsLeadership means eligible, not slow, not full, and not suspended after refused transfers.
 	acceptsLeadership                         bool
 	replicas, leaders                         assignment
@@ -80,6 +82,11 @@ func newPass(planner *Planner, topology *Topology, now time.Duration) *pass {
 		placed := &p.placements[index]
 		placed.report, placed.history = report, p.observeRange(report, now)
 		p.assignStores(placed)
+		for _, storeID := range report.FailedStoreIds {
+			if failed := p.byStoreID[storeID]; failed != nil && placed.leader != nil && isResponsive(placed.leader.node) {
+				failed.hasFailed = true
+			}
+		}
 		if placed.change != nil && placed.change.isRunning {
 			p.reserveCapacity(placed.change)
 		}
@@ -94,6 +101,7 @@ func (p *pass) loadStores() {
 		report := node.Report
 		loaded := &store{node: node, domain: index + 1, isFull: slices.ContainsFunc(report.Disks, object.IsMetadataDiskFull)}
 		loaded.acceptsLeadership = isEligible(node) && !isSlow(node) && !loaded.isFull && !p.refusals[report.StoreId].isSuspended(p.now)
+		loaded.hasFailed = p.now < p.targetFailures[report.BootId].retryAt
 		if report.FailureDomain != "" {
 			loaded.domain = cmp.Or(domains[report.FailureDomain], loaded.domain)
 			domains[report.FailureDomain] = loaded.domain
@@ -205,6 +213,7 @@ func (p *pass) startMove(placed *placement, voters []*pb.ReplicaDescriptor, reas
 		change.Request.Voters = append(change.Request.Voters, &pb.ReplicaDescriptor{StoreId: voter.StoreId, Address: voter.Address})
 		if existing := findReplica(replicas, voter.StoreId); existing == nil || !IsVoter(existing) {
 			change.addedStoreIDs, addedNames = append(change.addedStoreIDs, voter.StoreId), append(addedNames, p.topology.getName(voter))
+			change.addedBootIDs = append(change.addedBootIDs, p.topology.byStoreID[voter.StoreId].GetReport().GetBootId())
 		}
 	}
 	change.Description = fmt.Sprintf("replicas %v -> %v", removedNames, addedNames)
@@ -222,7 +231,7 @@ func (p *pass) startChange(placed *placement, change *Change) {
 	descriptor, leader := placed.report.Location.Range, placed.leader.node.Report
 	change.Request.RangeId, change.Request.Generation = descriptor.RangeId, descriptor.Generation
 	change.LeaderAddress, change.leaderStoreID = leader.Address, leader.StoreId
-	change.Abandoned, change.isRunning = make(chan struct{}), true
+	change.Abandoned, change.isRunning, change.startedAt = make(chan struct{}), true, p.now
 	placed.addToStores(-1)
 	placed.change = change
 	p.assignStores(placed)

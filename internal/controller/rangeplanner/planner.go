@@ -38,6 +38,8 @@ type Change struct {
 	leaderStoreID uint64
 	// addedStoreIDs receive a snapshot, which occupies weight units of their concurrency limit.
 	addedStoreIDs          []uint64
+	addedBootIDs           []uint64
+	startedAt              time.Duration
 	weight                 int
 	isRunning, isAbandoned bool
 }
@@ -52,6 +54,8 @@ type history struct {
 	lastFailure  error
 	// loadMovedAt is the time of the last change for load; 0 if there was none.
 	loadMovedAt time.Duration
+	// failedSince is keyed by store ID.
+	failedSince map[uint64]time.Duration
 
 	loadEstimate
 	// seenAt is the time of the last pass, and ledAt that of the first or of the last one with a leader.
@@ -65,15 +69,18 @@ type Planner struct {
 	// responsiveSince holds, by boot ID, since when a store has sent heartbeats without a gap.
 	responsiveSince map[uint64]time.Duration
 	// refusals is keyed by store ID.
-	refusals     map[uint64]refusalHistory
-	startedAt    time.Duration
-	hasStarted   bool
-	runningCount int
+	refusals map[uint64]refusalHistory
+	// targetFailures is keyed by boot ID.
+	targetFailures map[uint64]targetFailure
+	startedAt      time.Duration
+	plannedAt      time.Duration
+	hasStarted     bool
+	runningCount   int
 }
 
 // New returns a Planner without history.
 func New() *Planner {
-	return &Planner{histories: make(map[uint64]*history), refusals: make(map[uint64]refusalHistory)}
+	return &Planner{histories: make(map[uint64]*history), refusals: make(map[uint64]refusalHistory), targetFailures: make(map[uint64]targetFailure)}
 }
 
 // PlanChanges returns the changes to start now. It balances only if isComplete says that the
@@ -84,12 +91,14 @@ func (p *Planner) PlanChanges(topology *Topology, now time.Duration, isComplete 
 	if !p.hasStarted {
 		p.hasStarted, p.startedAt = true, now
 	}
+	p.plannedAt = now
 	pass := newPass(p, topology, now)
 	pass.planRepairs()
 	if isComplete {
 		pass.planBalancing()
 		maps.DeleteFunc(p.histories, func(_ uint64, known *history) bool { return known.seenAt != now && known.change == nil })
 		maps.DeleteFunc(p.refusals, func(storeID uint64, _ refusalHistory) bool { return topology.byStoreID[storeID] == nil })
+		maps.DeleteFunc(p.targetFailures, func(_ uint64, known targetFailure) bool { return now >= known.retryAt+maxReplacementDelay })
 	}
 	return pass.changes
 }
@@ -104,6 +113,7 @@ func (p *Planner) FinishChange(change *Change, err error, now time.Duration) {
 	if storeID := change.Request.TransferToStoreId; storeID != 0 {
 		p.recordTransfer(storeID, err, now)
 	}
+	p.recordMove(change, err, now)
 	if known.lastFailure = err; err == nil {
 		known.failureCount, known.idleAt = 0, now+reportDelay
 		return
@@ -182,6 +192,7 @@ func (p *Planner) observeRange(report *pb.RangeReport, now time.Duration) *histo
 		p.histories[report.Location.Range.RangeId] = known
 	}
 	known.recordRate(report, now-known.seenAt)
+	known.recordFailedStores(report, now)
 	if known.change != nil && !known.change.isRunning && now >= known.idleAt {
 		known.change = nil
 	}

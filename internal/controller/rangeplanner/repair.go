@@ -32,6 +32,8 @@ func (p *pass) getCondition(report *pb.RangeReport, replica *pb.ReplicaDescripto
 		return conditionDead
 	case node != nil && !node.IsLive && (node.SilenceUs >= delay.Microseconds() || IsLeaving(node)):
 		return conditionDead
+	case p.histories[report.Location.Range.RangeId].hasFailedFor(replica.StoreId, delay):
+		return conditionDead
 	case IsLeaving(node):
 		return conditionLeaving
 	case !isResponsive(node):
@@ -210,11 +212,11 @@ func (p *pass) removeSurplusVoter(placed *placement, voters []*pb.ReplicaDescrip
 	return slices.Delete(voters, worstIndex, worstIndex+1)
 }
 
-// chooseTarget returns the best store to join kept, or nil. A full store is the last resort, and one in
-// a domain at domainLimit the next. A draining store is used only to keep the limit, or for a replica that is gone.
+// chooseTarget returns the best store to join kept, or nil. A store that has failed or cannot vote is the last resort, then a
+// full one, one in a domain at domainLimit, and a slow one. A draining store is used only to keep the limit, or for a replica that is gone.
 func (p *pass) chooseTarget(placed *placement, kept []*store, domainLimit int, isReplicaGone bool) *store {
 	var best *store
-	var bestRank [7]int
+	var bestRank [9]int
 	weight := placed.getWeight()
 	for _, candidate := range p.stores {
 		node := candidate.node
@@ -224,9 +226,14 @@ func (p *pass) chooseTarget(placed *placement, kept []*store, domainLimit int, i
 		if !isResponsive(node) || IsLeaving(node) || isDraining && !allowsDraining || slices.Contains(kept, candidate) {
 			continue
 		}
+		// A voter that is being replaced may send heartbeats.
+		if slices.Contains(placed.voters, candidate) {
+			continue
+		}
 		hasNoLearner := findReplica(placed.report.Location.Range.Replicas, node.Report.StoreId) == nil
-		rank := [7]int{
-			convertBool(candidate.isFull), convertBool(domainCount >= domainLimit), convertBool(isDraining), domainCount,
+		rank := [9]int{
+			convertBool(candidate.hasFailed || node.Report.BootObstacle != pb.BootObstacle_BOOT_OBSTACLE_NONE), convertBool(candidate.isFull),
+			convertBool(domainCount >= domainLimit), convertBool(isSlow(node)), convertBool(isDraining), domainCount,
 			convertBool(hasNoLearner), convertBool(candidate.receivedWeight+weight > repairWeightLimit), candidate.replicas.count,
 		}
 		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {

@@ -36,6 +36,8 @@ type simulation struct {
 	// slowStoreID has not applied its logs, so every transfer to it is refused. No report shows that.
 	slowStoreID          uint64
 	refusedTransferCount int
+	// unreachableStoreID sends heartbeats, but every move to it fails.
+	unreachableStoreID uint64
 }
 
 func newSimulation(t testing.TB, seed uint64, nodeCount, rangeCount int) *simulation {
@@ -193,6 +195,9 @@ func (s *simulation) applyChange(topology *Topology, change *Change, report *pb.
 		s.transferCount++
 		report.Location.LeaderStoreId = request.TransferToStoreId
 		return nil
+	}
+	if slices.Contains(change.addedStoreIDs, s.unreachableStoreID) {
+		return object.NewError(object.ServiceUnavailable, "store %x does not respond", s.unreachableStoreID)
 	}
 	if s.random.IntN(100) >= s.failurePercent {
 		s.moveCount++

@@ -67,8 +67,11 @@ func isEligible(node *pb.NodeStatus) bool {
 	return isResponsive(node) && node.State == pb.NodeState_NODE_STATE_ACTIVE
 }
 
-// isSlow reports whether package slownode has excluded node. Such a store hands over its leaderships by itself.
-func isSlow(node *pb.NodeStatus) bool { return len(node.GetExclusions()) > 0 }
+// isSlow reports whether package slownode has excluded node, or its clients cannot reach it. Such a store hands over its
+// leaderships by itself.
+func isSlow(node *pb.NodeStatus) bool {
+	return len(node.GetExclusions()) > 0 || node.GetReport().GetLatency().GetIsolation() != nil
+}
 
 // isLost reports whether another store has taken the address of the replica's store.
 func (t *Topology) isLost(replica *pb.ReplicaDescriptor) bool {

@@ -1,0 +1,44 @@
+package slownode
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangestore/rangestore/internal/buffer"
+	"github.com/rangestore/rangestore/internal/clock"
+	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/rpc"
+)
+
+// PingInterval is the time between two pings from a storage node or gateway to a metadata node.
+const PingInterval = 300 * time.Millisecond
+
+var methodPing = rpc.NewMethod[pb.ClientPing, pb.Empty](216, rpc.LaneCommand)
+
+// SendPings tells the metadata nodes at listAddresses that this node reaches them, until ctx ends.
+func SendPings(ctx context.Context, client *rpc.Client, ping *pb.ClientPing, listAddresses func() []string) {
+	for clock.WaitForDuration(ctx, PingInterval) == nil {
+		for _, address := range slices.Compact(slices.Sorted(slices.Values(listAddresses()))) {
+			_ = methodPing.Send(client, address, ping) // The recipient measures the loss.
+		}
+	}
+}
+
+// ServePings calls recordContact for each ping, once the sender has answered a probe: a leader has to connect to
+// the storage nodes too. recordContact must not block.
+func ServePings(server *rpc.Server, client *rpc.Client, recordContact func(name string)) {
+	var probedAddresses sync.Map
+	methodPing.HandleAsync(server, func(ping *pb.ClientPing, payload buffer.Slice, _ rpc.Reply[*pb.Empty]) {
+		if payload.Release(); ping.Address == "" {
+			recordContact(ping.Name)
+		} else if _, isInFlight := probedAddresses.LoadOrStore(ping.Address, true); !isInFlight {
+			methodProbe.Start(client, ping.Address, &pb.Empty{}, buffer.Slice{}, func(_ *pb.Empty, _ buffer.Slice, err error) {
+				if probedAddresses.Delete(ping.Address); err == nil {
+					recordContact(ping.Name)
+				}
+			})
+		}
+	})
+}
