@@ -13,4 +13,4 @@ since its apply may hold the replica's mutex. Its replicas count as lagging, and
 
 **Tests.** `TestHungReadFailsOver`, `TestStoreWithAHungReadStillVotes`.
 
-**Cost.** Two atomic operations per file read. A disk whose reads are slow, but take under 2 s, is still not avoided.
+**Cost.** A few atomic operations per file read. A disk whose reads are slow, but take under 2 s, is still not avoided.

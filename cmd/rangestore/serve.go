@@ -177,7 +177,7 @@ func (f *nodeFlags) runNode(ctx context.Context, member memberFlags, configuredM
 		if clock.WaitForDuration(ctx, minRestartInterval-time.Since(startedAt)) != nil {
 			return nil
 		}
-		logger.Warn("node restarts with a new store")
+		logger.Warn("node restarts after a failure of its store")
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	remedyCheckOptions = "Check --join and --secret-file. "
 	remedyNewCluster   = "A new cluster needs `rangestore init`. If these nodes have held a cluster, " +
 		"start them with their original data directories instead, or start its storage nodes and run `rangestore recover`."
+	remedyQuarantine = "If the cause of a quarantine has passed, stop that node, delete any CORRUPT file in the named directory, " +
+		"and let that directory replace pebble/ beside it: no write is lost then. "
 	remedyConfirm = "Start the nodes that they wait for, with their original data directories. Only if one cannot return, " +
 		"and no metadata disk was restored from an image or a copy, run `rangestore node confirm-disk --all`."
 )
@@ -138,6 +140,8 @@ func diagnoseProbes(probes []probe) *Status {
 			RecoveringCount: local.GetRecoveringCount()})
 		if result.err != nil {
 			unavailable.Details = append(unavailable.Details, result.err.Error())
+		} else if local.QuarantinePath != "" {
+			unavailable.Details = append(unavailable.Details, local.Name+" has quarantined its store in "+local.QuarantinePath)
 		} else if !local.IsInitialized {
 			unavailable.Details = append(unavailable.Details, local.Name+" is empty and belongs to no cluster")
 		}
@@ -145,6 +149,9 @@ func diagnoseProbes(probes []probe) *Status {
 	unavailable.Details = append(unavailable.Details, listForeignContacts(probes)...)
 	if isNewCluster(probes) {
 		unavailable.Remedy = remedyNewCluster
+	}
+	if slices.ContainsFunc(probes, func(result probe) bool { return result.status.GetQuarantinePath() != "" }) {
+		unavailable.Remedy = remedyQuarantine + remedyStartNodes
 	}
 	status.Checks = append(diagnoseSuspensions(probes), unavailable)
 	ranges := assessRanges(probes)

@@ -72,6 +72,13 @@ func TestCommandsAreAdvisedOnlyWhereTheyHelp(t *testing.T) {
 	}
 }
 
+func TestQuarantinedStoreIsNotCalledEmpty(t *testing.T) {
+	probes := []probe{{status: &pb.LocalStatus{Name: "metadata-0", QuarantinePath: "/data/corrupt-1"}}}
+	check := diagnoseProbes(probes).Checks[0]
+	require.Equal(t, []string{"metadata-0 has quarantined its store in /data/corrupt-1"}, check.Details)
+	require.Contains(t, check.Remedy, "replace pebble/")
+}
+
 func TestWitnessesAreBlamedOnlyIfTheSystemRangeWaitsForThem(t *testing.T) {
 	for expectedCode, startKey := range map[string]keys.RangeKey{
 		"ranges_awaiting_witnesses": keys.SpaceSystem.GetSpan().Start,

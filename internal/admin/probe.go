@@ -35,6 +35,7 @@ type Store interface {
 	GetIdentity() *pb.StoreIdentity
 	ListReplicas() []*pb.RangeReport
 	ListAwaitedWitnesses() []string
+	GetNewestQuarantine() string
 }
 
 // ServiceOptions are the parts of a metadata node that its local status describes.
@@ -72,6 +73,9 @@ func RegisterService(options ServiceOptions) {
 				Location: &pb.RangeLocation{Range: descriptor}})
 		}
 		status.SuspendedCounts, status.BootObstacle = countSuspensions(reports), options.GetBootObstacle()
+		if len(reports) == 0 {
+			status.QuarantinePath = options.Store.GetNewestQuarantine()
+		}
 		status.AwaitedWitnessAddresses = options.Store.ListAwaitedWitnesses()
 		status.PeerAddresses = slices.Compact(slices.Sorted(slices.Values(peers)))
 		return status, nil

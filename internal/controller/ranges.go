@@ -2,6 +2,8 @@ package controller
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -20,6 +22,13 @@ const (
 
 func (t *term) getTopology() *rangeplanner.Topology {
 	return rangeplanner.NewTopology(t.nodes.listNodes(pb.NodeRole_NODE_ROLE_METADATA), t.directory.listAll(), t.GetSettings())
+}
+
+// ServesAllRanges reports whether every range has a leader that serves.
+func ServesAllRanges(status *pb.ClusterStatus) bool {
+	return !slices.ContainsFunc(status.Checks, func(check *pb.HealthCheck) bool {
+		return strings.HasPrefix(check.Code, "ranges_") && check.Code != checkRangesUnderReplicated && check.Code != checkRangesMisplaced
+	})
 }
 
 // runRangePlanner carries out the changes that the range planner asks for.

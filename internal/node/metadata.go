@@ -125,7 +125,7 @@ func (n *Node) openMetadataStore(m *metadataComponents, options MetadataOptions)
 		Admission: n.admission,
 		Directory: options.Directory, FS: options.FS, Address: n.address, Server: n.server, Client: n.client, Clock: n.options.Clock,
 		NewMachine: metadata.NewMachine, CacheSize: options.CacheSize, Logger: n.options.Logger, OnFatal: n.reportFailure,
-		OnHistoryChange: m.historyChanges.NotifyWaiter, Meter: n.meter, BeforeMigration: n.waitForUpgrade,
+		OnHistoryChange: m.historyChanges.NotifyWaiter, Meter: n.meter, BeforeMigration: n.waitForUpgrade, MayQuarantine: n.mayQuarantine,
 		OpenMarkPage: options.openMarkPage, CheckpointRequests: m.archiveRequests, Stamper: &m.stamper,
 		OnLeadershipChange: func(span keys.Span, _ bool) {
 			if control := m.control.Load(); control != nil && span.Start.GetSpace() == keys.SpaceSystem {

@@ -47,8 +47,10 @@ type LocalStatus struct {
 	BootObstacle    BootObstacle     `protobuf:"varint,51,opt,name=boot_obstacle,json=bootObstacle,proto3,enum=rangestore.BootObstacle" json:"boot_obstacle,omitempty"`
 	// The storage nodes that have not recorded the store's boot, while it cannot vote without them.
 	AwaitedWitnessAddresses []string `protobuf:"bytes,30,rep,name=awaited_witness_addresses,json=awaitedWitnessAddresses,proto3" json:"awaited_witness_addresses,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Set by a store that has no replica: the newest store that its node has quarantined.
+	QuarantinePath string `protobuf:"bytes,31,opt,name=quarantine_path,json=quarantinePath,proto3" json:"quarantine_path,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LocalStatus) Reset() {
@@ -179,12 +181,19 @@ func (x *LocalStatus) GetAwaitedWitnessAddresses() []string {
 	return nil
 }
 
+func (x *LocalStatus) GetQuarantinePath() string {
+	if x != nil {
+		return x.QuarantinePath
+	}
+	return ""
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"rangestore\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\fsystem.proto\"\xc8\x05\n" +
+	"rangestore\x1a\x0eevidence.proto\x1a\vrange.proto\x1a\fsystem.proto\"\xf1\x05\n" +
 	"\vLocalStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eis_initialized\x18\x02 \x01(\bR\risInitialized\x12#\n" +
@@ -200,7 +209,8 @@ const file_admin_proto_rawDesc = "" +
 	"\tuptime_us\x18\v \x01(\x03R\buptimeUs\x12W\n" +
 	"\x10suspended_counts\x182 \x03(\v2,.rangestore.LocalStatus.SuspendedCountsEntryR\x0fsuspendedCounts\x12=\n" +
 	"\rboot_obstacle\x183 \x01(\x0e2\x18.rangestore.BootObstacleR\fbootObstacle\x12:\n" +
-	"\x19awaited_witness_addresses\x18\x1e \x03(\tR\x17awaitedWitnessAddresses\x1aB\n" +
+	"\x19awaited_witness_addresses\x18\x1e \x03(\tR\x17awaitedWitnessAddresses\x12'\n" +
+	"\x0fquarantine_path\x18\x1f \x01(\tR\x0equarantinePath\x1aB\n" +
 	"\x14SuspendedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"

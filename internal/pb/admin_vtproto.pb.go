@@ -34,6 +34,7 @@ func (m *LocalStatus) CloneVT() *LocalStatus {
 	r.StoreId = m.StoreId
 	r.UptimeUs = m.UptimeUs
 	r.BootObstacle = m.BootObstacle
+	r.QuarantinePath = m.QuarantinePath
 	if rhs := m.PeerAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -158,6 +159,9 @@ func (this *LocalStatus) EqualVT(that *LocalStatus) bool {
 			return false
 		}
 	}
+	if this.QuarantinePath != that.QuarantinePath {
+		return false
+	}
 	if len(this.SuspendedCounts) != len(that.SuspendedCounts) {
 		return false
 	}
@@ -236,6 +240,15 @@ func (m *LocalStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if len(m.QuarantinePath) > 0 {
+		i -= len(m.QuarantinePath)
+		copy(dAtA[i:], m.QuarantinePath)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.QuarantinePath)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
 	}
 	if len(m.AwaitedWitnessAddresses) > 0 {
 		for iNdEx := len(m.AwaitedWitnessAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -389,6 +402,10 @@ func (m *LocalStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.QuarantinePath)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.SuspendedCounts) > 0 {
 		for k, v := range m.SuspendedCounts {
@@ -735,6 +752,38 @@ func (m *LocalStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AwaitedWitnessAddresses = append(m.AwaitedWitnessAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinePath", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QuarantinePath = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {

@@ -56,6 +56,8 @@ type testNode struct {
 	client   *rpc.Client
 	// failures, if set, receives the errors that would fail the test.
 	failures chan error
+	// mayQuarantine is Options.MayQuarantine.
+	mayQuarantine func(time.Duration) (bool, error)
 	// store keeps its last value while the node is down.
 	store           atomic.Pointer[Store]
 	isResumePending atomic.Bool
@@ -124,8 +126,8 @@ func (n *testNode) startStore() {
 		return rpc.Fault{}
 	}})
 	s, err := Open(Options{
-		OnHistoryChange: n.resumeRanges,
-		Directory:       n.directory, FS: n.fs, Address: n.address, Server: n.server, Client: n.client, Clock: &clock.Local{},
+		OnHistoryChange: n.resumeRanges, MayQuarantine: n.mayQuarantine,
+		Directory: n.directory, FS: n.fs, Address: n.address, Server: n.server, Client: n.client, Clock: &clock.Local{},
 		NewMachine: newAppendMachine, Logger: newTestLogger(n.address), OnFatal: func(err error) {
 			if n.failures == nil {
 				t.Errorf("store %d failed: %v", n.index, err)

@@ -45,6 +45,15 @@ func (e *engine) haltEngine(cause error) {
 	}
 }
 
+func (e *engine) isHalted() bool {
+	select {
+	case <-e.halted:
+		return true
+	default:
+		return false
+	}
+}
+
 // openPebble is pebble.Open that also returns if the engine halts. Damage is reported as errCorrupt.
 func (e *engine) openPebble(path string) (*pebble.DB, error) {
 	var db *pebble.DB

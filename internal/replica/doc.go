@@ -211,6 +211,8 @@
 //     at once if it needs the damaged log entry.
 //   - A gap, a missing table or an unreadable local record at startup: The store is quarantined.
 //
+// If the operating system has failed a read, a quarantine waits for Options.MayQuarantine, and is dropped once the file can be read.
+//
 // A replica that awaits repair is reported as replicas_damaged. It keeps its log and its vote, so it costs no quorum. Stores
 // take turns to discard data, and answer what they can read until then.
 //
