@@ -328,36 +328,56 @@ func TestMajorityResumesAfterCrashesDuringBootRegistration(t *testing.T) {
 	}))
 }
 
+// truncateLogs makes a replica that has missed anything of the range of key need a snapshot.
+func (s *simulation) truncateLogs(t *testing.T, key keys.RangeKey, indexes ...int) {
+	require.True(t, s.tryWriteAmong(key, indexes...))
+	s.runTicks(2*heartbeatTicks, indexes...)
+	for _, index := range indexes {
+		s.nodes[index].forceTruncation(key)
+	}
+}
+
 // The leader has never heard from node 2, so the split names no boot of it.
 func TestMajorityResumesAfterAMissedSplit(t *testing.T) {
-	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, _ keys.RangeKey) {
-		leftKey, rightKey := makeTestKey(0), makeTestKey(50)
-		s.restartNodes(nil, 0, 1)
-		s.inFlight = nil
-		require.True(t, s.tryWriteAmong(leftKey, 0, 1))
-		s.findLeader(leftKey).startChange(leftKey, &pb.ChangeRangeRequest{SplitKey: rightKey})
-		require.True(t, s.tryWriteAmong(rightKey, 0, 1))
-		s.restartNodes(nil, 2)
-		s.inFlight = nil
-		s.requireWriteSucceeds(rightKey, 1, 2)
-	}))
+	for _, isTruncated := range []bool{false, true} {
+		requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, _ keys.RangeKey) {
+			leftKey, rightKey := makeTestKey(0), makeTestKey(50)
+			s.restartNodes(nil, 0, 1)
+			s.inFlight = nil
+			require.True(t, s.tryWriteAmong(leftKey, 0, 1))
+			s.findLeader(leftKey).startChange(leftKey, &pb.ChangeRangeRequest{SplitKey: rightKey})
+			require.True(t, s.tryWriteAmong(rightKey, 0, 1))
+			if isTruncated {
+				s.truncateLogs(t, leftKey, 0, 1)
+			}
+			s.restartNodes(nil, 2)
+			s.inFlight = nil
+			s.requireWriteSucceeds(rightKey, 1, 2)
+			require.Equal(t, isTruncated, len(s.nodes[2].splitOffSpans) > 0)
+		}))
+	}
 }
 
 // Node 0 has acknowledged a write of the right side, and returns with an image from before the split.
 func TestSplitThatRecoveryReplaysExemptsNoReplica(t *testing.T) {
-	requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, _ keys.RangeKey) {
-		leftKey, rightKey, images := makeTestKey(0), makeTestKey(50), s.takeImages(0)
-		s.nodes[1].startChange(leftKey, &pb.ChangeRangeRequest{SplitKey: rightKey})
-		s.commitOnTwoNodes(t, rightKey)
-		rightID := s.nodes[1].findReplica(rightKey).rangeID
-		s.restartNodes(images, 0)
-		s.blockedRangeID = rightID
-		s.isRequestLost = func(_, _ int, request *pb.RecoveryRequest) bool { return request.RangeId == rightID }
-		s.runTicks(recoveryTestTicks, s.listAll()...)
-		s.blockedRangeID = 0
-		require.Equal(t, rightID, s.nodes[0].findReplica(rightKey).rangeID)
-		require.False(t, s.tryWriteAmong(rightKey, 0, 2))
-	}))
+	for _, isTruncated := range []bool{false, true} {
+		requireScriptPasses(t, 3, 3, withNumbering(func(s *simulation, _ keys.RangeKey) {
+			leftKey, rightKey, images := makeTestKey(0), makeTestKey(50), s.takeImages(0)
+			s.nodes[1].startChange(leftKey, &pb.ChangeRangeRequest{SplitKey: rightKey})
+			if s.deliverAll(s.listAll()...); isTruncated {
+				s.truncateLogs(t, leftKey, s.listAll()...)
+			}
+			s.commitOnTwoNodes(t, rightKey)
+			rightID := s.nodes[1].findReplica(rightKey).rangeID
+			s.restartNodes(images, 0)
+			s.isMessageLost = func(to int, m message) bool { return to == 2 && m.rangeID == rightID && len(m.Entries) > 0 }
+			s.isRequestLost = func(_, _ int, request *pb.RecoveryRequest) bool { return request.RangeId == rightID }
+			s.runTicks(recoveryTestTicks, s.listAll()...)
+			right := s.nodes[0].findReplica(rightKey)
+			require.Equal(t, rightID, right.rangeID)
+			require.True(t, right.isBlocked())
+		}))
+	}
 }
 
 // A copy of all disks, those of the witnesses included, has served for a while. One of its metadata disks stays in place afterward.

@@ -122,16 +122,6 @@ func (r *replica) updateRecoveredIndex() {
 	}
 }
 
-// inheritRecovery exempts the right side of the split that left is applying, if left received that entry after it had
-// recovered. The store then cannot have had the right side before. The entry need not name a boot of a store that was down.
-func (r *replica) inheritRecovery(left *replica) {
-	if index := left.recovery.recoveredIndex; index != 0 && left.applied.Index > index {
-		r.recovery.isBlocking = false
-		r.updateRecoveredIndex()
-		r.publishStatus()
-	}
-}
-
 // recordRecovery queues the pb.RecoveredRecord behind the log entries and the term that make it true.
 func (r *replica) recordRecovery() {
 	if c := &r.recovery; !c.isRecorded && c.verdict.IsNumbered && c.verdict.MayVote {

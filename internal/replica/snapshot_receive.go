@@ -242,6 +242,9 @@ func (s *Store) createFromSnapshot(transfer *incomingSnapshot, batch *pebble.Bat
 	if err == nil {
 		var r *replica
 		if r, err = newReplica(s, transfer.header.Record, applied, state); err == nil {
+			if s.isSplitOff(r.record.Range) {
+				r.skipRecovery()
+			}
 			s.registry.registerReplicas(nil, r)
 			return nil
 		}
@@ -272,6 +275,7 @@ func (r *replica) replaceFromSnapshot(transfer *incomingSnapshot, batch *pebble.
 	if keepsLog {
 		state.commit, state.last, oldHigh = max(state.commit, r.log.commit), r.log.last, applied.Index+1
 	}
+	r.recordSplitOffSpan(transfer.header.Record.Range)
 	r.detachRaftNode()
 
 	err = s.commitSnapshot(transfer, batch, applied, state)
