@@ -138,11 +138,12 @@ func diagnoseProbes(probes []probe) *Status {
 		status.Nodes = append(status.Nodes, NodeStatus{Name: local.GetName(), Role: formatEnum(pb.NodeRole_NODE_ROLE_METADATA), State: "unknown",
 			Address: result.address, Live: result.err == nil, ReplicaCount: local.GetReplicaCount(), LeaderCount: local.GetLeaderCount(),
 			RecoveringCount: local.GetRecoveringCount()})
-		if result.err != nil {
+		switch {
+		case result.err != nil:
 			unavailable.Details = append(unavailable.Details, result.err.Error())
-		} else if local.QuarantinePath != "" {
+		case local.QuarantinePath != "":
 			unavailable.Details = append(unavailable.Details, local.Name+" has quarantined its store in "+local.QuarantinePath)
-		} else if !local.IsInitialized {
+		case !local.IsInitialized:
 			unavailable.Details = append(unavailable.Details, local.Name+" is empty and belongs to no cluster")
 		}
 	}

@@ -14,7 +14,9 @@ import (
 const quarantineCheckInterval = 10 * time.Second
 
 // IsRestartable reports whether a node that has failed with err can be closed and started again in this process.
-func IsRestartable(err error) bool { return errors.Is(err, replica.ErrQuarantined) }
+func IsRestartable(err error) bool {
+	return errors.Is(err, replica.ErrQuarantined) || errors.Is(err, replica.ErrReadableAgain)
+}
 
 // pruneQuarantines deletes surplus quarantined stores, while the cluster has every range without them.
 func (n *Node) pruneQuarantines(ctx context.Context, store *replica.Store) {
