@@ -10,3 +10,5 @@
 - **Cost.** If read errors are permanent and no trusted source exists, the volume is degraded until that disk is replaced.
 - **Tests.** `unread_test.go` in `volumefile`; `TestReadErrorsThatReachOneMemberAfterAnotherLoseNothing`, `TestMemberThatWasSetAsideSuppliesTheLastCopy` and
   `TestUnreadableMemberIsKeptWhileNoOtherIsKnownToBeComplete`. `TestUnreadableFileIsReportedAsLostAndKept` asserted the wrong answer, and was replaced.
+- **A mistake in the first version.** The successor was visible before its file existed, so a concurrent read left it reported as damaged for good, and a failed creation left
+  it looking empty. A review of the change found both; the last two tests of `unread_test.go` show them.

@@ -204,28 +204,36 @@ func (s *Store) CreateMember(volumeID uint64, slot uint32, isSealed bool) (*Memb
 		member.isSealed = member.isSealed || isSealed
 		return member, nil
 	}
-	return s.addEmptyMember(s.newMember(volumeID, slot, isSealed))
+	member := s.newMember(volumeID, slot, isSealed)
+	member.commitMutex.Lock()
+	defer member.commitMutex.Unlock()
+	if err := s.createMemberFile(member); err != nil {
+		return nil, err
+	}
+	s.setMember(member)
+	return member, nil
 }
 
-// addEmptyMember durably creates the file of a new member. It needs directoryMutex.
-func (s *Store) addEmptyMember(member *Member) (*Member, error) {
+// createMemberFile durably creates and loads the file of a new member. It needs directoryMutex and the member's commitMutex.
+func (s *Store) createMemberFile(member *Member) error {
 	s.creationStart.Store(int64(max(time.Since(s.openedAt), 1)))
 	defer s.creationStart.Store(0)
 	created, err := s.createFile(member.path, member.seed)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := s.syncDirectory(); err != nil {
-		return nil, errors.Join(err, created.file.Close(), s.options.FS.RemoveFile(member.path))
+		return errors.Join(err, created.file.Close(), s.options.FS.RemoveFile(member.path))
 	}
-	member.commitMutex.Lock()
-	defer member.commitMutex.Unlock()
 	member.lastUse.Store(s.useCount.Add(1))
 	member.replaceFile(created)
+	return nil
+}
+
+func (s *Store) setMember(member *Member) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.members[member.volumeID] = member
-	return member, nil
 }
 
 // GetMember returns a member, or object.NoSuchMember.
@@ -273,9 +281,7 @@ func (s *Store) RemoveMember(volumeID uint64) error {
 	_ = s.options.FS.RemoveFile(member.path + unreadableSuffix) // If it stays, it is a stale member after a restart.
 	if err := s.options.FS.RemoveFile(member.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		if class := diskerror.ClassifyError(err); class == diskerror.Transient || class == diskerror.OutOfSpace {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.members[volumeID] = s.newMember(volumeID, member.slot, true) // The closed one would pass for removed.
+			s.setMember(s.newMember(volumeID, member.slot, true)) // The closed one would pass for removed.
 			return s.convertWriteError(err)
 		}
 		return s.FailDisk(err)

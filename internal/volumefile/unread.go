@@ -44,10 +44,18 @@ func (s *Store) replaceLostMember(lost *Member, slot uint32) (*Member, error) {
 	}
 	lost.closeFile(s.newMissingError(lost.volumeID))
 	successor := s.newMember(lost.volumeID, slot, true).markRecordsLost(hasFormerFile || isUnreadable)
-	s.mutex.Lock()
-	s.members[lost.volumeID] = successor // It keeps the former file known if the creation fails.
-	s.mutex.Unlock()
-	return s.addEmptyMember(successor)
+	successor.commitMutex.Lock() // A read must not load the file before it is complete.
+	defer successor.commitMutex.Unlock()
+	s.setMember(successor)
+	if err := s.createMemberFile(successor); err != nil {
+		if isUnreadable && s.options.FS.RenameFile(lost.path+unreadableSuffix, lost.path) == nil {
+			successor.mutex.Lock()
+			defer successor.mutex.Unlock()
+			successor.hasFormerFile = false // Without a file, the member would pass for one without shards.
+		}
+		return nil, err
+	}
+	return successor, nil
 }
 
 func (m *Member) removeFormerFile() error {

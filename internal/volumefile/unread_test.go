@@ -1,7 +1,10 @@
 package volumefile
 
 import (
+	"errors"
 	"io/fs"
+	"runtime"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -101,4 +104,58 @@ func TestBlocksThatALoadCouldNotReadAreReadAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// createHookFS calls beforeCreate, if set, whenever a file is created, and fails with its error.
+type createHookFS struct {
+	FS
+	beforeCreate func() error
+}
+
+func (f *createHookFS) CreateFile(path string) (File, error) {
+	if f.beforeCreate != nil {
+		if err := f.beforeCreate(); err != nil {
+			return nil, err
+		}
+	}
+	return f.FS.CreateFile(path)
+}
+
+func TestReadDuringTheReplacementOfAMissingFileLeavesNoDamage(t *testing.T) {
+	fileSystem, shards := &createHookFS{FS: NewMemoryFS()}, makeShards(0, 1, 100)
+	member := createMember(t, newTestOptions(fileSystem))
+	require.NoError(t, fileSystem.RemoveFile(member.path))
+	require.Error(t, member.ScrubShards(t.Context(), skipThrottle))
+	loaded := make(chan error, 1)
+	fileSystem.beforeCreate = func() error {
+		current, err := member.store.GetMember(testVolumeID)
+		go func() { loaded <- current.LoadIndex() }()
+		for len(loaded) == 0 && !isAnyGoroutineBlockedIn("(*Member).LoadIndex") {
+			runtime.Gosched()
+		}
+		return err
+	}
+	created, err := member.store.CreateMember(testVolumeID, 2, true)
+	require.NoError(t, errors.Join(err, <-loaded, writeShards(created, true, shards...)))
+	require.NoError(t, created.ConfirmRepair(getInfo(t, created).LossCount))
+	requireShards(t, created, shards)
+}
+
+func TestUnreadableFileStaysTheMemberIfItsSuccessorCannotBeCreated(t *testing.T) {
+	hooked := &createHookFS{FS: NewMemoryFS()}
+	fileSystem, shards := &faultyFS{FS: hooked}, makeShards(0, 3, 100)
+	member := createMember(t, newTestOptions(fileSystem))
+	writeOneByOne(t, member, shards)
+	member.store.Close()
+	member = reopenMember(t, member.store.options)
+	fileSystem.badRange.Store(&badRange{0, 1 << 30, syscall.EIO})
+	require.True(t, getInfo(t, member).IsUnreadable)
+	hooked.beforeCreate = func() error { return syscall.EMFILE }
+	_, err := member.store.CreateMember(testVolumeID, 2, true)
+	require.Error(t, err)
+
+	fileSystem.badRange.Store(nil)
+	member, err = member.store.GetMember(testVolumeID)
+	require.NoError(t, err)
+	require.NoError(t, readShard(t, member, shards[0]))
 }
