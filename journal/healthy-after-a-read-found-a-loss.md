@@ -7,3 +7,5 @@
 - **Rejected.** A list in the controller, which a failover would lose, and which would need its own rule for ending.
 - **Remains.** Until a client or `verify` reads the chunk, nothing knows of the loss.
 - **Tests.** `TestVolumeIsDegradedAfterAReadFindsAChunkOnNoMember` and `TestUnreadableChunkIsReportedWithItsOwner`.
+- **A mistake in the first version.** An independent check found that a read during temporary errors put the damaged shard behind the real, unread record, which the next load then
+  replaced and deallocated. A member with unread records now gets none; `TestBlocksThatALoadCouldNotReadAreReadAgain` shows it.

@@ -6,7 +6,8 @@ import (
 )
 
 // AddMissingShard durably gives the member a damaged shard with header, unless it has one of that chunk. Its payload is one byte
-// with a wrong checksum, so no read returns it.
+// with a wrong checksum, so no read returns it. A member with unread records is reported already, and gets none: the next load
+// would let it replace the real record.
 func (m *Member) AddMissingShard(header *pb.ShardHeader) error {
 	id, err := getChunkID(header)
 	if err != nil {
@@ -23,7 +24,10 @@ func (m *Member) AddMissingShard(header *pb.ShardHeader) error {
 		return err
 	}
 	return m.useLockedFile(func(f *memberFile) error {
-		if _, exists, err := f.findEntry(id); err != nil || exists {
+		m.mutex.Lock()
+		hasUnreadRecords := m.hasUnreadRecords()
+		m.mutex.Unlock()
+		if _, exists, err := f.findEntry(id); err != nil || exists || hasUnreadRecords {
 			return err
 		}
 		var shard commitGroup

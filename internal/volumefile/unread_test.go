@@ -94,6 +94,7 @@ func TestBlocksThatALoadCouldNotReadAreReadAgain(t *testing.T) {
 					member = reopenMember(t, newTestOptions(fileSystem))
 					require.True(t, getInfo(t, member).HasUnreadRecords)
 					require.NoError(t, writeShards(member, true, shards[40]))
+					require.NoError(t, member.AddMissingShard(shards[hiddenIndex].getHeader()), "a client has read the shard")
 				}
 				fileSystem.badRange.Store(nil)
 				require.NoError(t, member.RereadRecords(t.Context(), skipThrottle))
