@@ -94,6 +94,10 @@ func (e *engine) waitForTableDeletion(ctx context.Context) error {
 		if len(names) == 0 {
 			return nil
 		}
+		// Closing a file-only snapshot makes tables obsolete, but only the next flush or compaction deletes them.
+		if err := e.db.Flush(); err != nil {
+			return err
+		}
 	}
 	return err
 }
