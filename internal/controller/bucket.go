@@ -106,10 +106,8 @@ func (t *term) waitForArchiveIfRequired(change *pb.BucketChange) error {
 	if err != nil || !isRequired {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, archiveTimeout)
-	defer cancel()
 	if bucket != nil {
-		// Otherwise a rebuild could replay a deposed leader's unversioned write, which removes a null version that is locked later.
+		// Otherwise a rebuilt range could be unversioned again, and let a write remove a null version that is locked later.
 		err := t.visitRanges(keys.GetBucketSpan(bucket.Id), func(ctx context.Context, remaining keys.Span) (keys.RangeKey, error) {
 			return t.archiveRange(ctx, remaining.Start)
 		})
@@ -117,6 +115,8 @@ func (t *term) waitForArchiveIfRequired(change *pb.BucketChange) error {
 			return object.NewError(object.ServiceUnavailable, "the versioning of bucket %q is not archived yet: %v", change.Name, err)
 		}
 	}
+	ctx, cancel := context.WithTimeout(t.ctx, archiveTimeout)
+	defer cancel()
 	span := keys.SpaceSystem.GetSpan()
 	return t.waitUntilArchived(ctx, &pb.RangeDescriptor{StartKey: span.Start, EndKey: span.End})
 }

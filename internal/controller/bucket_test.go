@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
@@ -110,6 +111,24 @@ func TestOnlyReusingANameAndEnablingObjectLockWaitForTheArchive(t *testing.T) {
 		objectLock := &pb.BucketChange{Change: &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{}}}
 		require.True(t, waitsForArchive(objectLock))
 		require.False(t, waitsForArchive(objectLock))
+	})
+}
+
+func TestSlowRangesDoNotUseUpTheWaitForTheArchiveOfTheSystemRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		bucket := c.createBucket(1)
+		require.NoError(t, c.enableVersioning())
+		controller := c.nodes[0].controller
+		controller.archiveRange = func(context.Context, keys.RangeKey) (keys.RangeKey, error) {
+			time.Sleep(archiveTimeout)
+			return keys.SpaceObject.GetSpan().End, nil
+		}
+		controller.waitUntilArchived = func(ctx context.Context, _ *pb.RangeDescriptor) error {
+			return clock.WaitForDuration(ctx, time.Millisecond)
+		}
+		change := &pb.BucketChange{Name: bucket.Name, Change: &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{}}}
+		require.NoError(t, controller.current.Load().waitForArchiveIfRequired(change))
 	})
 }
 

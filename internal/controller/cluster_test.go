@@ -145,6 +145,7 @@ func newUninitializedCluster(t *testing.T, storedCommands ...*pb.SystemCommand) 
 		node.controller.archiveRange = func(ctx context.Context, _ keys.RangeKey) (keys.RangeKey, error) {
 			return keys.SpaceObject.GetSpan().End, c.waitUntilArchived(ctx, nil)
 		}
+		node.controller.surveyStore = c.surveyStore
 		node.controller.changeRange = func(context.Context, string, *pb.ChangeRangeRequest) error { return errors.ErrUnsupported }
 		node.controller.newVolumePlanner = func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner { return emptyVolumePlanner{} }
 		c.nodes = append(c.nodes, node)
@@ -268,6 +269,17 @@ func (c *testCluster) querySystem(_ context.Context, key keys.RangeKey, query *p
 	encodedResult, queryErr := systemstate.RunQuery(view, key, encoded)
 	result := &pb.SystemResult{}
 	return result, errors.Join(encodeErr, queryErr, view.Iterator.Close(), result.UnmarshalVT(encodedResult), object.DecodeError(result.Error))
+}
+
+func (c *testCluster) surveyStore(context.Context, string) (*pb.StoreSurvey, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	survey := &pb.StoreSurvey{}
+	for _, surveyed := range c.ranges {
+		survey.Replicas = append(survey.Replicas,
+			&pb.SurvivingReplica{Range: &pb.RangeDescriptor{StartKey: surveyed.getSpan().Start}, MachineState: surveyed.machine.EncodeState()})
+	}
+	return survey, nil
 }
 
 func (c *testCluster) waitUntilArchived(context.Context, *pb.RangeDescriptor) error {

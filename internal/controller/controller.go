@@ -10,6 +10,7 @@ import (
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
 	"github.com/rangestore/rangestore/internal/keyring"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/metadataclient"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -77,6 +78,7 @@ type Controller struct {
 	announceContacts  func(context.Context, *pb.NodeReport, *pb.Contacts)
 	checkWitness      func(ctx context.Context, address string) error
 	waitUntilArchived func(context.Context, *pb.RangeDescriptor) error
+	surveyStore       func(ctx context.Context, address string) (*pb.StoreSurvey, error)
 	archiveRange      func(context.Context, keys.RangeKey) (endKey keys.RangeKey, err error)
 	newVolumePlanner  func(volumeplanner.Cluster, *pb.ClusterRecovery) volumePlanner
 
@@ -94,6 +96,9 @@ func New(options Options) *Controller {
 		changeRange: func(ctx context.Context, address string, request *pb.ChangeRangeRequest) error {
 			_, err := rpc.ChangeRange.Call(ctx, options.Client, address, request)
 			return err
+		},
+		surveyStore: func(ctx context.Context, address string) (*pb.StoreSurvey, error) {
+			return rebuild.SurveyStore.Call(ctx, options.Client, address, &pb.Empty{})
 		},
 		newVolumePlanner: func(cluster volumeplanner.Cluster, recovery *pb.ClusterRecovery) volumePlanner {
 			return volumeplanner.New(volumeplanner.Options{

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
+	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -95,6 +98,9 @@ func (t *term) resolveDifferences(inspection *clusterInspection) error {
 		if inspection.err != nil && time.Since(t.startedAt) < uptimeInspectionTimeout {
 			return inspection.err
 		}
+		if inspection.err != nil {
+			t.addReplicaSamples(inspection)
+		}
 		return t.reconcileTime(inspection)
 	}
 	confirmed, err := t.confirmState(t.ctx)
@@ -141,6 +147,31 @@ func (t *term) resolveDifferences(inspection *clusterInspection) error {
 		return errors.New("the volume records are being compared with the storage disks")
 	}
 	return t.advanceRecovery(&pb.AdvanceRecovery{ReconciledVolumeEpoch: recovery.VolumeEpoch})
+}
+
+// addReplicaSamples takes the samples of the ranges that do not answer from their replicas, which need no quorum. The uptime cannot
+// be raised later without shortening locks, and a range that is ahead of it refuses writes.
+func (t *term) addReplicaSamples(inspection *clusterInspection) {
+	ctx, cancel := context.WithTimeout(t.ctx, rangeRequestTimeout)
+	defer cancel()
+	nodes := t.nodes.listNodes(pb.NodeRole_NODE_ROLE_METADATA)
+	surveys := make([]*pb.StoreSurvey, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		// A node that does not answer has no sample to add.
+		calls.Go(func() { surveys[index], _ = t.surveyStore(ctx, node.Report.Address) })
+	}
+	calls.Wait()
+	for _, survey := range surveys {
+		for _, replica := range survey.GetReplicas() {
+			if replica.IsFenced || keys.RangeKey(replica.Range.StartKey).GetSpace() != keys.SpaceObject {
+				continue
+			}
+			if state, err := objectstate.DecodeState(replica.MachineState); err == nil && state.UptimeUs > inspection.newestSample.GetUptimeUs() {
+				inspection.newestSample = &pb.TimeSample{WallUs: state.WallUs, UptimeUs: state.UptimeUs}
+			}
+		}
+	}
 }
 
 // reconcileTime continues from the highest uptime that was committed before the recovery, which shortens no lock: the

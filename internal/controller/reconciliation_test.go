@@ -303,6 +303,30 @@ func TestGatewayReceivesNoUptimeBehindARangeOrANode(t *testing.T) {
 	}
 }
 
+func TestGatewayReceivesNoUptimeBehindARangeThatDoesNotAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		bucket, system := c.createBucket(1), c.archiveRange(keys.MakeSystemKey())
+		time.Sleep(10 * time.Minute)
+		lost := c.nodes[0].GetTime()
+		_, err := c.putEmptyObject(makeTestKey(bucket, 0))
+		require.NoError(t, err)
+		c.setLeader(-1)
+		time.Sleep(time.Second)
+		for _, node := range c.nodes {
+			node.stop()
+			synctest.Wait()
+			node.report.BootId++
+			node.startMember(nil)
+		}
+		c.failsObjectQueries.Store(true)
+		c.recoverRanges(system)
+		gateway := c.startGateway("gateway", "")
+		require.NoError(t, gateway.WaitUntilReady(c.ctx))
+		require.GreaterOrEqual(t, gateway.GetTime().UptimeUs, lost.UptimeUs)
+	})
+}
+
 // Without a skip, the next change would give the recovered keys the version that the gateway has for the lost ones.
 func TestRunningGatewayFollowsTheRecoveredAccessKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

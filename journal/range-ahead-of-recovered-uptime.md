@@ -1,0 +1,15 @@
+# A range that missed the reconciliation after a recovery refused writes
+
+**Found by** the first work on reconciliation, which left it open.
+
+**Symptom.** By reading, and then in a test: the system range was rebuilt from an old state, all nodes had restarted, and one object range had no leader for 30 s. The uptime
+was settled without that range, which then refused writes until the uptime had caught up with its own.
+
+**Cause.** Only a serving leader could report its range's last sample.
+
+**Fix.** Before it gives up on a range, the controller reads the samples of all replicas on the metadata nodes that answer, which needs no quorum.
+Raising the uptime when the range returns was rejected: the jump would shorten the locks, and the lifetimes of the tokens, that began in between.
+
+**Test.** `TestGatewayReceivesNoUptimeBehindARangeThatDoesNotAnswer`.
+
+**Limit.** A range none of whose replicas answers is still missed, and refuses writes for as long as it is ahead.
