@@ -55,6 +55,9 @@ type disaster struct {
 	// keyPrefix starts each range bound that is in the bucket of sequences.
 	keyPrefix  string
 	stopSplits func()
+	// failedAt precedes the failure, and rebuiltRanges are those that `recover` has reported.
+	failedAt      time.Time
+	rebuiltRanges []cluster.RebuiltRange
 }
 
 // runDisasters calls injectFailure under load, once or in the long run several times. Ranges split until each failure.
@@ -104,6 +107,36 @@ func (d *disaster) runUnderLoad(injectFailure func(*disaster)) {
 	time.Sleep(selectSize(commitFloor, 3*commitFloor))
 	stopSequences()
 	d.stopLoad()
+	d.restrictHoldToRebuiltRanges()
+}
+
+// restrictHoldToRebuiltRanges makes a refusal by any other range a violation. No workload may run.
+func (d *disaster) restrictHoldToRebuiltRanges() {
+	for _, current := range d.losslessWorkloads {
+		recorded := current.GetClient().GetHistory()
+		for _, operation := range recorded.ListOperations() {
+			if operation.MayBeHeld && recorded.GetWallTime(operation.Return).After(d.failedAt) {
+				operation.MayBeHeld = slices.ContainsFunc(d.rebuiltRanges, func(rebuilt cluster.RebuiltRange) bool {
+					return d.containsObject(rebuilt.Bounds, operation.Request.Bucket, operation.Request.Key)
+				})
+			}
+		}
+	}
+}
+
+// containsObject relies on the order of bounds.Buckets: a bound with an object key is in the first or the last of them.
+func (d *disaster) containsObject(bounds cluster.Bounds, bucket, key string) bool {
+	parseKey := func(bound string, bucketIndex int) string {
+		_, quoted, isObjectKey := strings.Cut(bound, `/"`)
+		if !isObjectKey || bounds.Buckets[bucketIndex] != bucket {
+			return ""
+		}
+		objectKey, err := strconv.Unquote(`"` + quoted)
+		require.NoError(d, err, "range bound %s", bound)
+		return objectKey
+	}
+	return slices.Contains(bounds.Buckets, bucket) &&
+		checker.Span{Start: parseKey(bounds.StartKey, 0), End: parseKey(bounds.EndKey, len(bounds.Buckets)-1)}.ContainsKey(key)
 }
 
 func (d *disaster) splitBucket() {
@@ -168,7 +201,7 @@ func (d *disaster) selectPartialLoss() (nodes []*cluster.Node, quorumSpans []che
 func (d *disaster) eraseAndRecover(nodes []*cluster.Node) {
 	recorded, recovery := d.sequences.GetClient().GetHistory(), &d.sequences.Recovery
 	d.logEvent("erase the disks of %v", nodes)
-	recovery.FailureStart = recorded.GetTime()
+	d.failedAt, recovery.FailureStart = time.Now(), recorded.GetTime()
 	cluster.Kill(nodes...)
 	recovery.FailureEnd = recorded.GetTime()
 	d.stopSplits()
@@ -181,7 +214,7 @@ func (d *disaster) eraseAndRecover(nodes []*cluster.Node) {
 	ranges, err := d.cluster.RecoverRanges(d.Context())
 	require.NoError(d, err)
 	require.NotEmpty(d, ranges, "rebuilt ranges")
-	recovery.RecoveryEnd = recorded.GetTime()
+	d.rebuiltRanges, recovery.RecoveryEnd = ranges, recorded.GetTime()
 	for _, current := range d.losslessWorkloads {
 		current.GetClient().RecordRecoveryEnd()
 	}

@@ -209,6 +209,8 @@ func (s *keyState) applyUploadRequest(current exchange, policy deletionPolicy) R
 		return requireRule(policy != deletionsAllowed, UnexpectedResponse)
 	case !response.IsSuccess():
 		return LostUpload
+	case request.Kind == history.AbortUpload && policy == deletionsHeld:
+		return HeldDeletion
 	case request.Kind == history.UploadPart:
 		s.parts = append(slices.Clip(s.parts), modelPart{request.UploadID, response.ETag, request.PartNumber})
 		return ""

@@ -29,7 +29,8 @@ type Recovery struct {
 // Span is the object keys from Start, inclusive, to End, exclusive. An empty End is the end of the bucket.
 type Span struct{ Start, End string }
 
-func (s Span) containsKey(key string) bool { return s.Start <= key && (s.End == "" || key < s.End) }
+// ContainsKey reports whether key is in the span.
+func (s Span) ContainsKey(key string) bool { return s.Start <= key && (s.End == "" || key < s.End) }
 
 // RebuiltSpan is a span that has every write acknowledged before CompleteUntil.
 type RebuiltSpan struct {
@@ -49,7 +50,8 @@ type Loss struct {
 //
 // The responses on each key must follow keyState, except that the failure may remove a suffix of the key's mutations. That
 // is permitted only in a rebuilt span, and only for mutations acknowledged after its CompleteUntil and within MaxArchiveLag
-// of the failure. A rebuilt span deletes no version until deletions are resumed, and no ID is issued twice for a key.
+// of the failure. Until deletions are resumed, a rebuilt span deletes no version and aborts no earlier upload.
+// No ID is issued twice for a key.
 func CheckRecovery(operations []*history.Operation, recovery Recovery) (loss Loss, violations Violations) {
 	exchangesByKey := map[string][]exchange{}
 	for _, operation := range operations {
@@ -113,11 +115,11 @@ type keyChecker struct {
 func newKeyChecker(key string, exchanges []exchange, recovery Recovery) *keyChecker {
 	c := &keyChecker{Recovery: recovery, exchanges: exchanges, durableUntil: endOfHistory}
 	for _, span := range recovery.RebuiltSpans {
-		if span.containsKey(key) {
+		if span.ContainsKey(key) {
 			c.isRebuilt, c.durableUntil = true, max(span.CompleteUntil, recovery.FailureStart-MaxArchiveLag)
 		}
 	}
-	if slices.ContainsFunc(recovery.QuorumSpans, func(span Span) bool { return span.containsKey(key) }) {
+	if slices.ContainsFunc(recovery.QuorumSpans, func(span Span) bool { return span.ContainsKey(key) }) {
 		c.durableUntil = endOfHistory
 	}
 	return c
@@ -165,18 +167,29 @@ func (c *keyChecker) replayExchanges(retainedCount, boundary int) (int, Rule) {
 
 func (c *keyChecker) getDeletionPolicy(current exchange, isAfterFailure bool) deletionPolicy {
 	// A response may repeat the outcome of an earlier attempt, so the operation's first call counts.
-	switch call := current.operation.Call; {
-	case !c.isRebuilt || !isAfterFailure || call > c.ResumeEnd:
+	call, creation := current.operation.Call, c.findAbortedCreation(current)
+	switch {
+	case !c.isRebuilt || !isAfterFailure || call > c.ResumeEnd || creation != nil && creation.operation.Call > c.RecoveryEnd:
 		return deletionsAllowed
-	case current.operation.Request.Kind == history.AbortUpload && slices.ContainsFunc(c.exchanges, func(creation exchange) bool {
-		return creation.Response.UploadID == current.operation.Request.UploadID && creation.operation.Call > c.RecoveryEnd
-	}):
-		return deletionsAllowed
+	case creation != nil && creation.Return >= c.FailureStart:
+		return deletionsPossiblyHeld // The rebuilt range may have created the upload.
 	case call > c.FailureEnd && current.Return < c.ResumeStart:
 		return deletionsHeld
 	default:
 		return deletionsPossiblyHeld
 	}
+}
+
+// findAbortedCreation returns the creation of the upload that current aborts, or nil if it is no abort.
+func (c *keyChecker) findAbortedCreation(current exchange) *exchange {
+	request := &current.operation.Request
+	index := slices.IndexFunc(c.exchanges, func(other exchange) bool {
+		return other.operation.Request.Kind == history.CreateUpload && other.Response.UploadID == request.UploadID
+	})
+	if request.Kind != history.AbortUpload || index < 0 {
+		return nil
+	}
+	return &c.exchanges[index]
 }
 
 func (c *keyChecker) checkLostSuffix(retainedCount, boundary int, loss *Loss, violations *Violations) {

@@ -118,6 +118,9 @@ func TestCheckRecoveryOfUploads(t *testing.T) {
 	newPart := func(call time.Duration) *history.Operation {
 		return newOperation(call, call+1, history.Request{Kind: history.UploadPart, UploadID: "u1", PartNumber: 1}, history.Response{ETag: "p"})
 	}
+	newAbort := func(call time.Duration, uploadID string) *history.Operation {
+		return newOperation(call, call+1, history.Request{Kind: history.AbortUpload, UploadID: uploadID}, history.Response{})
+	}
 	newRefusedAbort := func(call time.Duration, uploadID string) *history.Operation {
 		return newFailure(call, call+1, history.Request{Kind: history.AbortUpload, UploadID: uploadID}, "AccessDenied")
 	}
@@ -131,6 +134,9 @@ func TestCheckRecoveryOfUploads(t *testing.T) {
 		{"old part is lost", ExcessLoss, operations{newPart(10), newFailure(120, 121, completion, "InvalidPart")}},
 		{"old upload is lost", ExcessLoss, operations{newPart(60), newFailure(120, 121, completion, "NoSuchUpload")}},
 		{"held abort", "", operations{newRefusedAbort(116, "u1"), listing}},
+		{"abort during the hold", HeldDeletion, operations{newAbort(116, "u1")}},
+		{"abort of an upload from during the recovery", "", operations{newCreation(111, "u2"), newAbort(116, "u2")}},
+		{"abort after the hold", "", operations{newAbort(211, "u1")}},
 		{"held abort of a later upload", UnexpectedResponse, operations{newCreation(120, "u2"), newRefusedAbort(130, "u2")}},
 		{"held abort after the hold", UnexpectedResponse, operations{newRefusedAbort(211, "u1")}},
 		{"reused upload ID", ReusedID, operations{newCreation(60, "u2"), listing, newCreation(130, "u2")}},

@@ -168,7 +168,7 @@ type Operation struct {
 	// IsTimedOut is set if no attempt had a definitive response within the operation timeout.
 	IsTimedOut bool `json:",omitzero"`
 	// MayBeHeld marks a request between a loss of metadata and `range resume-deletions` that deletes a version,
-	// or can discard a part of an upload from before the recovery.
+	// or can discard a part of an upload from before the recovery. The scenario clears it for the keys that were not rebuilt.
 	MayBeHeld bool `json:",omitzero"`
 }
 

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -103,6 +104,10 @@ func (s *Sequences) sendRandomRequest(w *worker, key *sequenceKey) {
 		key.sendWrite(w, history.Request{Kind: history.DeleteObject})
 	case percentile < 70:
 		w.sendRequest(history.Request{Kind: history.DeleteObject, Key: key.name, VersionID: version.id})
+		// An upload from before a recovery must outlast this until deletions are resumed.
+		if uploadIDs := slices.Sorted(maps.Keys(key.completions)); percentile < 55 && len(uploadIDs) > 0 {
+			w.sendRequest(history.Request{Kind: history.AbortUpload, Key: key.name, UploadID: uploadIDs[0]})
+		}
 	case percentile < 85 && version.hasRetention:
 		w.sendRequest(history.Request{Kind: history.PutRetention, Key: key.name, VersionID: version.id,
 			Lock: s.newLock(history.Compliance, longRetention+time.Duration(s.stepCounts[w.index].Load())*time.Hour)})

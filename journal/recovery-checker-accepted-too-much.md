@@ -1,0 +1,15 @@
+# The recovery checker accepted refusals and aborts that it should not
+
+**Found by** an independent audit of the changes to the tests.
+
+**Symptom.** It accepted `403` for a deletion in any range between a disaster and `range resume-deletions`, also in ranges that were not rebuilt. It accepted a
+successful abort of an earlier upload during the hold, and no workload sent one.
+
+**Cause.** The client marks a request before `recover` has named the ranges, and the model had a rule only for the refusal of an abort.
+
+**Fix.** The scenario clears the mark outside the rebuilt ranges. The model requires the refusal for an upload that was created before the failure, and the
+sequences also abort earlier uploads.
+
+**Test.** `TestCheckRecoveryOfUploads`; both recovery scenarios use the stricter rules.
+
+**Not changed.** The other workloads still pause for 10 s before the failure, because their checkers permit no loss. Only the sequences run through it.
