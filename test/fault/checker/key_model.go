@@ -28,6 +28,8 @@ type modelVersion struct {
 	lock history.Lock
 	// An If-Match write consumes the ETag of the current version. If that becomes current again, it has another ETag.
 	isETagConsumed, isETagReplaced bool
+	// A version that is locked then keeps its ETag in reads by ID and in listings. After its lock may have ended, either is valid.
+	isOwnETagReplaced, mayOwnETagBeReplaced bool
 }
 
 type modelPart struct {
@@ -79,7 +81,7 @@ func (s *keyState) applyExchange(current exchange, policy deletionPolicy) Rule {
 	case request.Kind == history.GetObject && s.getCurrent().etag == "":
 		return requireRule(response.Code == "NoSuchKey", StaleRead)
 	case request.Kind == history.GetObject:
-		return requireRule(s.getCurrent().matchesRead(response), StaleRead)
+		return requireRule(s.getCurrent().getHead().matchesRead(response), StaleRead)
 	case !response.IsSuccess():
 		return UnexpectedResponse
 	case request.Kind == history.ListVersions:
@@ -102,7 +104,13 @@ func (s *keyState) applyExchange(current exchange, policy deletionPolicy) Rule {
 }
 
 func (v modelVersion) matchesEntry(entry history.Entry) bool {
-	return v.id == entry.VersionID && (v.etag != entry.ETag) == v.isETagReplaced
+	return v.id == entry.VersionID && ((v.etag != entry.ETag) == v.isOwnETagReplaced || v.mayOwnETagBeReplaced)
+}
+
+// getHead returns v as a request without a version ID sees it.
+func (v modelVersion) getHead() modelVersion {
+	v.isOwnETagReplaced, v.mayOwnETagBeReplaced = v.isETagReplaced, false
+	return v
 }
 
 func (v modelVersion) matchesRead(response *history.Response) bool {
@@ -187,7 +195,10 @@ func (s *keyState) applyDeletion(deletion exchange, index int, policy deletionPo
 		return HeldDeletion
 	case index >= 0:
 		if s.versions = slices.Concat(s.versions[:index], s.versions[index+1:]); s.getCurrent().isETagConsumed {
-			s.versions[0].isETagReplaced = true
+			promoted := &s.versions[0]
+			promoted.isETagReplaced, promoted.isOwnETagReplaced = true, promoted.lock.ProtectedUntil == 0
+			promoted.mayOwnETagBeReplaced = promoted.mayOwnETagBeReplaced ||
+				promoted.lock.ProtectedUntil > 0 && deletion.Return >= promoted.lock.ProtectedUntil
 		}
 	}
 	return ""

@@ -151,6 +151,15 @@ func TestCheckRecoveryOfConsumedETag(t *testing.T) {
 		})}},
 		{"same ETag", StaleRead, operations{newRead(9, 10, 1)}},
 		{"second winner", NotLinearizable, operations{newUpdate(7, 8, 1, 3)}},
+		{"same ETag by ID", WrongContent, operations{newVersionRead(9, 10, 1)}},
+	})
+	lockedPut := modifyOperation(newPut(1, 2, 1), func(o *history.Operation) { o.Request.Lock = &history.Lock{ProtectedUntil: 1000} })
+	runCases(t, bindRecovery(makeRecovery()), operations{lockedPut, newUpdate(3, 4, 1, 2), deletion}, []testCase{
+		{"locked version keeps its ETag by ID", "", operations{newVersionRead(9, 10, 1)}},
+		{"locked version has another ETag by ID", WrongContent, operations{modifyOperation(newVersionRead(9, 10, 1), func(o *history.Operation) {
+			o.Response.ETag = "other"
+		})}},
+		{"locked version has the same ETag by key", StaleRead, operations{newRead(9, 10, 1)}},
 	})
 }
 
