@@ -17,7 +17,9 @@ import (
 
 const (
 	// readinessTimeout covers the time in which nodes read a file that has just been written, or are found dead.
-	readinessTimeout     = 5 * time.Second
+	readinessTimeout = 5 * time.Second
+	// keptFileTimeout covers the time in which a node notices that a file is gone.
+	keptFileTimeout      = 15 * time.Second
 	purgeTimeout         = 2 * time.Minute
 	rotationPollInterval = 250 * time.Millisecond
 )
@@ -54,10 +56,22 @@ func listFailedDisks(nodes []*pb.NodeStatus) []string {
 	return failedDisks
 }
 
+// listKeptKeyPaths returns "NODE: PATH" for each export or quarantined store that keeps a live node from finishing its purge.
+func listKeptKeyPaths(nodes []*pb.NodeStatus) (paths []string) {
+	for _, node := range nodes {
+		if report := node.Report; node.IsLive && report.Secret.GetHasSupersededKey() {
+			for _, path := range slices.Concat(report.Integrity.GetQuarantinePaths(), report.Integrity.GetSystemExportPaths()) {
+				paths = append(paths, report.Name+": "+path)
+			}
+		}
+	}
+	return paths
+}
+
 // WaitForKeyPurge returns once no working disk of a live node stores a superseded wrapped key. It returns those that
 // may still store one: the names of the other nodes that have disks, and the failed disks.
 func (c *Client) WaitForKeyPurge(ctx context.Context) (absentNames, failedDisks []string, _ error) {
-	for deadline := time.Now().Add(purgeTimeout); ; {
+	for startedAt := time.Now(); ; {
 		status, err := GetStatus(ctx, c.Metadata)
 		if err != nil {
 			return nil, nil, err
@@ -77,7 +91,11 @@ func (c *Client) WaitForKeyPurge(ctx context.Context) (absentNames, failedDisks 
 		if len(pending) == 0 {
 			return absentNames, listFailedDisks(status.Cluster.Nodes), nil
 		}
-		if time.Now().After(deadline) || clock.WaitForDuration(ctx, rotationPollInterval) != nil {
+		if paths := listKeptKeyPaths(status.Cluster.Nodes); len(paths) > 0 && time.Since(startedAt) > keptFileTimeout {
+			return nil, nil, fmt.Errorf("the secret is rotated, but these files may hold the old wrapped key, and also the last copy of lost writes:\n%s\n"+
+				"Delete them, or move them off the hosts, and repeat the command", strings.Join(paths, "\n"))
+		}
+		if time.Since(startedAt) > purgeTimeout || clock.WaitForDuration(ctx, rotationPollInterval) != nil {
 			return nil, nil, fmt.Errorf("nodes have not finished within %v:\n%s", purgeTimeout, strings.Join(pending, "\n"))
 		}
 	}

@@ -58,6 +58,7 @@ const (
 	checkDeletionsHeld              = "deletions_held"
 	checkUpgradeUnfinalized         = "upgrade_unfinalized"
 	checkFencedReplicasKept         = "fenced_replicas_kept"
+	checkStoresQuarantined          = "stores_quarantined"
 )
 
 // CheckSecretPurging is the code of the check that fails while a live node stores a superseded wrapped key.
@@ -139,9 +140,10 @@ func getCheckDefinition(code string) checkDefinition {
 		checkDeletionsHeld: {warning, false, "Recovered ranges that refuse to delete versions and run no lifecycle rule",
 			"Repeat the retention extensions, legal holds and lifecycle changes that the recovery may have lost, " +
 				"and then run `rangestore range resume-deletions`."},
-		checkFencedReplicasKept: {warning, false, "Former replicas that a recovery has not read, and that may hold the writes that it has lost",
-			"Move fenced/ out of the data directory of these nodes, or delete it once the lost writes are repeated. " +
-				"A node deletes these files while its disk is over 85% full."},
+		checkFencedReplicasKept: {warning, false, "Former replicas and log entries that may hold the writes that a recovery has lost",
+			"Move fenced/ out of the data directory of these nodes, or delete it once the lost writes are repeated."},
+		checkStoresQuarantined: {warning, false, "Damaged metadata stores that were set aside, and still take space",
+			"Delete these directories once every range is healthy and the writes that a recovery has lost are repeated, or move them to another disk."},
 		// checkSecretRotation sets the next two remedies.
 		checkSecretRotating: {warning, false, "Nodes in an unfinished rotation of the cluster secret", ""},
 		CheckSecretPurging:  {warning, false, "Nodes whose disks the old cluster secret still opens", ""},

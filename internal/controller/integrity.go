@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/rangestore/rangestore/internal/pb"
@@ -16,17 +15,10 @@ func (l *checkList) checkIntegrity(report *pb.NodeReport) {
 	if count := integrity.GetExportedReplicaCount(); count > 0 {
 		l.addFinding(checkFencedReplicasKept, uint64(count), "%s: %d replicas", report.Name, count)
 	}
+	for _, path := range integrity.GetQuarantinePaths() {
+		l.addFinding(checkStoresQuarantined, 1, "%s: %s", report.Name, path)
+	}
 	for _, rangeID := range integrity.GetDivergedRangeIds() {
 		l.addFinding(checkReplicasDiverged, 1, "%s: range %016x", report.Name, rangeID)
 	}
-}
-
-// HasAllRanges reports whether every range has a leader, and no replica is in doubt. A store that no longer
-// takes part then holds no last copy.
-func HasAllRanges(status *pb.ClusterStatus) bool {
-	return !slices.ContainsFunc(status.Checks, func(check *pb.HealthCheck) bool {
-		isAboutRanges := strings.HasPrefix(check.Code, "ranges_") || strings.HasPrefix(check.Code, "replicas_")
-		hasQuorum := check.Code == checkRangesUnderReplicated || check.Code == checkRangesMisplaced
-		return isAboutRanges && !hasQuorum || check.Code == checkControllerStarting
-	})
 }

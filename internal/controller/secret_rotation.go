@@ -24,7 +24,8 @@ const (
 	remedyRenameSecretFile  = "On the named hosts, rename the `.new` file to the secret file."
 	remedyRestoreSecretFile = "Restart none of these nodes. Put the secret in use back into their secret file: " +
 		"the old one until `rangestore secret rotate` has run, and the new one afterwards."
-	remedyWaitForPurge = "This ends by itself once the cluster is healthy. Otherwise read the logs of the named nodes."
+	remedyWaitForPurge = "This ends by itself once the cluster is healthy, and the named nodes have no quarantined store and no fenced/system-* file: " +
+		"delete those, or move them off the host. Otherwise read the logs of the nodes."
 )
 
 // loadClusterKey also accepts a system range from before a rotation, if a node has the rewrapped key. It reverts a

@@ -31,7 +31,6 @@ func (l *checkList) checkBoot(report *pb.NodeReport) bool {
 	check := witness.DescribeObstacle(report.BootObstacle)
 	if report.BootObstacle == pb.BootObstacle_BOOT_OBSTACLE_ABSENT_WITNESSES {
 		// The ranges of the node may serve without it. Those that cannot are reported as unavailable.
-		// HasAllRanges relies on the prefix of the code.
 		check.Code, check.Severity = "replicas_awaiting_witnesses", pb.Severity_SEVERITY_WARNING
 		check.Summary = "Restarted metadata nodes that do not vote until a majority of the storage nodes has recorded their start"
 	}

@@ -115,7 +115,6 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	n.startWorker(m.maintainer.Run)
 	n.startWorker(func(ctx context.Context) { n.runSecretPurges(ctx, store, m.keyCopy) })
 	n.startWorker(m.archiver.Run)
-	n.startWorker(func(ctx context.Context) { n.pruneQuarantines(ctx, store) })
 	return nil
 }
 

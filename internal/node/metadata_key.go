@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -103,6 +104,9 @@ func (n *Node) runSecretPurges(ctx context.Context, store *replica.Store, file *
 }
 
 func (n *Node) purgeSupersededKeys(ctx context.Context, store *replica.Store, wrapped []byte) error {
+	if err := checkKeptFiles(store); err != nil {
+		return err
+	}
 	err := store.PurgeSystemValues(ctx, func(view statemachine.View) (bool, error) {
 		state, err := systemstate.ReadState(view)
 		return state.WrappedClusterKey != nil && !clusterkey.IsSuperseded(state.WrappedClusterKey, wrapped), err
@@ -110,12 +114,14 @@ func (n *Node) purgeSupersededKeys(ctx context.Context, store *replica.Store, wr
 	if err != nil {
 		return err
 	}
-	paths, err := store.ListQuarantines()
-	for _, path := range paths {
-		if !n.hasAllRanges(ctx) {
-			return fmt.Errorf("the quarantined store %q is kept until every range is intact", path)
-		}
-		err = errors.Join(err, store.DeleteQuarantine(path))
+	return checkKeptFiles(store) // A fenced replica may have been exported meanwhile.
+}
+
+// checkKeptFiles fails while files that only an operator deletes may hold a wrapped key.
+func checkKeptFiles(store *replica.Store) error {
+	kept, err := store.ListKeptFiles()
+	if paths := slices.Concat(kept.GetQuarantinePaths(), kept.GetSystemExportPaths()); len(paths) > 0 {
+		return fmt.Errorf("%q may hold the old wrapped key and the last copy of lost writes: delete them, or move them off the host", paths)
 	}
 	return err
 }

@@ -371,10 +371,13 @@ type IntegrityStatus struct {
 	// Counts since the node started.
 	RepairCount           uint64 `protobuf:"varint,4,opt,name=repair_count,json=repairCount,proto3" json:"repair_count,omitempty"`
 	ChecksumMismatchCount uint64 `protobuf:"varint,5,opt,name=checksum_mismatch_count,json=checksumMismatchCount,proto3" json:"checksum_mismatch_count,omitempty"`
-	// The files with fenced replicas that their recovery has not read.
+	// The files with fenced replicas, or their logs, that may hold writes that a recovery has lost.
 	ExportedReplicaCount uint32 `protobuf:"varint,6,opt,name=exported_replica_count,json=exportedReplicaCount,proto3" json:"exported_replica_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The quarantined stores of this cluster, and the exports of the system range. Both may hold the wrapped cluster key.
+	QuarantinePaths   []string `protobuf:"bytes,140,rep,name=quarantine_paths,json=quarantinePaths,proto3" json:"quarantine_paths,omitempty"`
+	SystemExportPaths []string `protobuf:"bytes,141,rep,name=system_export_paths,json=systemExportPaths,proto3" json:"system_export_paths,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *IntegrityStatus) Reset() {
@@ -447,6 +450,20 @@ func (x *IntegrityStatus) GetExportedReplicaCount() uint32 {
 		return x.ExportedReplicaCount
 	}
 	return 0
+}
+
+func (x *IntegrityStatus) GetQuarantinePaths() []string {
+	if x != nil {
+		return x.QuarantinePaths
+	}
+	return nil
+}
+
+func (x *IntegrityStatus) GetSystemExportPaths() []string {
+	if x != nil {
+		return x.SystemExportPaths
+	}
+	return nil
 }
 
 // AcceptReplicasRequest is the operator's statement that the unconfirmed replicas of a store are intact.
@@ -578,14 +595,16 @@ const file_integrity_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\n" +
 	" \x01(\bR\risUnconfirmed\x12\x1f\n" +
 	"\vis_accepted\x18\v \x01(\bR\n" +
-	"isAccepted\"\xa9\x02\n" +
+	"isAccepted\"\x86\x03\n" +
 	"\x0fIntegrityStatus\x12#\n" +
 	"\rdamaged_files\x18\x01 \x03(\tR\fdamagedFiles\x122\n" +
 	"\x15damaged_replica_count\x18\x02 \x01(\rR\x13damagedReplicaCount\x12,\n" +
 	"\x12diverged_range_ids\x18\x03 \x03(\x04R\x10divergedRangeIds\x12!\n" +
 	"\frepair_count\x18\x04 \x01(\x04R\vrepairCount\x126\n" +
 	"\x17checksum_mismatch_count\x18\x05 \x01(\x04R\x15checksumMismatchCount\x124\n" +
-	"\x16exported_replica_count\x18\x06 \x01(\rR\x14exportedReplicaCount\"2\n" +
+	"\x16exported_replica_count\x18\x06 \x01(\rR\x14exportedReplicaCount\x12*\n" +
+	"\x10quarantine_paths\x18\x8c\x01 \x03(\tR\x0fquarantinePaths\x12/\n" +
+	"\x13system_export_paths\x18\x8d\x01 \x03(\tR\x11systemExportPaths\"2\n" +
 	"\x15AcceptReplicasRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\"5\n" +
 	"\x16AcceptReplicasResponse\x12\x1b\n" +

@@ -125,6 +125,16 @@ func (m *IntegrityStatus) CloneVT() *IntegrityStatus {
 		copy(tmpContainer, rhs)
 		r.DivergedRangeIds = tmpContainer
 	}
+	if rhs := m.QuarantinePaths; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.QuarantinePaths = tmpContainer
+	}
+	if rhs := m.SystemExportPaths; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SystemExportPaths = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -338,6 +348,24 @@ func (this *IntegrityStatus) EqualVT(that *IntegrityStatus) bool {
 	}
 	if this.ExportedReplicaCount != that.ExportedReplicaCount {
 		return false
+	}
+	if len(this.QuarantinePaths) != len(that.QuarantinePaths) {
+		return false
+	}
+	for i, vx := range this.QuarantinePaths {
+		vy := that.QuarantinePaths[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SystemExportPaths) != len(that.SystemExportPaths) {
+		return false
+	}
+	for i, vx := range this.SystemExportPaths {
+		vy := that.SystemExportPaths[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -696,6 +724,28 @@ func (m *IntegrityStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SystemExportPaths) > 0 {
+		for iNdEx := len(m.SystemExportPaths) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SystemExportPaths[iNdEx])
+			copy(dAtA[i:], m.SystemExportPaths[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SystemExportPaths[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xea
+		}
+	}
+	if len(m.QuarantinePaths) > 0 {
+		for iNdEx := len(m.QuarantinePaths) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.QuarantinePaths[iNdEx])
+			copy(dAtA[i:], m.QuarantinePaths[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.QuarantinePaths[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.ExportedReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExportedReplicaCount))
 		i--
@@ -973,6 +1023,18 @@ func (m *IntegrityStatus) SizeVT() (n int) {
 	}
 	if m.ExportedReplicaCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExportedReplicaCount))
+	}
+	if len(m.QuarantinePaths) > 0 {
+		for _, s := range m.QuarantinePaths {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SystemExportPaths) > 0 {
+		for _, s := range m.SystemExportPaths {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1951,6 +2013,70 @@ func (m *IntegrityStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinePaths", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QuarantinePaths = append(m.QuarantinePaths, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SystemExportPaths", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SystemExportPaths = append(m.SystemExportPaths, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -289,11 +289,12 @@ func (m *damageMonitor) exciseTables(damage *damageMap) error {
 
 // DescribeIntegrity reports the store's damage and repairs.
 func (s *Store) DescribeIntegrity() *pb.IntegrityStatus {
-	names := s.monitor.current.Load().names
+	names, kept := s.monitor.current.Load().names, s.fenced.keptFiles.Load()
 	result := &pb.IntegrityStatus{
 		DamagedFiles: names[:min(len(names), maxReportedCount)],
 		RepairCount:  s.monitor.repairCount.Load(), ChecksumMismatchCount: s.monitor.mismatchCount.Load(),
-		ExportedReplicaCount: s.fenced.exportCount.Load(),
+		ExportedReplicaCount: kept.GetExportedReplicaCount(), QuarantinePaths: kept.GetQuarantinePaths(),
+		SystemExportPaths: kept.GetSystemExportPaths(),
 	}
 	for _, entry := range s.registry.listRoutes() {
 		current := entry.replica.getStatus()

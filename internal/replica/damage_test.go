@@ -461,7 +461,7 @@ func TestUnknownEntryKindStopsStoreWithoutQuarantine(t *testing.T) {
 	}
 }
 
-func TestOnlySupersededQuarantinesOfTheClusterAreSurplus(t *testing.T) {
+func TestOnlyQuarantinesOfTheClusterAreListed(t *testing.T) {
 	t.Parallel()
 	node := newTestCluster(t, 1, newMemoryFS).nodes[0]
 	for _, clusterID := range []uint64{testClusterID, testClusterID + 1, testClusterID, testClusterID} {
@@ -471,27 +471,11 @@ func TestOnlySupersededQuarantinesOfTheClusterAreSurplus(t *testing.T) {
 	}
 	s := node.getStore()
 	listPaths := func() []string {
-		paths, err := s.ListSurplusQuarantines()
+		kept, err := s.ListKeptFiles()
 		require.NoError(t, err)
-		return paths
+		return kept.QuarantinePaths
 	}
 	require.Empty(t, listPaths())
 	require.NoError(t, s.SetClusterID(testClusterID))
-	require.Len(t, listPaths(), 2)
-	for _, path := range listPaths() {
-		require.NoError(t, s.DeleteQuarantine(path))
-	}
-	require.Empty(t, listPaths())
-
-	node.stopStore()
-	node.fs = filledFS{node.fs}
-	node.startStore()
-	s = node.getStore()
-	require.Len(t, listPaths(), 1)
-}
-
-type filledFS struct{ vfs.FS }
-
-func (filledFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: 20 << 30, UsedBytes: 80 << 30, TotalBytes: 100 << 30}, nil
+	require.Len(t, listPaths(), 3)
 }

@@ -184,7 +184,8 @@
 //
 // A fenced replica leaves the registry and keeps its records and its log, from which a rebuild applies even the uncommitted
 // entries, up to the first version deletion that is not known to be committed. A new replica of its whole span overwrites it
-// atomically, and one of a part moves it under a local prefix first. If its recovery has not read it, it is exported to fenced/.
+// atomically, and one of a part moves it under a local prefix first. If its recovery has not read it, it is exported to fenced/,
+// and otherwise its log is, if that has unapplied commands.
 //
 // # Detection of damage
 //
@@ -224,7 +225,7 @@
 //   - LOCK: Excludes a second process.
 //   - pebble/: All records and logs, and INVENTORY: a CRC-32C and an InventoryRecord.
 //   - corrupt-<time>/: A quarantined store.
-//   - fenced/: One table for each fenced replica that its recovery has not read.
+//   - fenced/: One table for each exported replica or log.
 //   - snapshots/: Tables of snapshots in transit, and ranges that are being rebuilt; emptied at startup.
 //
 // Keys from 0x10 are the ranges' records. The others are local to the store, with big-endian IDs and the messages of

@@ -21,8 +21,8 @@ type fenceTable struct {
 	fences witness.MarkMap
 	// replicas holds immutable records, by range ID.
 	replicas map[uint64]*pb.FencedReplicaRecord
-	// exportCount is the number of files in exportDirectory at its last listing.
-	exportCount atomic.Uint32
+	// keptFiles is the last result of ListKeptFiles, or nil.
+	keptFiles atomic.Pointer[pb.IntegrityStatus]
 }
 
 func isFencedBy(descriptor *pb.RangeDescriptor, fence *pb.Mark) bool {

@@ -11,19 +11,20 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/packed"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // A fenced replica that its recovery has not surveyed may have the last copy of acknowledged writes. Before it is deleted or
-// overwritten, its pb.FencedReplicaRecord, its log and its records are exported as one Pebble table. The store never reads that.
+// overwritten, its pb.FencedReplicaRecord, its log and its records are exported as one Pebble table. The store never reads or deletes that.
 // Of a surveyed replica, the rebuild omits only entries that are not proven committed, so its export has no records.
 const (
 	exportDirectory = "fenced"
 	// systemExportPrefix begins the name of an export of the system range, which has the wrapped cluster key.
 	systemExportPrefix = "system-"
-	// maxExportFillPercent is the usage of the file system above which exports are not written, and are deleted.
-	maxExportFillPercent = 85
+	// maxExportFillPercent is the usage of the file system that an export may reach. The replica is deleted right afterwards.
+	maxExportFillPercent = 99
 )
 
 // MarkReplicasSurveyed records that the recovery with epoch has the replicas that it has fenced among its possible sources.
@@ -72,7 +73,7 @@ func isSystemReplica(fenced *pb.FencedReplicaRecord) bool {
 	return getSpan(fenced.Range).Start.GetSpace() == keys.SpaceSystem
 }
 
-// exportFencedReplica returns once the export is durable, unless none is needed or space is short.
+// exportFencedReplica returns once the export is durable, unless none is needed. After an error the replica must be kept.
 func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.Reader) error {
 	e, name := s.engine, fmt.Sprintf("%016x.sst", fenced.Range.RangeId)
 	if isSystemReplica(fenced) {
@@ -88,9 +89,9 @@ func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.
 		bounds = slices.DeleteFunc(bounds, func(bound pebble.KeyRange) bool {
 			return slices.ContainsFunc(recordBounds, func(other pebble.KeyRange) bool { return bytes.Equal(bound.Start, other.Start) })
 		})
-	} else if s.exceedsFillPercent(maxExportFillPercent, fenced.Applied.Size) {
-		s.logger.Error("the disk lacks space to export a replica that a recovery has not read", "path", path, "size", fenced.Applied.Size)
-		return nil
+	} else if disk := s.DescribeDisk(); disk.CapacityBytes > 0 &&
+		100*(disk.CapacityBytes-disk.AvailableBytes+fenced.Applied.Size) > maxExportFillPercent*disk.CapacityBytes {
+		return object.NewError(object.StorageFull, "the disk lacks space to export %d bytes to %q", fenced.Applied.Size, path)
 	}
 	tables := newTableWriter(e, fmt.Sprintf("%016x", s.newID()), nil)
 	defer tables.removeFiles()
@@ -116,38 +117,29 @@ func (s *Store) exportFencedReplica(fenced *pb.FencedReplicaRecord, view pebble.
 	return nil
 }
 
-// deleteExports deletes the exports that isSelected accepts, and counts the others.
-func (s *Store) deleteExports(cause string, isSelected func(name string) bool) error {
-	e := s.engine
-	names, err := e.fs.List(e.getPath(exportDirectory))
+// ListKeptFiles describes the exports and the quarantined stores, which only an operator deletes. DescribeIntegrity repeats its last result.
+func (s *Store) ListKeptFiles() (kept *pb.IntegrityStatus, err error) {
+	names, err := s.engine.fs.List(s.engine.getPath(exportDirectory))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil, err
 	}
-	var remainingCount uint32
+	kept = &pb.IntegrityStatus{ExportedReplicaCount: uint32(len(names))}
 	for _, name := range names {
-		if !isSelected(name) {
-			remainingCount++
-			continue
+		if strings.HasPrefix(name, systemExportPrefix) {
+			kept.SystemExportPaths = append(kept.SystemExportPaths, s.engine.getPath(exportDirectory, name))
 		}
-		path := e.getPath(exportDirectory, name)
-		if err := errors.Join(e.fs.Remove(path), e.syncDirectory(e.getPath(exportDirectory))); err != nil {
-			return err
-		}
-		s.logger.Warn("deleted the export of a fenced replica", "path", path, "cause", cause)
 	}
-	s.fenced.exportCount.Store(remainingCount)
-	return nil
+	if kept.QuarantinePaths, err = s.ListQuarantines(); err != nil {
+		return nil, err
+	}
+	s.fenced.keptFiles.Store(kept)
+	return kept, nil
 }
 
-// PruneExports deletes exports of fenced replicas while space is short, and updates their count in DescribeIntegrity.
-func (s *Store) PruneExports() error {
-	return s.deleteExports("the disk lacks space", func(string) bool { return s.exceedsFillPercent(maxExportFillPercent, 0) })
-}
-
-// deleteSystemExports fails while the store has a fenced replica of the system range, whose values cannot be overwritten.
-func (s *Store) deleteSystemExports() error {
+// checkFencedSystemReplicas fails while the store has a fenced replica of the system range, whose values cannot be overwritten.
+func (s *Store) checkFencedSystemReplicas() error {
 	if slices.ContainsFunc(s.fenced.listReplicas(), isSystemReplica) {
 		return errors.New("a fenced replica of the system range is kept until its replacement has a leader")
 	}
-	return s.deleteExports("it has superseded keys", func(name string) bool { return strings.HasPrefix(name, systemExportPrefix) })
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -38,7 +39,8 @@ func readExportOfRange1(t *testing.T, s *Store) map[string]string {
 func acceptCommand(keys.RangeKey, []byte) bool { return true }
 
 func countExports(t *testing.T, s *Store) int {
-	require.NoError(t, s.PruneExports())
+	_, err := s.ListKeptFiles()
+	require.NoError(t, err)
 	return int(s.DescribeIntegrity().ExportedReplicaCount)
 }
 
@@ -64,27 +66,33 @@ func TestUnsurveyedReplicaIsExportedBeforeItIsOverwrittenOrDeleted(t *testing.T)
 	}
 }
 
-type nearlyFullFS struct{ vfs.FS }
-
-func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: 10 << 30, UsedBytes: 90 << 30, TotalBytes: 100 << 30}, nil
+// usageFS reports a disk of 100 GiB.
+type usageFS struct {
+	vfs.FS
+	availableBytes uint64
 }
 
-func TestExportIsDeletedOnlyAboveTheFillLimit(t *testing.T) {
+func (f usageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.availableBytes, UsedBytes: 100<<30 - f.availableBytes, TotalBytes: 100 << 30}, nil
+}
+
+func TestNearlyFullDiskKeepsAFencedReplicaOrItsExport(t *testing.T) {
 	node := startFilledCluster(t, 1).nodes[0]
 	fenceStores(t, objectSpan, firstEpoch, node.getStore())
-	require.NoError(t, node.getStore().DeleteFencedReplica(1))
-	countExportsOn := func(fileSystem vfs.FS) int {
+	fileSystem := node.fs
+	restartWithSpace := func(availableBytes uint64) *Store {
 		node.stopStore()
-		node.fs = fileSystem
+		node.fs = usageFS{fileSystem, availableBytes}
 		node.startStore()
-		return countExports(t, node.getStore())
+		return node.getStore()
 	}
-	require.Equal(t, 1, countExportsOn(filledFS{node.fs}))
-	require.Zero(t, countExportsOn(nearlyFullFS{node.fs}))
+	require.ErrorIs(t, restartWithSpace(900<<20).DeleteFencedReplica(1), object.StorageFull)
+	require.Len(t, node.getStore().ListFencedRanges(), 1)
+	require.NoError(t, restartWithSpace(4<<30).DeleteFencedReplica(1))
+	require.Equal(t, 1, countExports(t, restartWithSpace(900<<20)))
 }
 
-func TestPurgeWaitsForAFencedSystemReplicaAndDeletesOnlyItsExport(t *testing.T) {
+func TestPurgeWaitsForAFencedSystemReplicaAndKeepsItsExport(t *testing.T) {
 	s, span := startFilledCluster(t, 1).nodes[0].getStore(), keys.SpaceSystem.GetSpan()
 	fenceStores(t, objectSpan, firstEpoch, s)
 	require.NoError(t, s.DeleteFencedReplica(1))
@@ -93,6 +101,7 @@ func TestPurgeWaitsForAFencedSystemReplicaAndDeletesOnlyItsExport(t *testing.T) 
 	require.NoError(t, s.DeleteFencedReplica(2))
 	require.Equal(t, 2, countExports(t, s))
 	require.NoError(t, s.PurgeSystemValues(t.Context(), nil))
-	require.Equal(t, 1, countExports(t, s))
+	require.Equal(t, 2, countExports(t, s))
+	require.Len(t, s.DescribeIntegrity().SystemExportPaths, 1)
 	require.NotEmpty(t, readExportOfRange1(t, s))
 }

@@ -21,7 +21,7 @@ func (s *Store) PurgeSystemValues(ctx context.Context, isOverwritten func(statem
 	for {
 		isTruncated, err := s.truncateSystemLog(isOverwritten, &purgeIndex)
 		if err == nil && isTruncated {
-			return errors.Join(s.deleteSystemExports(), s.compactSystemRecords(ctx))
+			return errors.Join(s.checkFencedSystemReplicas(), s.compactSystemRecords(ctx))
 		}
 		if _, isRedirect := errors.AsType[*RedirectError](err); err != nil && !isRedirect {
 			return err

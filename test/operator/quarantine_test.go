@@ -7,11 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 )
 
 // Nothing restarts the node's process.
-func TestNodeReplacesItsDamagedStoreAndKeepsTheNewestQuarantine(t *testing.T) {
+func TestNodeReplacesItsDamagedStoreAndKeepsEveryQuarantine(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 3, StorageNodeCount: 3})
 	cluster.WaitUntilHealthy(t)
@@ -33,8 +34,11 @@ func TestNodeReplacesItsDamagedStoreAndKeepsTheNewestQuarantine(t *testing.T) {
 			cluster.WaitUntilHealthy(t)
 		}
 	}
-	oldest := listPaths("corrupt-*")[0]
-	waitUntil(t, "the older quarantine is deleted", func() bool { _, err := os.Stat(oldest); return os.IsNotExist(err) })
+	waitUntil(t, "the node is ready", func() bool { return passesProbe(cluster.GetNode("metadata-0"), "ready") })
 	cluster.WaitUntilHealthy(t)
+	waitUntil(t, "status lists both stores", func() bool {
+		check := findCheck(runJSON[admin.Status](t, cluster, "status"), "stores_quarantined")
+		return check != nil && check.Count == 2
+	})
 	requireObject(t, client, "key", "content")
 }

@@ -219,6 +219,12 @@ func TestNodesThatMissARotationReturnWithTheNewSecret(t *testing.T) {
 		require.Equal(t, expected, readDirectoryFiles(t, node.DataDirectory))
 	}
 	startNodes(t, cluster, absentNames...)
+	quarantine := filepath.Join(directory, "corrupt-1")
+	waitUntil(t, "the rotation waits for the quarantined store", func() bool {
+		return strings.Contains(string(readFile(t, cluster.GetNode("metadata-2").LogFile)), "may hold the old wrapped key")
+	})
+	require.DirExists(t, quarantine)
+	require.NoError(t, os.RemoveAll(quarantine))
 	first.requireCompletion()
 	requireObject(t, cluster.NewS3Client(3), "key", "content")
 

@@ -23,8 +23,8 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		s.mutex.Unlock()
 		s.deleteReplacedReplicas(ctx)
-		if err := s.Store.PruneExports(); err != nil {
-			s.Logger.Warn("pruning the exports of fenced replicas failed, and will be retried", "error", err)
+		if _, err := s.Store.ListKeptFiles(); err != nil {
+			s.Logger.Warn("listing the exports and the quarantined stores failed, and will be retried", "error", err)
 		}
 	}
 }

@@ -115,10 +115,10 @@ func (s *Service) fenceSpans(ctx context.Context, request *pb.FenceRequest) (*pb
 	return s.surveyStore(ctx, nil)
 }
 
-// isWorthExporting excludes the time samples, which even an idle system range commits every second.
+// isWorthExporting excludes the time samples and the times of key use, which the system range commits without a request.
 func isWorthExporting(key keys.RangeKey, encoded []byte) bool {
 	command := &pb.SystemCommand{}
-	return key.GetSpace() != keys.SpaceSystem || command.UnmarshalVT(encoded) != nil || command.GetPutSample() == nil
+	return key.GetSpace() != keys.SpaceSystem || command.UnmarshalVT(encoded) != nil || command.GetPutSample() == nil && command.GetRecordKeyUses() == nil
 }
 
 // discardingBuilder makes a restoration only read its blobs.
