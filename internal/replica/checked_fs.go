@@ -65,7 +65,8 @@ func (c checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 	if !isTable {
 		return checkedFile{file, path}, nil
 	}
-	table := &openedTable{checkedFile: checkedFile{file, path}, number: number, fingerprints: &c.inventory.fingerprints}
+	table := &openedTable{checkedFile: checkedFile{file, path}, number: number, fingerprints: &c.inventory.fingerprints,
+		damagedBlocks: &c.inventory.engine.damagedBlocks}
 	if err := table.verifyContent(); err != nil {
 		_ = file.Close() // It was only read.
 		return nil, err

@@ -59,9 +59,10 @@ func (t *tableFingerprints) verifyTable(number uint64, file sstable.ReadableFile
 // openedTable fails every read once another content has been written over the table.
 type openedTable struct {
 	checkedFile
-	number       uint64
-	fingerprints *tableFingerprints
-	modifiedAtNs atomic.Int64
+	number        uint64
+	fingerprints  *tableFingerprints
+	damagedBlocks *damagedBlocks
+	modifiedAtNs  atomic.Int64
 }
 
 func (f *openedTable) verifyContent() error {
@@ -73,6 +74,9 @@ func (f *openedTable) verifyContent() error {
 // ReadAt treats a short read as damage, because the reader of a table knows its size.
 func (f *openedTable) ReadAt(destination []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(destination, offset)
+	if err == nil {
+		err = f.damagedBlocks.checkRead(f.number, offset, destination)
+	}
 	if err != nil {
 		return count, classifyReadError(f.path, err)
 	}

@@ -22,6 +22,8 @@ const (
 	scanExpiryTicks   = 24 * 3600 * ticksPerSecond
 	// readRetryTicks is how long a replica waits for its repair before it retries a failed entry or scan.
 	readRetryTicks = 50
+	// repairableRetryTicks applies instead to a failed entry while another replica can repair this one.
+	repairableRetryTicks = 600
 )
 
 // repairState is the volatile part of a replica's condition; pb.AppliedRecord has the rest.
@@ -192,7 +194,7 @@ func (r *replica) markDamaged(intact *pb.AppliedRecord) error {
 func (r *replica) continueRepair() {
 	previous := r.getCondition()
 	r.updateSuspicion()
-	if previous == conditionBlocked && r.store.getTick() >= r.repair.blockedTick+readRetryTicks {
+	if previous == conditionBlocked && r.isRetryDue() {
 		r.retryApply()
 	}
 	if previous != conditionIntact || r.getCondition() != conditionIntact || r.isAwaitingChecksums() || r.needsScanOfSource() {
@@ -200,6 +202,16 @@ func (r *replica) continueRepair() {
 	}
 	r.compareUnconfirmedReplicas()
 	r.needsMonitoring.Store(r.hasImpairedMember() || r.isAwaitingChecksums())
+}
+
+// isRetryDue makes the blocked replicas of a store retry at the same tick. A retry forgets the leader for a moment, and the
+// monitor discards a table only after all its replicas have had an intact source for discardDelayTicks.
+func (r *replica) isRetryDue() bool {
+	period := uint64(readRetryTicks)
+	if r.hasIntactSource() {
+		period = repairableRetryTicks
+	}
+	return r.store.getTick()/period > (r.repair.blockedTick+period/2)/period
 }
 
 // updateSuspicion makes a replica suspect while it overlaps a damaged table, until a scan has read its part.
