@@ -12,6 +12,9 @@ and that possibly precede `--to`, and names the key if they differ. A version fr
 Uptime alone was the first idea, but it loses up to a second at each failover, so a time cannot be converted to it. Before a correction, `--to` can be the true time or a date from a listing; both
 are located, and the keys between them are uncertain.
 
+An independent check of this fix found that a confirmed step under a minute was not recorded, so a rollback to the true time kept bad versions. Every correction above 50 ms now is. A lag that
+slewing removes is not: `--to` is then in cluster time, and `status` reports `clock_skew` from 5 s.
+
 **Cost.** A busy key often needs `--accept-uncertain-time`. A plan seeks twice per key.
 
-**Tests.** `TestRollbackSelectsByCommitTimeAcrossClockSteps`, `TestRollbackNamesAKeyThatChangedAtItsTime`, `TestTimeBeforeACorrectionHasTwoMeanings`, `TestFutureDateIsCorrected`.
+**Tests.** `TestRollbackSelectsByCommitTimeAcrossClockSteps`, `TestRollbackNamesAKeyThatChangedAtItsTime`, `TestTimeBeforeACorrectionHasTwoMeanings`, `TestFutureDateIsCorrected`, `TestShortCorrectionMovesEarlierDates`.

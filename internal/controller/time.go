@@ -284,8 +284,7 @@ func (t *term) commitConfirmedSample(request *pb.ConfirmClock) (*pb.ClockConfirm
 	if version >= clusterversion.Fourth {
 		sample.AcceptedOffsetUs = sample.UnverifiedOffsetUs
 	}
-	recordStep(sample, previous.WallUs, version)
-	markCorrection(sample, version)
+	recordCorrection(sample, previous.WallUs, version)
 	if err := t.commitSample(sample); err != nil {
 		return nil, err
 	}

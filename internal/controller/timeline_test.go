@@ -123,6 +123,21 @@ func TestConfirmedTimeThatIsAheadShortensNoLaterLock(t *testing.T) {
 	}
 }
 
+func TestShortCorrectionMovesEarlierDates(t *testing.T) {
+	for _, step := range []time.Duration{20 * time.Second, -500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			time.Sleep(time.Minute)
+			date := time.Now().UnixMicro()
+			c.setMetadataClocks(step)
+			time.Sleep(3 * time.Second)
+			require.NoError(t, c.sendConfirmation(step, false))
+			first, last := clock.LocateTime(c.getStatus().Time, date)
+			require.InDelta(t, step.Abs().Microseconds(), last.WallUs-first.WallUs, 10_000)
+		})
+	}
+}
+
 func TestRestartsWithWrongAndCorrectedClocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)

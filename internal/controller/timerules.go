@@ -25,6 +25,8 @@ const (
 	// second release preserves this mark, so that a confirmation during a rolling upgrade lasts.
 	firstBoundedEpoch  = 1 << 32
 	maxPastPeriodCount = 16
+	// minRecordedCorrection exceeds the error with which heartbeats report the clocks.
+	minRecordedCorrection = 50 * time.Millisecond
 	// minCatchUp exceeds the error of a carried time.
 	minCatchUp = time.Second
 )
@@ -127,24 +129,30 @@ func confirmSample(sample *pb.TimeSample, clockWall int64, clearsOffset bool) {
 // recordStep notes which dates clients may hold after the wall time has moved from previousWall to that of sample. It
 // ignores a short step forward, and a step back that is below the resolution of HTTP dates.
 func recordStep(sample *pb.TimeSample, previousWall int64, version clusterversion.Version) {
-	step := clock.ConvertMicroseconds(sample.WallUs - previousWall)
-	lastWall := previousWall + clock.PeriodMargin.Microseconds()
-	switch {
+	switch step := clock.ConvertMicroseconds(sample.WallUs - previousWall); {
 	case step > -time.Second && step <= maxUncheckedGap:
 	case version >= clusterversion.Third:
-		firstWall := cmp.Or(sample.PeriodStartWallUs, previousWall-sample.UptimeUs)
-		period := &pb.DatePeriod{FirstWallUs: firstWall, LastWallUs: lastWall, EndUptimeUs: sample.UptimeUs}
-		sample.PeriodStartWallUs, sample.PastPeriods = sample.WallUs, limitPeriods(append(sample.PastPeriods, period))
+		endPeriod(sample, previousWall, false)
 	case step < 0:
-		sample.RetractedWallUs = max(sample.RetractedWallUs, lastWall)
+		sample.RetractedWallUs = max(sample.RetractedWallUs, previousWall+clock.PeriodMargin.Microseconds())
 	}
 }
 
-// markCorrection notes that a confirmation has made the step at sample, if that was recorded.
-func markCorrection(sample *pb.TimeSample, version clusterversion.Version) {
-	if count := len(sample.PastPeriods); count > 0 && version >= clusterversion.Fourth && sample.PastPeriods[count-1].EndUptimeUs == sample.UptimeUs {
-		sample.PastPeriods[count-1].WasCorrected = true
+// recordCorrection is recordStep for a confirmation. A rollback needs even a short one, by which all earlier dates were wrong.
+func recordCorrection(sample *pb.TimeSample, previousWall int64, version clusterversion.Version) {
+	if version < clusterversion.Fourth {
+		recordStep(sample, previousWall, version)
+	} else if clock.ConvertMicroseconds(sample.WallUs-previousWall).Abs() > minRecordedCorrection {
+		endPeriod(sample, previousWall, true)
 	}
+}
+
+func endPeriod(sample *pb.TimeSample, previousWall int64, wasCorrected bool) {
+	period := &pb.DatePeriod{
+		FirstWallUs: cmp.Or(sample.PeriodStartWallUs, previousWall-sample.UptimeUs), LastWallUs: previousWall + clock.PeriodMargin.Microseconds(),
+		EndUptimeUs: sample.UptimeUs, WasCorrected: wasCorrected,
+	}
+	sample.PeriodStartWallUs, sample.PastPeriods = sample.WallUs, limitPeriods(append(sample.PastPeriods, period))
 }
 
 // limitPeriods merges two adjacent periods if there are too many. A merge only adds to what clock.WasIssuedBefore
