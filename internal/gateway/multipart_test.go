@@ -102,3 +102,13 @@ func TestPartMayOnlyRepeatThePreconditionOfItsUpload(t *testing.T) {
 	require.ErrorIs(t, g.CheckRepeatedPrecondition(t.Context(), conditional, &pb.Precondition{IfMatch: []string{"other"}}), object.NotImplemented)
 	require.ErrorIs(t, g.CheckRepeatedPrecondition(t.Context(), plain, precondition), object.NotImplemented)
 }
+
+func TestCompletionMayOnlyRepeatTheMetadataOfItsUpload(t *testing.T) {
+	_, g := newFakeCluster(t)
+	metadata := []*pb.Attribute{{Name: "x-amz-meta-owner", Value: []byte("agent")}}
+	upload := uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName, Attributes: &pb.ObjectAttributes{Headers: metadata}}, "a").UploadName
+	require.NoError(t, g.CheckRepeatedMetadata(t.Context(), upload, metadata))
+	require.ErrorIs(t, g.CheckRepeatedMetadata(t.Context(), upload, []*pb.Attribute{{Name: "x-amz-meta-owner"}}), object.NotImplemented)
+	plain := uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName}, "a").UploadName
+	require.ErrorIs(t, g.CheckRepeatedMetadata(t.Context(), plain, metadata), object.NotImplemented)
+}

@@ -151,6 +151,9 @@ func (r *reader) getParts(result *pb.QueryResult, key keys.RangeKey, request *pb
 		}
 		result.Upload = &pb.Upload{UploadId: request.ContentId, InitiatedAtUs: upload.InitiatedAtUs, Checksum: upload.Details.Checksum,
 			CustomerKeyVerifier: upload.Details.Attributes.GetCustomerKeyVerifier(), Precondition: upload.Precondition}
+		if request.IncludesHeaders {
+			result.Upload.Headers = &pb.AttributeList{Attributes: upload.Details.Attributes.GetHeaders()}
+		}
 	}
 	if len(request.ContentId) != object.IDSize {
 		return object.NewError(object.InvalidArgument, "content ID has %d bytes, expected %d", len(request.ContentId), object.IDSize)

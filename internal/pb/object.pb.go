@@ -3515,9 +3515,10 @@ type GetParts struct {
 	AfterNumber uint32                 `protobuf:"varint,2,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
 	MaxParts    uint32                 `protobuf:"varint,3,opt,name=max_parts,json=maxParts,proto3" json:"max_parts,omitempty"`
 	// Fail with NoSuchUpload unless content_id is an open upload, and return the upload.
-	RequireUpload bool `protobuf:"varint,4,opt,name=require_upload,json=requireUpload,proto3" json:"require_upload,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequireUpload   bool `protobuf:"varint,4,opt,name=require_upload,json=requireUpload,proto3" json:"require_upload,omitempty"`
+	IncludesHeaders bool `protobuf:"varint,10,opt,name=includes_headers,json=includesHeaders,proto3" json:"includes_headers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetParts) Reset() {
@@ -3578,13 +3579,22 @@ func (x *GetParts) GetRequireUpload() bool {
 	return false
 }
 
+func (x *GetParts) GetIncludesHeaders() bool {
+	if x != nil {
+		return x.IncludesHeaders
+	}
+	return false
+}
+
 type Upload struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	UploadId            []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	InitiatedAtUs       int64                  `protobuf:"varint,2,opt,name=initiated_at_us,json=initiatedAtUs,proto3" json:"initiated_at_us,omitempty"`
-	Checksum            *Checksum              `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Precondition        *Precondition          `protobuf:"bytes,10,opt,name=precondition,proto3" json:"precondition,omitempty"`
-	CustomerKeyVerifier []byte                 `protobuf:"bytes,240,opt,name=customer_key_verifier,json=customerKeyVerifier,proto3" json:"customer_key_verifier,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UploadId      []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	InitiatedAtUs int64                  `protobuf:"varint,2,opt,name=initiated_at_us,json=initiatedAtUs,proto3" json:"initiated_at_us,omitempty"`
+	Checksum      *Checksum              `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Precondition  *Precondition          `protobuf:"bytes,10,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	// Only with GetParts.includes_headers, and not from the third release.
+	Headers             *AttributeList `protobuf:"bytes,11,opt,name=headers,proto3" json:"headers,omitempty"`
+	CustomerKeyVerifier []byte         `protobuf:"bytes,240,opt,name=customer_key_verifier,json=customerKeyVerifier,proto3" json:"customer_key_verifier,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -3643,6 +3653,13 @@ func (x *Upload) GetChecksum() *Checksum {
 func (x *Upload) GetPrecondition() *Precondition {
 	if x != nil {
 		return x.Precondition
+	}
+	return nil
+}
+
+func (x *Upload) GetHeaders() *AttributeList {
+	if x != nil {
+		return x.Headers
 	}
 	return nil
 }
@@ -4643,19 +4660,22 @@ const file_object_proto_rawDesc = "" +
 	"\x05range\x18\x02 \x01(\v2\x15.rangestore.ByteRangeR\x05range\x12\x1f\n" +
 	"\vpart_number\x18\x03 \x01(\rR\n" +
 	"partNumber\x12\x1b\n" +
-	"\tmax_parts\x18\x04 \x01(\rR\bmaxParts\"\x90\x01\n" +
+	"\tmax_parts\x18\x04 \x01(\rR\bmaxParts\"\xbb\x01\n" +
 	"\bGetParts\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\fR\tcontentId\x12!\n" +
 	"\fafter_number\x18\x02 \x01(\rR\vafterNumber\x12\x1b\n" +
 	"\tmax_parts\x18\x03 \x01(\rR\bmaxParts\x12%\n" +
-	"\x0erequire_upload\x18\x04 \x01(\bR\rrequireUpload\"\xf2\x01\n" +
+	"\x0erequire_upload\x18\x04 \x01(\bR\rrequireUpload\x12)\n" +
+	"\x10includes_headers\x18\n" +
+	" \x01(\bR\x0fincludesHeaders\"\xa7\x02\n" +
 	"\x06Upload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12&\n" +
 	"\x0finitiated_at_us\x18\x02 \x01(\x03R\rinitiatedAtUs\x120\n" +
 	"\bchecksum\x18\x03 \x01(\v2\x14.rangestore.ChecksumR\bchecksum\x12<\n" +
 	"\fprecondition\x18\n" +
 	" \x01(\v2\x18.rangestore.PreconditionR\fprecondition\x123\n" +
+	"\aheaders\x18\v \x01(\v2\x19.rangestore.AttributeListR\aheaders\x123\n" +
 	"\x15customer_key_verifier\x18\xf0\x01 \x01(\fR\x13customerKeyVerifier\"\xe0\x01\n" +
 	"\x04List\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.rangestore.ListKindR\x04kind\x12\x16\n" +
@@ -4848,9 +4868,10 @@ var file_object_proto_goTypes = []any{
 	(*GetUsage)(nil),         // 68: rangestore.GetUsage
 	(*PlanRollback)(nil),     // 69: rangestore.PlanRollback
 	(*InspectRange)(nil),     // 70: rangestore.InspectRange
-	(*UsagePage)(nil),        // 71: rangestore.UsagePage
-	(*RollbackPlan)(nil),     // 72: rangestore.RollbackPlan
-	(*RangeInspection)(nil),  // 73: rangestore.RangeInspection
+	(*AttributeList)(nil),    // 71: rangestore.AttributeList
+	(*UsagePage)(nil),        // 72: rangestore.UsagePage
+	(*RollbackPlan)(nil),     // 73: rangestore.RollbackPlan
+	(*RangeInspection)(nil),  // 74: rangestore.RangeInspection
 }
 var file_object_proto_depIdxs = []int32{
 	0,   // 0: rangestore.Checksum.algorithm:type_name -> rangestore.ChecksumAlgorithm
@@ -4938,31 +4959,32 @@ var file_object_proto_depIdxs = []int32{
 	43,  // 82: rangestore.GetObject.range:type_name -> rangestore.ByteRange
 	6,   // 83: rangestore.Upload.checksum:type_name -> rangestore.Checksum
 	15,  // 84: rangestore.Upload.precondition:type_name -> rangestore.Precondition
-	3,   // 85: rangestore.List.kind:type_name -> rangestore.ListKind
-	11,  // 86: rangestore.List.after_version:type_name -> rangestore.VersionID
-	0,   // 87: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
-	48,  // 88: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
-	50,  // 89: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
-	51,  // 90: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
-	29,  // 91: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
-	60,  // 92: rangestore.QueryResult.error:type_name -> rangestore.Error
-	12,  // 93: rangestore.QueryResult.version:type_name -> rangestore.Version
-	66,  // 94: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
-	10,  // 95: rangestore.QueryResult.parts:type_name -> rangestore.Part
-	5,   // 96: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
-	46,  // 97: rangestore.QueryResult.upload:type_name -> rangestore.Upload
-	49,  // 98: rangestore.QueryResult.list:type_name -> rangestore.ListResult
-	4,   // 99: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
-	39,  // 100: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
-	71,  // 101: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
-	72,  // 102: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
-	73,  // 103: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
-	34,  // 104: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	71,  // 85: rangestore.Upload.headers:type_name -> rangestore.AttributeList
+	3,   // 86: rangestore.List.kind:type_name -> rangestore.ListKind
+	11,  // 87: rangestore.List.after_version:type_name -> rangestore.VersionID
+	0,   // 88: rangestore.ListEntry.checksum_algorithm:type_name -> rangestore.ChecksumAlgorithm
+	48,  // 89: rangestore.ListResult.entries:type_name -> rangestore.ListEntry
+	50,  // 90: rangestore.ChunkReference.owner:type_name -> rangestore.ChunkOwner
+	51,  // 91: rangestore.CheckChunks.chunks:type_name -> rangestore.ChunkReference
+	29,  // 92: rangestore.CheckGarbage.records:type_name -> rangestore.GarbageID
+	60,  // 93: rangestore.QueryResult.error:type_name -> rangestore.Error
+	12,  // 94: rangestore.QueryResult.version:type_name -> rangestore.Version
+	66,  // 95: rangestore.QueryResult.versioning:type_name -> rangestore.Versioning
+	10,  // 96: rangestore.QueryResult.parts:type_name -> rangestore.Part
+	5,   // 97: rangestore.QueryResult.date_uniqueness:type_name -> rangestore.DateUniqueness
+	46,  // 98: rangestore.QueryResult.upload:type_name -> rangestore.Upload
+	49,  // 99: rangestore.QueryResult.list:type_name -> rangestore.ListResult
+	4,   // 100: rangestore.QueryResult.chunk_states:type_name -> rangestore.ChunkState
+	39,  // 101: rangestore.QueryResult.token_page:type_name -> rangestore.TokenPage
+	72,  // 102: rangestore.QueryResult.usage_page:type_name -> rangestore.UsagePage
+	73,  // 103: rangestore.QueryResult.rollback_plan:type_name -> rangestore.RollbackPlan
+	74,  // 104: rangestore.QueryResult.inspection:type_name -> rangestore.RangeInspection
+	34,  // 105: rangestore.QueryResult.outcome:type_name -> rangestore.Outcome
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }

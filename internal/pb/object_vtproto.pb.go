@@ -1319,6 +1319,7 @@ func (m *GetParts) CloneVT() *GetParts {
 	r.AfterNumber = m.AfterNumber
 	r.MaxParts = m.MaxParts
 	r.RequireUpload = m.RequireUpload
+	r.IncludesHeaders = m.IncludesHeaders
 	if rhs := m.ContentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1343,6 +1344,7 @@ func (m *Upload) CloneVT() *Upload {
 	r.InitiatedAtUs = m.InitiatedAtUs
 	r.Checksum = m.Checksum.CloneVT()
 	r.Precondition = m.Precondition.CloneVT()
+	r.Headers = m.Headers.CloneVT()
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3703,6 +3705,9 @@ func (this *GetParts) EqualVT(that *GetParts) bool {
 	if this.RequireUpload != that.RequireUpload {
 		return false
 	}
+	if this.IncludesHeaders != that.IncludesHeaders {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3729,6 +3734,9 @@ func (this *Upload) EqualVT(that *Upload) bool {
 		return false
 	}
 	if !this.Precondition.EqualVT(that.Precondition) {
+		return false
+	}
+	if !this.Headers.EqualVT(that.Headers) {
 		return false
 	}
 	if string(this.CustomerKeyVerifier) != string(that.CustomerKeyVerifier) {
@@ -7232,6 +7240,16 @@ func (m *GetParts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesHeaders {
+		i--
+		if m.IncludesHeaders {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RequireUpload {
 		i--
 		if m.RequireUpload {
@@ -7300,6 +7318,16 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.Headers != nil {
+		size, err := m.Headers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.Precondition != nil {
 		size, err := m.Precondition.MarshalToSizedBufferVT(dAtA[:i])
@@ -9387,6 +9415,9 @@ func (m *GetParts) SizeVT() (n int) {
 	if m.RequireUpload {
 		n += 2
 	}
+	if m.IncludesHeaders {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9410,6 +9441,10 @@ func (m *Upload) SizeVT() (n int) {
 	}
 	if m.Precondition != nil {
 		l = m.Precondition.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Headers != nil {
+		l = m.Headers.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.CustomerKeyVerifier)
@@ -17171,6 +17206,26 @@ func (m *GetParts) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequireUpload = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesHeaders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesHeaders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17344,6 +17399,42 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 				m.Precondition = &Precondition{}
 			}
 			if err := m.Precondition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Headers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Headers == nil {
+				m.Headers = &AttributeList{}
+			}
+			if err := m.Headers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

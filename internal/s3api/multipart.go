@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
@@ -45,6 +47,16 @@ func (c *call) checkRepeatedPrecondition() error {
 		return err
 	}
 	return c.server.gateway.CheckRepeatedPrecondition(c.Context, c.getUploadName(), precondition)
+}
+
+// checkRepeatedMetadata admits the x-amz-meta-* headers that minio-go's Core API also sends with the completion.
+func (c *call) checkRepeatedMetadata() error {
+	headers, err := parseStoredHeaders(c.Header)
+	metadata := slices.DeleteFunc(headers, func(header *pb.Attribute) bool { return !strings.HasPrefix(header.Name, metadataPrefix) })
+	if err != nil || len(metadata) == 0 {
+		return err
+	}
+	return c.server.gateway.CheckRepeatedMetadata(c.Context, c.getUploadName(), metadata)
 }
 
 func (c *call) uploadPart() error {
@@ -110,6 +122,9 @@ func (c *call) completeUpload() error {
 	request := gateway.CompleteUploadRequest{Caller: c.getCaller(), UploadName: c.getUploadName()}
 	var err error
 	if request.Precondition, err = c.parsePrecondition(); err != nil {
+		return err
+	}
+	if err := c.checkRepeatedMetadata(); err != nil {
 		return err
 	}
 	// Here a checksum header describes the object, not the request body.

@@ -83,7 +83,7 @@ func listObjectOperations() []*operation {
 		{name: "CreateMultipartUpload", route: "POST /bucket/key?uploads", action: auth.Write, handle: (*call).createUpload,
 			setsRetention: true, isConditional: true, storesMetadata: true, headers: attributes},
 		{name: "CompleteMultipartUpload", route: "POST /bucket/key?uploadId", action: auth.Write, handle: (*call).completeUpload,
-			setsRetention: true, isConditional: true, headers: append([]string{"x-amz-mp-object-size"}, encryption...)},
+			setsRetention: true, isConditional: true, storesMetadata: true, headers: append([]string{"x-amz-mp-object-size"}, encryption...)},
 
 		{name: "ListParts", route: "GET /bucket/key?uploadId", action: auth.Write, handle: (*call).listParts,
 			parameters: []string{"max-parts", "part-number-marker", "encoding-type"}, headers: customerKey},
