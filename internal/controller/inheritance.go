@@ -3,6 +3,7 @@ package controller
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -28,6 +29,7 @@ func (t *term) inheritTokens(predecessorID uint64, bucket *pb.Bucket) error {
 		}
 		page = result.TokenPage
 	}
+	t.waitForUnusedDate(bucket)
 	return nil
 }
 
@@ -53,4 +55,12 @@ func (t *term) storeTokens(bucketID uint64, records []*pb.TokenRecord) error {
 // no traces, and counts the sequence and the time of such a command as history that a rollback cannot know.
 func (t *term) getTracingVersion() clusterversion.Version {
 	return min(t.GetClusterVersion(), clusterversion.Third)
+}
+
+// waitForUnusedDate waits for the second after the creation of a bucket whose name is reused. It inherits no dates, so its
+// versions must not get one that the former bucket's had.
+func (t *term) waitForUnusedDate(bucket *pb.Bucket) {
+	now := t.getTime(t.confirmed.Load().sample)
+	nextSecond := time.UnixMicro(bucket.CreatedAtUs).Truncate(time.Second).Add(time.Second)
+	t.sleepFor(min(time.Second, nextSecond.Sub(time.UnixMicro(now.WallUs+now.ElapsedUs))))
 }

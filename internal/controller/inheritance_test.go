@@ -113,3 +113,21 @@ func TestRecreatedBucketIsPreparedWithTraces(t *testing.T) {
 		require.Equal(t, []clusterversion.Version{clusterversion.Third, clusterversion.Third}, versions)
 	})
 }
+
+func TestRecreatedBucketSharesNoSecondWithItsPredecessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.createBucket(1)
+		getSecond := func() int64 {
+			now := c.nodes[0].GetTime()
+			return time.UnixMicro(now.WallUs + now.ElapsedUs).Unix()
+		}
+		for range 3 {
+			lastSecond := getSecond()
+			require.NoError(t, c.deleteBucket())
+			_, err := c.changeBucket(&pb.BucketChange{Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}})
+			require.NoError(t, err)
+			require.Greater(t, getSecond(), lastSecond)
+		}
+	})
+}
