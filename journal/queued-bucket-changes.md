@@ -9,3 +9,5 @@
 **Test.** `TestQueuedChangesOutliveTheirRequestsAndTheController` and `TestChangesOfAnUnavailableBucketDoNotAccumulate` in `internal/controller`.
 
 **Cost.** One read of the system range per change. Before `upgrade finalize`, a queued change is dropped with its request.
+
+Enabling object lock is not stored if it fails its own wait for the archive: a stalled archive would then block every change of the bucket. Its client has to retry the 503; see `TestKnownIssueObjectLockIsNotEnabledAfterA503`.

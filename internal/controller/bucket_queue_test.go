@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -78,5 +79,21 @@ func TestChangesOfAnUnavailableBucketDoNotAccumulate(t *testing.T) {
 		}, counts)
 		err := c.sendChangeOnce(c.ctx, bucket.Name, &pb.BucketChange{Change: &pb.BucketChange_Create{Create: &pb.CreateBucket{}}})
 		require.ErrorIs(t, err, object.BucketAlreadyOwnedByYou)
+	})
+}
+
+func TestKnownIssueObjectLockIsNotEnabledAfterA503(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		bucket := c.createBucket(1)
+		require.NoError(t, c.enableVersioning())
+		c.isArchiveStalled.Store(true)
+		err := c.sendChangeOnce(c.ctx, bucket.Name, &pb.BucketChange{Change: &pb.BucketChange_SetObjectLock{SetObjectLock: &pb.SetObjectLock{}}})
+		require.ErrorIs(t, err, object.ServiceUnavailable)
+		c.isArchiveStalled.Store(false)
+		time.Sleep(time.Minute)
+		bucket, err = c.changeBucket(makeExpiration(1))
+		require.NoError(t, err)
+		knownissue.RequireSymptom(t, !bucket.Config.IsLockEnabled, "enabling object lock is dropped while a range cannot be archived")
 	})
 }

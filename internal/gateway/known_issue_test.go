@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
+)
+
+func TestKnownIssueLockRaisedBeforeVersion3RefusesAnExtension(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	const compliance = pb.RetentionMode_RETENTION_MODE_COMPLIANCE
+	cluster.changeConfig(func(config *pb.BucketConfig) {
+		config.IsLockEnabled, config.DefaultRetention = true, &pb.DefaultRetention{Mode: compliance, Days: 30}
+	})
+	makeRetention := func(dayCount int64) *pb.Retention {
+		return &pb.Retention{Mode: compliance, RetainUntilUs: cluster.GetTime().WallUs + dayCount*24*time.Hour.Microseconds()}
+	}
+	cluster.isUpgrading = true
+	_, err := g.PutObject(t.Context(), &PutObjectRequest{ObjectName: testName, Attributes: &pb.ObjectAttributes{Retention: makeRetention(7)}, Body: makeBody(nil)})
+	require.NoError(t, err)
+	cluster.isUpgrading = false
+	_, err = g.PutRetention(t.Context(), Caller{}, currentTestVersion, makeRetention(8), false)
+	knownissue.RequireSymptom(t, errors.Is(err, object.AccessDenied), "an extension from 7 to 8 days gets 403")
+}
+
+func TestKnownIssueRetryOfALostAttemptGetsAnotherCallsOutcome(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	now := cluster.GetTime().WallUs
+	// The first attempt of the second call never arrives.
+	for _, caller := range []Caller{makeAttempt(1, now), makeAttempt(2, now+time.Minute.Microseconds())} {
+		_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: caller, ObjectName: testName, Body: makeBody([]byte("a"))})
+		require.NoError(t, err)
+	}
+	knownissue.RequireSymptom(t, countVersions(t, g) == 1, "a forked client's retry gets the outcome of an earlier call with its invocation ID")
+}
+
+func TestKnownIssuePartIgnoresItsInvocationID(t *testing.T) {
+	_, g := newFakeCluster(t)
+	complete := uploadOnePart(t, g, &CreateUploadRequest{ObjectName: testName}, "newer")
+	for _, step := range []struct{ invocationID, content string }{{"first", "older"}, {"second", "newer"}, {"first", "older"}} {
+		_, err := g.UploadPart(t.Context(), &UploadPartRequest{
+			Caller: Caller{InvocationID: step.invocationID}, UploadName: complete.UploadName, PartNumber: 1, Body: makeBody([]byte(step.content)),
+		})
+		require.NoError(t, err)
+	}
+	_, err := g.CompleteUpload(t.Context(), complete)
+	knownissue.RequireSymptom(t, errors.Is(err, object.InvalidPart), "an SDK's retry of a part replaces a newer part")
+}
+
+func TestKnownIssueRejectedTokenAcceptsAnotherUndeclaredBody(t *testing.T) {
+	_, g := newFakeCluster(t)
+	putBytes(t, g, testName.Key, nil)
+	var err error
+	for _, content := range []string{"a", "b"} {
+		_, err = g.PutObject(t.Context(), &PutObjectRequest{
+			Caller: testCaller, ObjectName: testName, Precondition: &pb.Precondition{IfNoneMatch: []string{"*"}}, Body: makeBody([]byte(content)),
+		})
+	}
+	knownissue.RequireSymptom(t, errors.Is(err, object.PreconditionFailed), "other content gets the token's 412 instead of IdempotentParameterMismatch")
+}
+
+func TestKnownIssueMarkerOfAReplacedNullVersionRepeatsVersions(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	// Before the third write, a listing would have ended with the null version.
+	for _, versioning := range []pb.Versioning{pb.Versioning_VERSIONING_SUSPENDED, pb.Versioning_VERSIONING_ENABLED, pb.Versioning_VERSIONING_SUSPENDED} {
+		cluster.changeConfig(func(config *pb.BucketConfig) { config.Versioning = versioning })
+		putBytes(t, g, testName.Key, nil)
+	}
+	page, err := g.ListVersions(t.Context(), &ListRequest{Bucket: testBucket, MaxEntries: MaxPageSize, KeyMarker: testName.Key, IDMarker: nullVersionID})
+	require.NoError(t, err)
+	knownissue.RequireSymptom(t, len(page.Entries) > 0, "a plain marker null names the new null version")
+}
+
+func TestKnownIssueSmallBodyMustArriveWithinItsTokenWindow(t *testing.T) {
+	cluster, g := newFakeCluster(t)
+	body := cluster.makeSlowBody(maxGroupedChunkSize, invocationIDWindow+time.Minute)
+	_, err := g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: body})
+	knownissue.RequireSymptom(t, errors.Is(err, object.ServiceUnavailable), "an SDK's PUT of up to 1 MiB gets 503 after an hour")
+}
